@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.tidewater</groupId>
+    <artifactId>tidewater-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tidewater-kafka</artifactId>
+  <description>The log, on Apache Kafka.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.tidewater</groupId>
+      <artifactId>tidewater-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+      <version>${kafka.version}</version>
+    </dependency>
+  </dependencies>
+</project>
