@@ -1,0 +1,31 @@
+package dev.tidewater.api;
+
+import org.jspecify.annotations.Nullable;
+
+/// The key in hand, with its state, timers and output. Valid only during the call that it is passed to.
+///
+/// A value that was read is a copy: changing it has no effect until it is put back.
+public interface Context<K, O> {
+    K key();
+
+    /// The logical time of the event or timer in hand.
+    long timeMs();
+
+    void emit(O value);
+
+    /// Asks for [KeyedFunction#onTimer] at `timeMs`, which must be later than [#timeMs]. Setting the same time and
+    /// tag again changes nothing. A key's timers for one time fire in order of their tags.
+    void setTimer(long timeMs, long tag);
+
+    <T> @Nullable T get(ValueState<T> state);
+
+    <T> void put(ValueState<T> state, T value);
+
+    void remove(ValueState<?> state);
+
+    <M, T> @Nullable T get(MapState<M, T> state, M entry);
+
+    <M, T> void put(MapState<M, T> state, M entry, T value);
+
+    <M> void remove(MapState<M, ?> state, M entry);
+}

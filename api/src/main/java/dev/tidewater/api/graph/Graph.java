@@ -1,0 +1,24 @@
+package dev.tidewater.api.graph;
+
+import java.util.List;
+
+/// A job's operators, in the order that they were declared.
+public record Graph(String name, List<Node> nodes) {
+    /// The largest key and value, together, of an output or a piece of state. A larger one rejects its input.
+    public static final int MAX_RECORD_BYTES = 4 << 20;
+
+    public String rejectsTopic() {
+        return name + ".rejects";
+    }
+
+    /// The source or exchange that starts the stage which a node runs in.
+    public Node rootOf(int id) {
+        return switch (nodes.get(id)) {
+            case Node.Source source -> source;
+            case Node.Exchange exchange -> exchange;
+            case Node.Transform transform -> rootOf(transform.input());
+            case Node.Keyed keyed -> rootOf(keyed.input());
+            case Node.Sink sink -> rootOf(sink.input());
+        };
+    }
+}

@@ -1,0 +1,36 @@
+package dev.tidewater.api.graph;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.KeyedFunction;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// One operator. Its id is its index in [Graph#nodes], and its inputs have lower ids.
+///
+/// A value goes depth first to the nodes that read it, in order of their ids.
+public sealed interface Node {
+    int id();
+
+    /// Starts a stage, keyed by the key of each record in `topic`. If `bridgedTopic` is set, its records are
+    /// copied to `topic`.
+    record Source(int id, String topic, @Nullable String bridgedTopic, Codec<Object> keyCodec, Codec<Object> valueCodec)
+            implements Node {}
+
+    /// Maps a key and value to a new value, or to null to drop it.
+    record Transform(int id, int input, BiFunction<Object, Object, @Nullable Object> function) implements Node {}
+
+    /// Applies a keyed function.
+    record Keyed(int id, int input, String name, KeyedFunction<Object, Object, Object> function) implements Node {}
+
+    /// Starts a stage that merges its feeds under new keys.
+    record Exchange(int id, List<Feed> feeds, String name, Codec<Object> keyCodec, Codec<Object> valueCodec)
+            implements Node {}
+
+    /// Writes to a topic that no other node writes to.
+    record Sink(int id, int input, String topic, Codec<Object> codec) implements Node {}
+
+    /// One input of an exchange, with the function that gives each value its new key.
+    record Feed(int input, Function<Object, Object> key) {}
+}
