@@ -1,0 +1,326 @@
+package dev.tidewater.core.ledger;
+
+import dev.tidewater.core.ledger.LedgerRecord.Assign;
+import dev.tidewater.core.ledger.LedgerRecord.Evicted;
+import dev.tidewater.core.ledger.LedgerRecord.Fenced;
+import dev.tidewater.core.ledger.LedgerRecord.Follow;
+import dev.tidewater.core.ledger.LedgerRecord.Part;
+import dev.tidewater.core.ledger.LedgerRecord.Published;
+import dev.tidewater.core.ledger.LedgerRecord.Released;
+import dev.tidewater.core.ledger.LedgerRecord.Scanned;
+import dev.tidewater.core.ledger.LedgerRecord.Summary;
+import dev.tidewater.core.ledger.LedgerRecord.Term;
+import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.Retained;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// What a prefix of a lane's ledger adds up to. Every reader applies the same rules, so all agree on who owns what.
+public final class LaneLedger {
+    /// Whether a record counted, and for which bins.
+    public record Verdict(boolean valid, BinSet bins) {
+        static final Verdict IGNORED = new Verdict(false, BinSet.EMPTY);
+        static final Verdict NOTED = new Verdict(true, BinSet.EMPTY);
+
+        static Verdict of(BinSet bins) {
+            return new Verdict(!bins.isEmpty(), bins);
+        }
+    }
+
+    /// Bins with the same status.
+    public record Group(BinSet bins, BinStatus status) {}
+
+    /// The whole state, as a summary holds it.
+    public record Snapshot(
+            long term,
+            int generation,
+            List<Group> groups,
+            Map<Integer, Cut> cuts,
+            List<Long> evicted,
+            List<Long> unfenced,
+            List<Long> fenceOffsets,
+            Map<Long, Long> published) {}
+
+    private final Checkpoint origin;
+    private final BinStatus[] bins;
+    /// Where each bin's head tenure starts. A bin has none from the fencing of a head until its successor's scan.
+    private final Map<Integer, Cut> cuts = new TreeMap<>();
+
+    private final Set<Long> evicted = new TreeSet<>();
+    private final Set<Long> unfenced = new TreeSet<>();
+    private final Map<Long, Long> published = new TreeMap<>();
+    private List<Long> fenceOffsets;
+    private long term;
+    private int generation;
+
+    /// The state before any record.
+    public LaneLedger(Layout layout, LaneId lane) {
+        Stage stage = layout.stage(lane.stage());
+        JobSpec spec = layout.spec();
+        fenceOffsets = stage.sinks(lane.index()).stream().map(spec::startOffset).toList();
+        origin = new Checkpoint(CheckpointId.ORIGIN, spec.startOffset(stage.partition(lane.index())), 0, fenceOffsets);
+        bins = new BinStatus[stage.binsPerLane()];
+        Arrays.fill(bins, new BinStatus(List.of(), 0, Map.of(), origin, origin));
+        int channels = stage.channels().size();
+        Cut start = new Cut(0, Collections.nCopies(channels, 0L), Collections.nCopies(channels, 0));
+        IntStream.range(0, bins.length).forEach(bin -> cuts.put(bin, start));
+    }
+
+    /// Takes in the next record.
+    public Verdict apply(LedgerRecord record) {
+        return switch (record) {
+            case Term(long claimed) -> {
+                term = Math.max(term, claimed);
+                yield term == claimed ? Verdict.NOTED : Verdict.IGNORED;
+            }
+            case Follow(long by, BinSet which, Writer writer) ->
+                by == term && !isEvicted(writer.id())
+                        ? Verdict.of(update(which, status -> status.followedBy(writer.id())))
+                        : Verdict.IGNORED;
+            case Unfollow(long by, BinSet which, long writer) ->
+                by == term
+                        ? Verdict.of(update(which, status -> status.hasTenure(writer) ? null : status.unpinned(writer)))
+                        : Verdict.IGNORED;
+            case Assign assign -> onAssign(assign);
+            case Released released -> onReleased(released);
+            case Scanned scanned -> onScanned(scanned);
+            case Evicted eviction -> onEvicted(eviction);
+            case Fenced fenced -> onFenced(fenced);
+            case Published publication -> onPublished(publication);
+            case Summary _ -> Verdict.NOTED;
+        };
+    }
+
+    private Verdict onAssign(Assign assign) {
+        Tenure tenure = assign.tenure();
+        if (assign.term() != term
+                || tenure.generation() <= generation
+                || isEvicted(tenure.writer().id())) {
+            return Verdict.IGNORED;
+        }
+        generation = tenure.generation();
+        return Verdict.of(update(assign.bins(), status -> status.assigned(tenure)));
+    }
+
+    private Verdict onReleased(Released released) {
+        BinSet started = BinSet.of(released.bins().stream().filter(cuts::containsKey));
+        BinSet ended = update(started, status -> {
+            Tenure head = liveHead(status, released.generation());
+            return head == null || head.generation() == status.newestGeneration()
+                    ? null
+                    : status.ended(head.writer().id(), head::equals);
+        });
+        setCuts(released.bins(), released.cuts(), ended);
+        return Verdict.of(ended);
+    }
+
+    private Verdict onScanned(Scanned scanned) {
+        BinSet started = BinSet.of(scanned.bins().stream()
+                .filter(bin -> !cuts.containsKey(bin) && liveHead(bins[bin], scanned.generation()) != null));
+        setCuts(scanned.bins(), scanned.cuts(), started);
+        return Verdict.of(started);
+    }
+
+    private void setCuts(BinSet named, List<Cut> theirCuts, BinSet valid) {
+        int[] numbers = named.toArray();
+        for (int i = 0; i < numbers.length; i++) {
+            if (valid.contains(numbers[i])) {
+                cuts.put(numbers[i], theirCuts.get(i));
+            }
+        }
+    }
+
+    private Verdict onEvicted(Evicted eviction) {
+        long writer = eviction.writer();
+        if ((eviction.term() != term && eviction.term() != LedgerRecord.NO_TERM) || !evicted.add(writer)) {
+            return Verdict.IGNORED;
+        }
+        unfenced.add(writer);
+        published.remove(writer);
+        return new Verdict(
+                true, update(all(), status -> status.pins().containsKey(writer) ? status.unpinned(writer) : null));
+    }
+
+    private Verdict onFenced(Fenced fenced) {
+        long writer = fenced.writer();
+        if (!unfenced.remove(writer)) {
+            return Verdict.IGNORED;
+        }
+        List<Long> before = fenceOffsets;
+        fenceOffsets = IntStream.range(0, before.size())
+                .mapToObj(sink -> Math.max(before.get(sink), fenced.offsets().get(sink)))
+                .toList();
+        for (int bin = 0; bin < bins.length; bin++) {
+            Tenure head = bins[bin].head();
+            if (head != null && head.writer().id() == writer) {
+                cuts.remove(bin);
+            }
+        }
+        Predicate<Tenure> its = tenure -> tenure.writer().id() == writer;
+        return new Verdict(true, update(all(), status -> status.hasTenure(writer) ? status.ended(writer, its) : null));
+    }
+
+    private Verdict onPublished(Published publication) {
+        Checkpoint checkpoint = publication.checkpoint();
+        CheckpointId id = checkpoint.id();
+        if (isEvicted(id.writer()) || id.sequence() <= published.getOrDefault(id.writer(), 0L)) {
+            return Verdict.IGNORED;
+        }
+        published.put(id.writer(), id.sequence());
+        BinSet valid = BinSet.EMPTY;
+        for (Part part : publication.parts()) {
+            BinSet started = BinSet.of(part.bins().stream().filter(cuts::containsKey));
+            valid = valid.union(update(started, status -> {
+                boolean counts = liveHead(status, part.generation()) != null
+                        && checkpoint.offset() >= status.current().offset()
+                        && status.keeps(part.base());
+                return counts ? status.published(checkpoint, part.base()) : null;
+            }));
+        }
+        return Verdict.of(valid);
+    }
+
+    /// The head tenure, if it is of this generation and its writer still has rights.
+    private @Nullable Tenure liveHead(BinStatus status, int wanted) {
+        Tenure head = status.head();
+        return head != null
+                        && head.generation() == wanted
+                        && !isEvicted(head.writer().id())
+                ? head
+                : null;
+    }
+
+    /// Applies `change` once to each distinct status among the bins, and returns those for which it gave a new one.
+    private BinSet update(BinSet which, Function<BinStatus, @Nullable BinStatus> change) {
+        IdentityHashMap<BinStatus, Optional<BinStatus>> results = new IdentityHashMap<>();
+        Map<BinStatus, BinStatus> shared = new HashMap<>();
+        IntStream.Builder changed = IntStream.builder();
+        for (int bin : which.toArray()) {
+            Optional<BinStatus> next = results.computeIfAbsent(
+                    bins[bin],
+                    old -> Optional.ofNullable(change.apply(old)).map(s -> shared.computeIfAbsent(s, t -> t)));
+            if (next.isPresent()) {
+                bins[bin] = next.get();
+                changed.add(bin);
+            }
+        }
+        return BinSet.of(changed.build());
+    }
+
+    public BinSet all() {
+        return BinSet.range(0, bins.length);
+    }
+
+    public BinStatus status(int bin) {
+        return bins[bin];
+    }
+
+    /// Where the bin's head tenure starts, or null if its writer has to scan the sinks first.
+    public @Nullable Cut cut(int bin) {
+        return cuts.get(bin);
+    }
+
+    public Checkpoint origin() {
+        return origin;
+    }
+
+    public long term() {
+        return term;
+    }
+
+    /// The highest generation that has been assigned in the lane.
+    public int generation() {
+        return generation;
+    }
+
+    public boolean isEvicted(long writer) {
+        return evicted.contains(writer);
+    }
+
+    /// The evicted writers that have yet to be fenced.
+    public List<Long> unfenced() {
+        return List.copyOf(unfenced);
+    }
+
+    /// For each sink, the offset of the latest fence. A scan reads at least this far.
+    public List<Long> fenceOffsets() {
+        return fenceOffsets;
+    }
+
+    /// The bins, grouped by status.
+    public List<Group> groups() {
+        Map<BinStatus, IntStream.Builder> groups = new LinkedHashMap<>();
+        IdentityHashMap<BinStatus, IntStream.Builder> seen = new IdentityHashMap<>();
+        for (int bin = 0; bin < bins.length; bin++) {
+            seen.computeIfAbsent(bins[bin], status -> groups.computeIfAbsent(status, _ -> IntStream.builder()))
+                    .add(bin);
+        }
+        return groups.entrySet().stream()
+                .map(group -> new Group(BinSet.of(group.getValue().build()), group.getKey()))
+                .toList();
+    }
+
+    /// What the store must keep for this lane.
+    public Retained retained() {
+        Map<CheckpointId, BinSet> live = new LinkedHashMap<>();
+        for (Group group : groups()) {
+            group.status().kept().forEach(kept -> live.merge(kept.id(), group.bins(), BinSet::union));
+        }
+        live.remove(CheckpointId.ORIGIN);
+        return new Retained(live, Map.copyOf(published), Set.copyOf(evicted));
+    }
+
+    /// The first offset of the lane that any kept checkpoint replays.
+    public long neededOffset() {
+        return groups().stream()
+                .flatMap(group -> group.status().kept().stream())
+                .mapToLong(Checkpoint::offset)
+                .min()
+                .orElseThrow();
+    }
+
+    public Snapshot snapshot() {
+        return new Snapshot(
+                term,
+                generation,
+                groups(),
+                new TreeMap<>(cuts),
+                List.copyOf(evicted),
+                unfenced(),
+                fenceOffsets,
+                new TreeMap<>(published));
+    }
+
+    /// Jumps from the initial state to a summary's.
+    void load(Snapshot snapshot) {
+        term = snapshot.term();
+        generation = snapshot.generation();
+        snapshot.groups().forEach(group -> group.bins().stream().forEach(bin -> bins[bin] = group.status()));
+        cuts.clear();
+        cuts.putAll(snapshot.cuts());
+        evicted.addAll(snapshot.evicted());
+        unfenced.addAll(snapshot.unfenced());
+        fenceOffsets = snapshot.fenceOffsets();
+        published.putAll(snapshot.published());
+    }
+}

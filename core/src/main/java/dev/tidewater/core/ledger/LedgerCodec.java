@@ -1,0 +1,62 @@
+package dev.tidewater.core.ledger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.Json;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
+/// The stored form of ledger records: the key is the format's version, and the value is JSON, gzipped if large.
+public final class LedgerCodec {
+    private static final String PLAIN = "1";
+    private static final String GZIPPED = "1z";
+    private static final int GZIP_FROM_BYTES = 64 << 10;
+
+    private LedgerCodec() {}
+
+    public static void append(Appender ledger, Object record) {
+        byte[] json = Json.write(record);
+        boolean large = json.length >= GZIP_FROM_BYTES;
+        ledger.append(Slice.of((large ? GZIPPED : PLAIN).getBytes(UTF_8)), Slice.of(large ? gzip(json) : json));
+    }
+
+    public static <T> T decode(byte[] key, byte[] value, Class<T> type) {
+        String format = new String(key, UTF_8);
+        return switch (format) {
+            case PLAIN -> Json.read(value, type);
+            case GZIPPED -> Json.read(gunzip(value), type);
+            default -> throw new IllegalStateException("ledger format '" + format + "' needs a newer Tidewater");
+        };
+    }
+
+    public static <T> T decode(LogRecord record, Class<T> type) {
+        return decode(record.key().toArray(), record.value().toArray(), type);
+    }
+
+    private static byte[] gzip(byte[] plain) {
+        ByteArrayOutputStream packed = new ByteArrayOutputStream();
+        try (OutputStream out = new GZIPOutputStream(packed)) {
+            out.write(plain);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return packed.toByteArray();
+    }
+
+    private static byte[] gunzip(byte[] packed) {
+        try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(packed))) {
+            return in.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package dev.tidewater.core.ledger;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.state.CheckpointId;
+import java.util.List;
+
+/// A record of a lane's ledger. Being there proves nothing: [LaneLedger#apply] says whether it counts.
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface LedgerRecord {
+    /// The term of a record by which a writer evicts itself.
+    long NO_TERM = 0;
+
+    /// A leader starts deciding for this lane. Records of lower terms no longer count.
+    record Term(long term) implements LedgerRecord {}
+
+    /// Has a writer load the bins and keep up with them, and pins their current checkpoints for it.
+    record Follow(long term, BinSet bins, Writer writer) implements LedgerRecord {}
+
+    /// Drops a follower, where it has no tenure.
+    record Unfollow(long term, BinSet bins, long writer) implements LedgerRecord {}
+
+    /// Commits a move or takeover, and implies [Follow]. Generations rise through the whole lane.
+    record Assign(long term, BinSet bins, Tenure tenure) implements LedgerRecord {}
+
+    /// Ends a tenure. All that it sent is acknowledged.
+    ///
+    /// @param agreedMs the time that the handoff record set, or 0 if none arrived in time; the handoff fell back
+    ///     wherever a cut's time differs from it
+    /// @param cuts one for each bin, in ascending order
+    record Released(int generation, BinSet bins, long agreedMs, List<Cut> cuts) implements LedgerRecord {}
+
+    /// Starts a tenure whose predecessor was fenced, from what its writer found in the sinks.
+    ///
+    /// @param cuts one for each bin, in ascending order
+    record Scanned(int generation, BinSet bins, List<Cut> cuts) implements LedgerRecord {}
+
+    /// Takes all rights from a writer. Its tenures last until it is fenced.
+    record Evicted(long term, long writer, String reason) implements LedgerRecord {}
+
+    /// Ends an evicted writer's tenures.
+    ///
+    /// @param offsets of its fence in each of the lane's sinks
+    record Fenced(long writer, List<Long> offsets) implements LedgerRecord {}
+
+    /// Makes a checkpoint current for the bins of its parts.
+    record Published(Checkpoint checkpoint, List<Part> parts) implements LedgerRecord {}
+
+    /// Bins of a checkpoint that share a tenure, and the checkpoint that they build on.
+    record Part(BinSet bins, int generation, CheckpointId base) {}
+
+    /// What the records before `foldsTo` add up to. It is true whoever writes it, and changes nothing.
+    record Summary(long foldsTo, LaneLedger.Snapshot snapshot) implements LedgerRecord {}
+}

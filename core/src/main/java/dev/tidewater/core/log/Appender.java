@@ -1,0 +1,17 @@
+package dev.tidewater.core.log;
+
+/// Appends to one partition under the log's producer id. The partition always holds a prefix of what was appended
+/// here, with no gap or repeat: an unknown outcome is retried with the same bytes until it is known.
+public interface Appender {
+    /// Copies a record into the next batch. It never refuses, so callers watch [#backlogBytes].
+    void append(Slice key, Slice value, Header... headers);
+
+    /// How many records have been appended.
+    long appended();
+
+    /// How many of them the log has acknowledged.
+    long acknowledged();
+
+    /// The size of the records not yet acknowledged.
+    long backlogBytes();
+}

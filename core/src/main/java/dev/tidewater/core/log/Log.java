@@ -1,0 +1,46 @@
+package dev.tidewater.core.log;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/// One thread's use of the log, under one fresh producer id. No call blocks: the adapter that drives the state
+/// machine sends and receives between its steps, and retries whatever can be retried.
+///
+/// Callers poll the futures, and attach nothing to them.
+public interface Log {
+    long producerId();
+
+    /// Opens a reader at `offset`. Readers of one partition are independent.
+    LogReader read(Partition partition, long offset, Isolation isolation);
+
+    /// The one appender for a partition.
+    Appender appender(Partition partition);
+
+    /// Sets what is asked after a connection is made and before anything is first appended over it. While the answer
+    /// is false, appends over that connection wait. Brokers forget fences, but they close idle connections sooner.
+    void confirmConnectionsWith(BooleanSupplier stillOwner);
+
+    /// An offset that the partition's replicated end has reached. A stale leader may give a low one.
+    CompletableFuture<Long> endOffset(Partition partition);
+
+    /// Stops another producer id from ever appending to a partition. The result is the offset of a marker that has
+    /// been read back from the replicated log: none of that producer's records is, or will be, after it. The future
+    /// fails only if retrying cannot help.
+    CompletableFuture<Long> fence(Partition partition, long producerId);
+
+    /// Why an appender has stopped for good, such as a fence, or null. Other appenders and all readers go on.
+    @Nullable
+    String failure();
+
+    /// For how long the oldest unanswered append or overdue fetch has waited, or 0.
+    long stalledMs();
+
+    /// Whether a reader waits for open transactions.
+    enum Isolation {
+        /// Stops before the first open transaction. For input.
+        COMMITTED,
+        /// Reads to the replicated end, whatever transactions are open. For ledgers and scans of sinks.
+        REPLICATED
+    }
+}

@@ -1,0 +1,31 @@
+package dev.tidewater.core.log;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// Reads one partition in order, prefetching a bounded amount. It shows only replicated records, and never
+/// markers or aborted records.
+public interface LogReader extends AutoCloseable {
+    /// The next record, or null if none has been fetched yet. It stays the same until [#advance].
+    ///
+    /// @throws LogGapException if the log no longer holds what comes next
+    @Nullable
+    LogRecord peek();
+
+    /// Moves past the record that [#peek] returned.
+    void advance();
+
+    /// Every record before this offset has been passed. After a null from [#peek] it is also past every marker and
+    /// aborted record that has been fetched.
+    long position();
+
+    /// Whether a fetch has been answered, and the position has reached the end that the latest answer reported.
+    boolean atEnd();
+
+    /// Shows up to `limit` fetched records, starting with the one that [#peek] gives, without passing any.
+    /// Call [#peek] again afterwards.
+    void preview(int limit, Consumer<LogRecord> visitor);
+
+    @Override
+    void close();
+}

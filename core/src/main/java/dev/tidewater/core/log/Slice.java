@@ -1,0 +1,60 @@
+package dev.tidewater.core.log;
+
+import dev.tidewater.api.ByteWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/// A reusable view of some bytes, or of Kafka's null. It is valid only until its source moves on.
+public final class Slice {
+    private static final byte[] NONE = {};
+
+    private byte[] array = NONE;
+    private int offset;
+    private int length = -1;
+
+    public static Slice of(byte @Nullable [] bytes) {
+        return bytes == null ? new Slice() : new Slice().set(bytes, 0, bytes.length);
+    }
+
+    /// A length of -1 stands for null.
+    public Slice set(byte[] newArray, int newOffset, int newLength) {
+        array = newArray;
+        offset = newOffset;
+        length = newLength;
+        return this;
+    }
+
+    /// Views all that has been written to `bytes`.
+    public Slice set(ByteWriter bytes) {
+        return set(bytes.array(), 0, bytes.length());
+    }
+
+    public boolean isNull() {
+        return length < 0;
+    }
+
+    public byte[] array() {
+        return array;
+    }
+
+    public int offset() {
+        return offset;
+    }
+
+    /// The number of bytes, or -1 for null.
+    public int length() {
+        return length;
+    }
+
+    /// A copy of the bytes, which is empty for null.
+    public byte[] toArray() {
+        return isNull() ? NONE : Arrays.copyOfRange(array, offset, offset + length);
+    }
+
+    /// Appends the bytes, if any, to `out`.
+    public void copyTo(ByteWriter out) {
+        if (length > 0) {
+            out.putBytes(array, offset, length);
+        }
+    }
+}

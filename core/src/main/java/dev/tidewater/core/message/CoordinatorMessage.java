@@ -1,0 +1,20 @@
+package dev.tidewater.core.message;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidewater.core.model.LaneId;
+import java.util.List;
+
+/// From the leading coordinator to a writer.
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface CoordinatorMessage {
+    /// Sent when it changes, and repeated about every second.
+    ///
+    /// @param lanes whose ledgers name the writer, or are about to
+    /// @param evicted the writer should retire
+    /// @param frontierIntervalMs the least time between two frontier reports
+    record Directions(long term, List<LaneId> lanes, boolean evicted, long copyBytesPerSecond, long frontierIntervalMs)
+            implements CoordinatorMessage {}
+
+    /// Asks a key's owner for its value states. It answers with [WorkerMessage.KeyState].
+    record Inspect(long request, int stage, String keyBase64) implements CoordinatorMessage {}
+}

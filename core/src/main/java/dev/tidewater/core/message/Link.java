@@ -1,0 +1,14 @@
+package dev.tidewater.core.message;
+
+import org.jspecify.annotations.Nullable;
+
+/// A writer's connections to the coordinators. No call blocks, and messages to a coordinator that is away are dropped.
+public interface Link {
+    void sendToAll(WorkerMessage message);
+
+    /// Sends to the coordinator that has sent the [CoordinatorMessage.Directions] with the highest term.
+    void sendToLeader(WorkerMessage message);
+
+    @Nullable
+    CoordinatorMessage poll();
+}

@@ -1,0 +1,74 @@
+package dev.tidewater.core.message;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Writer;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// From a writer to the coordinators.
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface WorkerMessage {
+    /// Goes to every coordinator at a steady pace, and at once when more bins are ready.
+    ///
+    /// @param leaving the process wants to stop, as soon as its bins have been moved away
+    /// @param logStalledMs see [dev.tidewater.core.log.Log#stalledMs]
+    /// @param followed its bins that other writers own, for each lane that has some
+    record Heartbeat(Writer writer, boolean leaving, long logStalledMs, List<Followed> followed, List<Problem> problems)
+            implements WorkerMessage {}
+
+    /// A follower's progress in one lane.
+    ///
+    /// @param ready the bins that are warm and level with the lane
+    /// @param missingBytes what is left to copy for the others
+    record Followed(LaneId lane, BinSet ready, long missingBytes) {}
+
+    /// Something that holds up output, checkpoints or copies, in words for an operator.
+    ///
+    /// @param lane null if it concerns the whole writer
+    /// @param bins those that cannot make progress on this writer
+    record Problem(@Nullable LaneId lane, BinSet bins, String text) {}
+
+    /// Goes to the leader every second, and covers that second.
+    ///
+    /// @param busy the share of the time that the thread spent working
+    /// @param p50Us from an event's log time until its output is acknowledged
+    /// @param lagMs how far the slowest owned bin is behind its lane's end
+    /// @param bins per-bin figures, included every few reports and after ownership changed; otherwise null
+    record Load(
+            long writer,
+            double busy,
+            double eventsPerSecond,
+            long stateBytes,
+            long p50Us,
+            long p99Us,
+            long lagMs,
+            @Nullable List<LaneLoad> bins)
+            implements WorkerMessage {}
+
+    /// Figures for a writer's own bins in a lane. The lists follow the bins' ascending order.
+    ///
+    /// @param timeMs the lane's time as the writer has it
+    /// @param busyMicros the thread's time per second that went to each bin
+    record LaneLoad(
+            LaneId lane,
+            long timeMs,
+            BinSet bins,
+            List<Float> eventsPerSecond,
+            List<Float> busyMicros,
+            List<Long> stateBytes) {}
+
+    /// Goes to the leader when something in it has changed, and in full every second.
+    record Frontiers(List<Frontier> frontiers, List<Want> wants) implements WorkerMessage {}
+
+    /// A fact: all that these bins send to stage `exchange` with a time before `timeMs` is acknowledged.
+    record Frontier(int exchange, LaneId lane, BinSet bins, long timeMs) {}
+
+    /// Stage `exchange` has a record or timer waiting for its frontier to pass `timeMs`.
+    record Want(int exchange, long timeMs) {}
+
+    /// The answer to [CoordinatorMessage.Inspect]: each value state as text, or null if the writer lacks the bin.
+    record KeyState(long request, @Nullable Map<String, String> values) implements WorkerMessage {}
+}

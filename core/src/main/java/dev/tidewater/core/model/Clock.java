@@ -1,0 +1,14 @@
+package dev.tidewater.core.model;
+
+/// Time, as the protocol sees it. It decides when to act, and never what a result is.
+public interface Clock {
+    /// Never goes back. Only differences mean anything.
+    long nowNs();
+
+    /// Since the epoch. It may step either way.
+    long wallMs();
+
+    default long nowMs() {
+        return Math.floorDiv(nowNs(), 1_000_000);
+    }
+}

@@ -1,0 +1,38 @@
+package dev.tidewater.core.model;
+
+import dev.tidewater.core.log.Partition;
+import java.util.List;
+import java.util.Map;
+
+/// What is fixed when a job is created.
+///
+/// @param lanes of each source
+/// @param bins of each source's stage, in all; rounded up to a multiple of `lanes`
+/// @param exchangeLanes of each later stage
+/// @param exchangeBins of each later stage, in all; rounded up likewise
+/// @param secret signs forwards and handoffs, so that no producer can forge them
+/// @param startOffsets for each topic that existed before the job, where the job starts in each partition
+public record JobSpec(
+        int lanes, int bins, int exchangeLanes, int exchangeBins, String secret, Map<String, List<Long>> startOffsets) {
+    public JobSpec {
+        check("", lanes, bins);
+        check("exchange ", exchangeLanes, exchangeBins);
+    }
+
+    private static void check(String kind, int lanes, int bins) {
+        if (lanes < 1 || lanes > bins || bins > BinSet.MAX_BINS) {
+            throw new IllegalArgumentException("%d %slanes and %d %sbins: need 1 <= lanes <= bins <= %d"
+                    .formatted(lanes, kind, bins, kind, BinSet.MAX_BINS));
+        }
+    }
+
+    public long startOffset(Partition partition) {
+        List<Long> offsets = startOffsets.get(partition.topic());
+        return offsets == null ? 0 : offsets.get(partition.index());
+    }
+
+    @Override
+    public String toString() {
+        return lanes + " lanes, " + bins + " bins";
+    }
+}

@@ -1,0 +1,52 @@
+package dev.tidewater.core.model;
+
+import dev.tidewater.core.log.Partition;
+import java.util.List;
+
+/// The operators between one keying and the next, with the lanes that feed them.
+///
+/// @param root the id of the source or exchange node that it starts at
+/// @param channels the rejects first, then the other sinks, then the rest
+public record Stage(int index, Kind kind, String topic, int root, int lanes, int binsPerLane, List<Channel> channels) {
+    /// The index of the rejects among the channels.
+    public static final int REJECTS = 0;
+    /// The bin of each lane that, besides its keys, handles keyless records and forwards.
+    public static final int HOUSEKEEPING_BIN = 0;
+
+    /// What a stage's lanes are.
+    public enum Kind {
+        /// A topic that producers write to. Its time is the log's.
+        SOURCE,
+        /// A topic that earlier stages write to. Its time comes from frontier records.
+        EXCHANGE,
+        /// Somebody else's topic, which is never written to. Every record is forwarded.
+        BRIDGE
+    }
+
+    public Partition partition(int lane) {
+        return new Partition(topic, lane);
+    }
+
+    /// The partitions that a lane's bins write exactly once, in the order of the channels.
+    public List<Partition> sinks(int lane) {
+        return channels.stream()
+                .filter(Channel.Sink.class::isInstance)
+                .map(channel -> new Partition(((Channel.Sink) channel).topic(), lane))
+                .toList();
+    }
+
+    /// The lane that Kafka's Java client picks for a key with this [KeyHash].
+    public int laneOf(int keyHash) {
+        return (keyHash & Integer.MAX_VALUE) % lanes;
+    }
+
+    /// The bin within its lane of a key with this [KeyHash]. Each bin is a range of hashes.
+    public int binOf(int keyHash) {
+        return (int) (((long) (keyHash & Integer.MAX_VALUE) * binsPerLane) >>> 31);
+    }
+
+    /// The number by which users know a bin, unique within the stage.
+    public int binNumber(int lane, int bin) {
+        return lane * binsPerLane + bin;
+    }
+}

@@ -1,0 +1,41 @@
+package dev.tidewater.core.state;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.Slice;
+import org.jspecify.annotations.Nullable;
+
+/// One bin's cells: a map from bytes to bytes, which may be larger than memory. No call waits for I/O.
+public interface BinState extends AutoCloseable {
+    /// The outcome of a read.
+    enum Lookup {
+        FOUND,
+        ABSENT,
+        /// The answer is being fetched. Ask again later; many cells can be on their way at once.
+        COLD
+    }
+
+    /// Reads a cell, and appends its value to `into` if it is found.
+    Lookup get(Slice cell, ByteWriter into);
+
+    void put(Slice cell, Slice value);
+
+    void remove(Slice cell);
+
+    /// About how many bytes a move would have to copy.
+    long sizeBytes();
+
+    /// How many of those are not yet on this worker.
+    long missingBytes();
+
+    /// Whether all of the bin is on this worker, and as much of it in memory as is worth loading.
+    boolean isWarm();
+
+    /// Why this copy can no longer be trusted, such as a file that is corrupt or gone, or null. Reads that need the
+    /// damaged part stay [Lookup#COLD], and the bin has to be restored again.
+    @Nullable
+    String damage();
+
+    /// Frees the bin's memory. A checkpoint that has captured the bin still completes.
+    @Override
+    void close();
+}

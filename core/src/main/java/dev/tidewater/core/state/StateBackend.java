@@ -1,0 +1,57 @@
+package dev.tidewater.core.state;
+
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/// One writer's state. It is called from one thread and never blocks it. Callers poll the futures, and attach
+/// nothing to them.
+public interface StateBackend {
+    /// How soon a restored bin's files are needed.
+    enum Urgency {
+        /// The bin has an owner elsewhere. Its files are copied within the rate limit.
+        PACED,
+        /// The bin's output is waiting. Its files are copied at once, the newest first.
+        NOW
+    }
+
+    /// A bin to checkpoint. `extra` is stored beside its cells, and may be called on another thread.
+    record Capture(int bin, BinState state, Supplier<byte[]> extra) {}
+
+    /// A bin as a checkpoint holds it.
+    record Restored(int bin, BinState state, ByteBuffer extra) {}
+
+    BinState empty(LaneId lane, int bin);
+
+    /// Opens bins as a checkpoint holds them, in ascending order. It completes as soon as reads can be served, if
+    /// need be from the store, and copying goes on afterwards. It waits while the store is away, and fails with
+    /// [DamagedCheckpointException] if the checkpoint is corrupt or gone. Cancelling it frees what it had opened.
+    CompletableFuture<List<Restored>> restore(LaneId lane, CheckpointId from, BinSet bins, Urgency urgency);
+
+    /// Raises the urgency of a restored bin to [Urgency#NOW].
+    void hurry(BinState state);
+
+    /// Captures the bins as they are now, and completes when their files and manifest are durable in the store. It
+    /// waits while the store is away. A lane has at most one checkpoint under way.
+    ///
+    /// For each bin, the manifest names only files that were written for this `id`, and files that the bin's base
+    /// names for it. The base is the checkpoint that last captured the bin, or else the one it was restored from.
+    CompletableFuture<Void> checkpoint(LaneId lane, CheckpointId id, List<Capture> bins);
+
+    /// Limits paced copying.
+    void setCopyRate(long bytesPerSecond);
+
+    /// Takes in finished I/O and does a slice of upkeep, well under a millisecond. Returns whether it did anything.
+    boolean doWork();
+
+    /// Whether input has to wait until changed cells have been written out.
+    boolean isFull();
+
+    /// What currently keeps the backend from working, such as a full disk or an absent store, or null.
+    @Nullable
+    String trouble();
+}

@@ -1,0 +1,84 @@
+package dev.tidewater.core.wire;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.Slice;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Objects;
+
+/// Reads what a [ByteWriter] wrote. Reading past the end throws [IndexOutOfBoundsException].
+public final class ByteReader {
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    private byte[] array = {};
+    private int at;
+    private int end;
+
+    public ByteReader reset(byte[] bytes, int offset, int length) {
+        array = bytes;
+        at = offset;
+        end = offset + Math.max(length, 0);
+        return this;
+    }
+
+    public ByteReader reset(Slice bytes) {
+        return reset(bytes.array(), bytes.offset(), bytes.length());
+    }
+
+    /// Appends bytes, or null, in the form that [#getSized] reads.
+    public static void putSized(ByteWriter out, Slice bytes) {
+        out.putVarint(bytes.length() + 1L);
+        bytes.copyTo(out);
+    }
+
+    public int getByte() {
+        return array[take(1)] & 0xff;
+    }
+
+    public int getInt() {
+        return (int) INT.get(array, take(Integer.BYTES));
+    }
+
+    public long getLong() {
+        return (long) LONG.get(array, take(Long.BYTES));
+    }
+
+    public long getVarint() {
+        long value = 0;
+        for (int shift = 0; ; shift += 7) {
+            int next = getByte();
+            value |= (long) (next & 0x7f) << shift;
+            if (next < 0x80) {
+                return value;
+            }
+        }
+    }
+
+    /// Points `into` at the next `length` bytes.
+    public Slice getBytes(int length, Slice into) {
+        return into.set(array, take(length), length);
+    }
+
+    /// Points `into` at what [#putSized] wrote.
+    public Slice getSized(Slice into) {
+        int length = (int) getVarint() - 1;
+        return length == -1 ? into.set(array, at, -1) : getBytes(length, into);
+    }
+
+    /// The offset in the array of the next byte.
+    public int position() {
+        return at;
+    }
+
+    public int remaining() {
+        return end - at;
+    }
+
+    private int take(int count) {
+        int start = Objects.checkFromIndexSize(at, count, end);
+        at = start + count;
+        return start;
+    }
+}

@@ -1,0 +1,72 @@
+package dev.tidewater.core.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Header;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+
+/// A record of Tidewater's own in a lane. It has no key and a header named [#HEADER]. Its value is null for a
+/// tick, and otherwise a byte for its kind and version, its fields, and a signature.
+public sealed interface Control {
+    String HEADER = "tidewater.control";
+
+    /// Only moves a source lane's time on.
+    record Tick() implements Control {}
+
+    /// Every record with a time before `timeMs` is earlier in this exchange lane.
+    record Frontier(long timeMs) implements Control {
+        private static final int KIND = 1;
+    }
+
+    /// The tenure of this generation ends, for these bins, at `timeMs` or, if that is [Tenure#AT_ONCE], at the
+    /// frontier where the record lands. It has no effect without a valid assignment in the ledger.
+    record Handoff(BinSet bins, int generation, long timeMs) implements Control {
+        private static final int KIND = 2;
+    }
+
+    default void appendTo(Appender appender, Signer signer, LaneId lane) {
+        ByteWriter out = new ByteWriter();
+        switch (this) {
+            case Tick _ -> {}
+            case Frontier(long timeMs) -> {
+                out.putByte(Frontier.KIND);
+                out.putVarint(timeMs);
+            }
+            case Handoff(BinSet bins, int generation, long timeMs) -> {
+                out.putByte(Handoff.KIND);
+                out.putVarint(timeMs);
+                out.putVarint(generation);
+                ByteReader.putSized(out, Slice.of(bins.toString().getBytes(UTF_8)));
+            }
+        }
+        Slice none = new Slice();
+        if (out.length() > 0) {
+            signer.sign(out, lane, none, none);
+        }
+        appender.append(
+                none, out.length() > 0 ? new Slice().set(out) : none, new Header(HEADER, Slice.of(new byte[0])));
+    }
+
+    /// Reads a control record's value. Whatever Tidewater did not sign for this lane is a tick.
+    static Control read(Slice value, Signer signer, LaneId lane) {
+        Slice none = new Slice();
+        if (!signer.verify(value, lane, none, none)) {
+            return new Tick();
+        }
+        ByteReader in = new ByteReader().reset(value);
+        int kind = in.getByte();
+        long timeMs = in.getVarint();
+        return switch (kind) {
+            case Frontier.KIND -> new Frontier(timeMs);
+            case Handoff.KIND -> {
+                int generation = (int) in.getVarint();
+                yield new Handoff(BinSet.parse(new String(in.getSized(none).toArray(), UTF_8)), generation, timeMs);
+            }
+            default -> throw new IllegalStateException("a control record in lane " + lane + " needs a newer Tidewater");
+        };
+    }
+}

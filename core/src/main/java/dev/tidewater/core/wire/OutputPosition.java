@@ -1,0 +1,36 @@
+package dev.tidewater.core.wire;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.Slice;
+
+/// The header of every sink record: a version byte, then each field as an unsigned varint.
+///
+/// @param bin see [Stage#binNumber]
+/// @param ordinal how many records the bin had produced for this sink before
+/// @param timeMs the logical time of the event or timer that caused it
+public record OutputPosition(int stage, int bin, int generation, long ordinal, long timeMs) {
+    public static final String HEADER = "tw";
+    /// The header of a reject that says what was wrong, in UTF-8.
+    public static final String REASON_HEADER = "tidewater.reason";
+
+    private static final int VERSION = 1;
+
+    public static void write(ByteWriter out, int stage, int bin, int generation, long ordinal, long timeMs) {
+        out.putByte(VERSION);
+        out.putVarint(stage);
+        out.putVarint(bin);
+        out.putVarint(generation);
+        out.putVarint(ordinal);
+        out.putVarint(timeMs);
+    }
+
+    public static OutputPosition read(Slice header) {
+        ByteReader in = new ByteReader().reset(header);
+        int version = in.getByte();
+        if (version != VERSION) {
+            throw new IllegalStateException("output header version " + version + " needs a newer Tidewater");
+        }
+        return new OutputPosition(
+                (int) in.getVarint(), (int) in.getVarint(), (int) in.getVarint(), in.getVarint(), in.getVarint());
+    }
+}
