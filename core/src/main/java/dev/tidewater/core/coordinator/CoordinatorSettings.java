@@ -1,0 +1,36 @@
+package dev.tidewater.core.coordinator;
+
+import dev.tidewater.core.plan.PaceLimits;
+
+/// A coordinator's timing and limits.
+///
+/// @param expectedWorkers how many workers a job that is not running waits for before it places bins; it also waits
+///     for as many as owned bins when it stopped
+/// @param placementWaitMs the longest that it waits for them, from when the first is heard
+/// @param standbys how many followers each bin has on other workers
+/// @param silenceMs for how long a writer may be unheard before it is evicted
+/// @param leaderTimeoutMs for how long the leader's pulse may be missing before another coordinator claims a term
+public record CoordinatorSettings(
+        int expectedWorkers,
+        long placementWaitMs,
+        int standbys,
+        long silenceMs,
+        long leaderTimeoutMs,
+        PaceLimits pace) {
+    public static final CoordinatorSettings DEFAULT =
+            new CoordinatorSettings(1, 15_000, 0, 1_500, 2_000, PaceLimits.DEFAULT);
+
+    public CoordinatorSettings {
+        if (expectedWorkers < 0 || standbys < 0) {
+            throw new IllegalArgumentException("the numbers of expected workers and of standbys cannot be negative");
+        }
+    }
+
+    public CoordinatorSettings withExpectedWorkers(int workers) {
+        return new CoordinatorSettings(workers, placementWaitMs, standbys, silenceMs, leaderTimeoutMs, pace);
+    }
+
+    public CoordinatorSettings withStandbys(int followers) {
+        return new CoordinatorSettings(expectedWorkers, placementWaitMs, followers, silenceMs, leaderTimeoutMs, pace);
+    }
+}

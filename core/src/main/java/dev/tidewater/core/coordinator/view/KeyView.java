@@ -1,0 +1,18 @@
+package dev.tidewater.core.coordinator.view;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// Where a key lives.
+///
+/// @param bin its number within the stage
+/// @param worker null while the bin has no owner
+/// @param generation of the owner's tenure, or 0
+/// @param values each value state as text, or null if the owner did not answer
+public record KeyView(
+        int stage,
+        int lane,
+        int bin,
+        @Nullable String worker,
+        int generation,
+        @Nullable Map<String, String> values) {}

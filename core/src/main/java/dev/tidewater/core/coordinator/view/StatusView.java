@@ -1,0 +1,55 @@
+package dev.tidewater.core.coordinator.view;
+
+import java.util.List;
+
+/// The cluster at a glance.
+///
+/// @param running whether every bin has a living owner that has started
+/// @param bins of all stages
+/// @param binsWaiting how many of them have no such owner
+/// @param movesPending the steps of applied plans that have neither completed nor rolled back
+/// @param handoffs how many steps have completed since the job was created
+/// @param handoffsFellBack how many of them did not cut at the agreed time
+/// @param problems in words for an operator
+public record StatusView(
+        String job,
+        String leader,
+        long term,
+        boolean running,
+        int bins,
+        int binsWaiting,
+        List<WorkerView> workers,
+        int movesPending,
+        long handoffs,
+        long handoffsFellBack,
+        boolean autopilot,
+        List<ExchangeView> exchanges,
+        List<String> problems) {
+    /// One worker, over all its threads. A drain is done when `bins` is 0.
+    ///
+    /// @param bins those that it owns, until it has released them
+    /// @param followedBins those that it holds as a standby or for a move
+    /// @param busy the mean share of the time that its threads work
+    /// @param p50Us of its slowest thread, as are `p99Us` and `lagMs`
+    /// @param copyBytesPerSecond how fast pacing lets it copy
+    public record WorkerView(
+            String name,
+            boolean alive,
+            int bins,
+            long stateBytes,
+            double eventsPerSecond,
+            int threads,
+            int followedBins,
+            double busy,
+            long p50Us,
+            long p99Us,
+            long lagMs,
+            boolean draining,
+            boolean leaving,
+            long copyBytesPerSecond) {}
+
+    /// How far a later stage's time has got.
+    ///
+    /// @param frontierMs 0 until every bin that feeds it has reported
+    public record ExchangeView(int stage, String topic, long frontierMs) {}
+}

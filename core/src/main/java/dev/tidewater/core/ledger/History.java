@@ -1,0 +1,142 @@
+package dev.tidewater.core.ledger;
+
+import dev.tidewater.core.ledger.LedgerRecord.Assign;
+import dev.tidewater.core.ledger.LedgerRecord.Fenced;
+import dev.tidewater.core.ledger.LedgerRecord.Released;
+import dev.tidewater.core.ledger.LedgerRecord.Scanned;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Every tenure that has started in one lane, from its whole ledger. A bin's tenures tile its time.
+public final class History {
+    /// How a tenure ended.
+    public enum Ending {
+        RELEASED,
+        FENCED
+    }
+
+    /// One started tenure of one bin.
+    ///
+    /// @param bin its number within the stage
+    /// @param fromMs where the tenure before it ended, or 0
+    /// @param toMs never below `fromMs`; null while it lasts and, after a fence, until its successor has scanned
+    /// @param ending null while it lasts
+    /// @param plannedMs the time at which it was to start, or [Tenure#AT_ONCE]
+    /// @param agreedMs if released, the time that the handoff record set, or 0 if none arrived in time
+    /// @param fellBack whether it was released at another time than the agreed one
+    /// @param fromOrdinals for each channel, the first record that it had to send
+    /// @param toOrdinals the same for its successor; null while `toMs` is
+    public record Span(
+            int stage,
+            int bin,
+            int generation,
+            String worker,
+            long fromMs,
+            @Nullable Long toMs,
+            int lane,
+            long writer,
+            @Nullable Ending ending,
+            long plannedMs,
+            long agreedMs,
+            boolean fellBack,
+            List<Long> fromOrdinals,
+            @Nullable List<Long> toOrdinals) {
+        private Span ended(Ending how, long agreed, @Nullable Cut cut) {
+            return new Span(
+                    stage,
+                    bin,
+                    generation,
+                    worker,
+                    fromMs,
+                    cut == null ? null : Math.max(fromMs, cut.timeMs()),
+                    lane,
+                    writer,
+                    how,
+                    plannedMs,
+                    agreed,
+                    how == Ending.RELEASED && cut != null && cut.timeMs() != agreed,
+                    fromOrdinals,
+                    cut == null ? null : cut.ordinals());
+        }
+    }
+
+    private final Stage stage;
+    private final int lane;
+    private final LaneLedger ledger;
+    private final List<List<Span>> spans;
+
+    public History(Layout layout, LaneId lane) {
+        this.stage = layout.stage(lane.stage());
+        this.lane = lane.index();
+        this.ledger = new LaneLedger(layout, lane);
+        this.spans = Stream.<List<Span>>generate(ArrayList::new)
+                .limit(stage.binsPerLane())
+                .toList();
+    }
+
+    /// Takes in the next record, starting with the one at offset 0.
+    public void apply(LedgerRecord record) {
+        for (int bin : ledger.apply(record).bins().toArray()) {
+            List<Span> own = spans.get(bin);
+            Span last = own.isEmpty() ? null : own.getLast();
+            if (last != null && last.toMs() == null) {
+                own.set(own.size() - 1, after(record, last, ledger.cut(bin)));
+            }
+            if (record instanceof Assign || record instanceof Released || record instanceof Scanned) {
+                startHead(bin, own);
+            }
+        }
+    }
+
+    private static Span after(LedgerRecord record, Span open, @Nullable Cut cut) {
+        return switch (record) {
+            case Released released -> open.ended(Ending.RELEASED, released.agreedMs(), cut);
+            case Fenced fenced when fenced.writer() == open.writer() -> open.ended(Ending.FENCED, 0, null);
+            case Scanned _ -> open.ended(Ending.FENCED, 0, cut);
+            default -> open;
+        };
+    }
+
+    private void startHead(int bin, List<Span> own) {
+        Tenure head = ledger.status(bin).head();
+        Cut cut = ledger.cut(bin);
+        Long fromMs = own.isEmpty() ? Long.valueOf(0) : own.getLast().toMs();
+        if (head != null && cut != null && fromMs != null) {
+            own.add(new Span(
+                    stage.index(),
+                    stage.binNumber(lane, bin),
+                    head.generation(),
+                    head.writer().worker(),
+                    fromMs,
+                    null,
+                    lane,
+                    head.writer().id(),
+                    null,
+                    head.plannedMs(),
+                    0,
+                    false,
+                    cut.ordinals(),
+                    null));
+        }
+    }
+
+    /// The tenures of one bin, numbered within the lane, oldest first.
+    public List<Span> tenures(int bin) {
+        return List.copyOf(spans.get(bin));
+    }
+
+    /// All tenures, by bin and then oldest first.
+    public List<Span> tenures() {
+        return spans.stream().flatMap(List::stream).toList();
+    }
+
+    /// What the records so far add up to.
+    public LaneLedger ledger() {
+        return ledger;
+    }
+}

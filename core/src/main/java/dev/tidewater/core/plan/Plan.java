@@ -1,0 +1,49 @@
+package dev.tidewater.core.plan;
+
+import java.util.List;
+
+/// Steps that were planned together, most urgent first.
+///
+/// @param subject the workers that it empties or fills, in words
+/// @param plannedMs the logical time of every step's handoff, or 0 for as soon as each is ready
+/// @param loads of the workers that it changes
+public record Plan(
+        Kind kind, String subject, long createdMs, long plannedMs, List<Step> steps, List<LoadChange> loads) {
+    /// What a plan is for.
+    public enum Kind {
+        REBALANCE,
+        AUTOPILOT,
+        /// Empties a worker that an operator has drained.
+        DRAIN,
+        /// Empties a worker that wants to stop.
+        LEAVE,
+        /// Takes bins from a worker on which they cannot make progress.
+        RELIEF,
+        /// Moves the bins that an operator has named.
+        MOVE
+    }
+
+    /// Where a plan is in its life.
+    public enum State {
+        /// A dry run, which is stored nowhere.
+        PREVIEW,
+        /// Stored, and waiting to be applied.
+        SAVED,
+        /// Applied, though its start time may be yet to come.
+        RUNNING,
+        /// Starts no further steps.
+        PAUSED,
+        /// Rolls back each step that has not been assigned.
+        CANCELLED,
+        /// Every step has completed or rolled back.
+        FINISHED
+    }
+
+    /// What a worker holds.
+    ///
+    /// @param busy the share of its threads' time that the bins take
+    public record Load(int bins, long stateBytes, double busy) {}
+
+    /// What a plan is expected to do to a worker.
+    public record LoadChange(String worker, Load before, Load after) {}
+}
