@@ -10,19 +10,35 @@ import java.util.function.IntFunction;
 /// Collects a job's operators.
 public final class Flow {
     private final List<Node> nodes = new ArrayList<>();
+    private final String jobName;
 
-    private Flow() {}
+    private Flow(String jobName) {
+        this.jobName = jobName;
+    }
 
     /// Runs a job's definition and returns its operators.
+    ///
+    /// @throws IllegalArgumentException if a parameter is unknown or malformed, or if the job could not run
     public static Graph graphOf(Job job, Map<String, String> params) {
-        Flow flow = new Flow();
-        job.define(flow, new Params(params));
-        return new Graph(job.name(), List.copyOf(flow.nodes));
+        Flow flow = new Flow(job.name());
+        Params given = new Params(params);
+        job.define(flow, given);
+        given.refuseUnread();
+        Graph graph = new Graph(job.name(), List.copyOf(flow.nodes));
+        GraphRules.check(graph);
+        return graph;
     }
 
     /// Reads a topic that Tidewater creates, keyed by each record's own key.
     public <K, V> KeyedStream<K, V> source(String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
         return add(id -> new Node.Source(id, topic, null, erase(keyCodec), erase(valueCodec)));
+    }
+
+    /// Reads `existingTopic`, whatever its partitioner, and never writes to it. Each record is copied to a topic
+    /// that Tidewater creates, `JOB.bridge.EXISTING_TOPIC`, and takes the time of that copy.
+    public <K, V> KeyedStream<K, V> bridge(String existingTopic, Codec<K> keyCodec, Codec<V> valueCodec) {
+        String copy = jobName + ".bridge." + existingTopic;
+        return add(id -> new Node.Source(id, copy, existingTopic, erase(keyCodec), erase(valueCodec)));
     }
 
     <K, V> KeyedStream<K, V> add(IntFunction<Node> withId) {

@@ -38,6 +38,11 @@ public final class KeyedStream<K, V> {
         return flow.add(id -> new Node.Keyed(id, node, name, erase(function)));
     }
 
+    /// Adds up each key's values by window, and gives each window's total when it closes.
+    public <A> KeyedStream<K, Windowed<A>> window(String name, Windows<V> windows, Aggregate<V, A> aggregate) {
+        return process(name, new FixedWindowing<>(windows, aggregate));
+    }
+
     /// Sends each value to a new key, in a stage called `name`.
     public <N> KeyedStream<N, V> keyBy(String name, Function<V, N> key, Codec<N> keyCodec, Codec<V> valueCodec) {
         List<Node.Feed> feeds = List.of(new Node.Feed(node, erase(key)));

@@ -1,0 +1,72 @@
+package dev.tidewater.api;
+
+import com.google.protobuf.Message;
+import java.util.List;
+import java.util.function.Function;
+
+/// Ready-made codecs. Each refuses input that is malformed or has bytes left over.
+public final class Codecs {
+    private Codecs() {}
+
+    /// Strict UTF-8.
+    public static Codec<String> strings() {
+        return PlainCodecs.STRINGS;
+    }
+
+    /// Eight bytes, big-endian, as Kafka's `LongSerializer` writes.
+    public static Codec<Long> longs() {
+        return PlainCodecs.LONGS;
+    }
+
+    /// Four bytes, big-endian, as Kafka's `IntegerSerializer` writes.
+    public static Codec<Integer> ints() {
+        return PlainCodecs.INTS;
+    }
+
+    /// The bytes as they are.
+    public static Codec<byte[]> bytes() {
+        return PlainCodecs.BYTES;
+    }
+
+    /// A list, which is the caller's own to change once decoded.
+    public static <T> Codec<List<T>> listOf(Codec<T> element) {
+        return new ListCodec<>(element);
+    }
+
+    /// Messages of the same type as `prototype`, such as `Telemetry.getDefaultInstance()`.
+    public static <T extends Message> Codec<T> protobuf(T prototype) {
+        return new ProtobufCodec<>(prototype);
+    }
+
+    /// Stores a `T` as an `S`. Its type is that of `stored`.
+    public static <S, T> Codec<T> mapped(Codec<S> stored, Function<S, T> fromStored, Function<T, S> toStored) {
+        return new Codec<>() {
+            @Override
+            public String type() {
+                return stored.type();
+            }
+
+            @Override
+            public void encode(T value, ByteWriter out) {
+                stored.encode(toStored.apply(value), out);
+            }
+
+            @Override
+            public T decode(byte[] bytes, int offset, int length) {
+                return fromStored.apply(stored.decode(bytes, offset, length));
+            }
+        };
+    }
+
+    /// Encodes one value on its own.
+    public static <T> byte[] encode(Codec<T> codec, T value) {
+        ByteWriter out = new ByteWriter();
+        codec.encode(value, out);
+        return out.toArray();
+    }
+
+    /// Decodes a whole array.
+    public static <T> T decode(Codec<T> codec, byte[] bytes) {
+        return codec.decode(bytes, 0, bytes.length);
+    }
+}

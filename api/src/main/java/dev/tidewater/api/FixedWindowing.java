@@ -1,0 +1,52 @@
+package dev.tidewater.api;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+
+/// Tumbling and sliding windows. An open window is one entry and one timer, both named by the window's start.
+final class FixedWindowing<K, V, A> implements KeyedFunction<K, V, Windowed<A>> {
+    private final Windows<V> windows;
+    private final Aggregate<V, A> aggregate;
+    private final MapState<Long, A> open;
+
+    FixedWindowing(Windows<V> windows, Aggregate<V, A> aggregate) {
+        this.windows = windows;
+        this.aggregate = aggregate;
+        this.open = new MapState<>("windows-" + windows.shape(), Codecs.longs(), aggregate.codec());
+    }
+
+    @Override
+    public List<State> states() {
+        return List.of(open);
+    }
+
+    @Override
+    public void onEvent(V value, Context<K, Windowed<A>> context) {
+        long timeMs = windows.timeOf(value, context.timeMs());
+        long startMs = Math.subtractExact(timeMs, Math.floorMod(timeMs, windows.slideMs));
+        for (;
+                Math.addExact(startMs, windows.sizeMs) > timeMs;
+                startMs = Math.subtractExact(startMs, windows.slideMs)) {
+            add(value, startMs, context);
+        }
+    }
+
+    private void add(V value, long startMs, Context<K, Windowed<A>> context) {
+        Long entry = startMs;
+        A total = context.get(open, entry);
+        if (total == null) {
+            context.setTimer(windows.closing.timeMs(startMs, startMs + windows.sizeMs, context.timeMs()), startMs);
+            context.put(open, entry, aggregate.first().apply(value));
+        } else {
+            context.put(open, entry, aggregate.add().apply(total, value));
+        }
+    }
+
+    @Override
+    public void onTimer(long startMs, Context<K, Windowed<A>> context) {
+        A total = requireNonNull(context.get(open, startMs));
+        context.remove(open, startMs);
+        context.emit(new Windowed<>(startMs, startMs + windows.sizeMs, context.timeMs(), total));
+    }
+}

@@ -1,0 +1,94 @@
+package dev.tidewater.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
+
+/// Codecs for text, numbers and bytes.
+final class PlainCodecs {
+    static final Codec<String> STRINGS = new Strings("string");
+    static final Codec<Long> LONGS = new Longs("long");
+    static final Codec<Integer> INTS = new Ints("int");
+    static final Codec<byte[]> BYTES = new Bytes("bytes");
+
+    private PlainCodecs() {}
+
+    /// The JDK's fast conversions put a stand-in for whatever is malformed, so the slow, strict check is needed only
+    /// where that stand-in appears.
+    private record Strings(String type) implements Codec<String> {
+        @Override
+        public void encode(String value, ByteWriter out) {
+            byte[] bytes = value.getBytes(UTF_8);
+            for (byte b : bytes) {
+                if (b == '?') {
+                    if (!UTF_8.newEncoder().canEncode(value)) {
+                        throw new IllegalArgumentException("the text has half of a surrogate pair");
+                    }
+                    break;
+                }
+            }
+            out.putBytes(bytes);
+        }
+
+        @Override
+        public String decode(byte[] bytes, int offset, int length) {
+            String text = new String(bytes, offset, length, UTF_8);
+            if (text.indexOf(0xfffd) < 0) {
+                return text;
+            }
+            try {
+                return UTF_8.newDecoder()
+                        .decode(ByteBuffer.wrap(bytes, offset, length))
+                        .toString();
+            } catch (CharacterCodingException e) {
+                throw new IllegalArgumentException("not UTF-8", e);
+            }
+        }
+    }
+
+    private record Longs(String type) implements Codec<Long> {
+        @Override
+        public void encode(Long value, ByteWriter out) {
+            out.putLong(value);
+        }
+
+        @Override
+        public Long decode(byte[] bytes, int offset, int length) {
+            checkLength(Long.BYTES, length);
+            return ByteBuffer.wrap(bytes).getLong(offset);
+        }
+    }
+
+    private record Ints(String type) implements Codec<Integer> {
+        @Override
+        public void encode(Integer value, ByteWriter out) {
+            out.putInt(value);
+        }
+
+        @Override
+        public Integer decode(byte[] bytes, int offset, int length) {
+            checkLength(Integer.BYTES, length);
+            return ByteBuffer.wrap(bytes).getInt(offset);
+        }
+    }
+
+    private record Bytes(String type) implements Codec<byte[]> {
+        @Override
+        public void encode(byte[] value, ByteWriter out) {
+            out.putBytes(value);
+        }
+
+        @Override
+        public byte[] decode(byte[] bytes, int offset, int length) {
+            return Arrays.copyOfRange(bytes, offset, offset + length);
+        }
+    }
+
+    private static void checkLength(int expected, int length) {
+        if (length != expected) {
+            throw new IllegalArgumentException("expected a number of " + expected + " bytes, but found " + length);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package dev.tidewater.api;
+
+import java.time.Duration;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/// Windows of one size, counted from the epoch: which of them a value belongs to, and when each closes.
+///
+/// A value for a window that has closed opens it again, so nothing is dropped, and a window's results add up to
+/// its total.
+public final class Windows<V> {
+    /// The most windows that one value may fall into. Each costs a read and a write of state.
+    public static final int MAX_OVERLAP = 1_000;
+
+    /// Decides when a window closes, at the moment that it opens.
+    @FunctionalInterface
+    public interface Closing {
+        /// Returns a logical time later than `nowMs`.
+        long timeMs(long startMs, long endMs, long nowMs);
+    }
+
+    final long sizeMs;
+    final long slideMs;
+    final Closing closing;
+    private final @Nullable ToLongFunction<V> ownTimeMs;
+
+    private Windows(long sizeMs, long slideMs, @Nullable ToLongFunction<V> ownTimeMs, Closing closing) {
+        this.sizeMs = sizeMs;
+        this.slideMs = slideMs;
+        this.ownTimeMs = ownTimeMs;
+        this.closing = closing;
+    }
+
+    /// Windows end to end, by logical time. Each closes at its end.
+    public static <V> Windows<V> tumbling(Duration size) {
+        return sliding(size, size);
+    }
+
+    /// Overlapping windows, by logical time, of which one starts every `slide`. Each closes at its end.
+    public static <V> Windows<V> sliding(Duration size, Duration slide) {
+        long sizeMs = Durations.positiveMs("a window's size", size);
+        long slideMs = Durations.positiveMs("a window's slide", slide);
+        if (slideMs > sizeMs || Math.ceilDiv(sizeMs, slideMs) > MAX_OVERLAP) {
+            throw new IllegalArgumentException("a window's size (%d ms) must be 1 to %d times its slide (%d ms)"
+                    .formatted(sizeMs, MAX_OVERLAP, slideMs));
+        }
+        return new Windows<>(sizeMs, slideMs, null, (_, endMs, _) -> endMs);
+    }
+
+    /// Places each value by a time of its own, and closes a window `grace` after logical time reaches its end.
+    ///
+    /// A window that opens after its end stays open for `grace`. One that lies in the future stays open for
+    /// its size and `grace`, so a sender with a wrong clock cannot hold state for ever.
+    public <T> Windows<T> byOwnTime(ToLongFunction<T> timeMs, Duration grace) {
+        long graceMs = Durations.positiveMs("a window's grace", grace);
+        return byOwnTime(timeMs, (_, endMs, nowMs) -> Math.clamp(endMs, nowMs, nowMs + sizeMs) + graceMs);
+    }
+
+    /// Places each value by a time of its own, and closes windows by a rule.
+    public <T> Windows<T> byOwnTime(ToLongFunction<T> timeMs, Closing closing) {
+        return new Windows<>(sizeMs, slideMs, timeMs, closing);
+    }
+
+    long timeOf(V value, long nowMs) {
+        return ownTimeMs == null ? nowMs : ownTimeMs.applyAsLong(value);
+    }
+
+    /// Names what stored windows mean. Totals kept under one shape make no sense under another.
+    String shape() {
+        return sizeMs + "ms-every-" + slideMs + "ms";
+    }
+}

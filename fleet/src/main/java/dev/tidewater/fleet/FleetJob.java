@@ -1,0 +1,75 @@
+package dev.tidewater.fleet;
+
+import dev.tidewater.api.Aggregate;
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.KeyedStream;
+import dev.tidewater.api.Params;
+import dev.tidewater.api.Windows;
+import dev.tidewater.fleet.proto.Alert;
+import dev.tidewater.fleet.proto.Anomaly;
+import dev.tidewater.fleet.proto.FleetWindow;
+import dev.tidewater.fleet.proto.Score;
+import dev.tidewater.fleet.proto.Telemetry;
+import dev.tidewater.fleet.proto.VehicleWindow;
+import java.time.Duration;
+
+/// Scores each vehicle's telemetry against a model of its own, raises alerts by fleet, and sums up by window.
+public final class FleetJob implements Job {
+    public static final String TELEMETRY = "fleet.telemetry";
+    public static final String SCORES = "fleet.scores";
+    public static final String ALERTS = "fleet.alerts";
+    public static final String VEHICLE_WINDOWS = "fleet.vehicle-windows";
+    public static final String FLEET_WINDOWS = "fleet.fleet-windows";
+    public static final String REJECTS = "fleet.rejects";
+
+    private static final Codec<Integer> FLEET_NUMBER =
+            Codecs.mapped(Codecs.strings(), Integer::parseUnsignedInt, Integer::toUnsignedString);
+
+    @Override
+    public String name() {
+        return "fleet";
+    }
+
+    @Override
+    public void define(Flow flow, Params params) {
+        Duration window = params.duration("window", Duration.ofSeconds(60));
+        Duration grace = params.duration("grace", Duration.ofSeconds(2));
+
+        KeyedStream<String, Scored> scored = flow.source(
+                        TELEMETRY, Codecs.strings(), Codecs.protobuf(Telemetry.getDefaultInstance()))
+                .process("model", new AnomalyModel());
+
+        scored.map(Scored::score).sink(SCORES, Codecs.protobuf(Score.getDefaultInstance()));
+
+        scored.filter(Scored::anomalous)
+                .map(Scored::toAnomaly)
+                .keyBy("alerts", Anomaly::getFleet, FLEET_NUMBER, Codecs.protobuf(Anomaly.getDefaultInstance()))
+                .process("alert-numbers", new AlertNumbers())
+                .sink(ALERTS, Codecs.protobuf(Alert.getDefaultInstance()));
+
+        Codec<VehicleWindow> vehicleWindowCodec = Codecs.protobuf(VehicleWindow.getDefaultInstance());
+        KeyedStream<String, VehicleWindow> vehicleWindows = scored.window(
+                        "vehicle-windows",
+                        Windows.tumbling(window).byOwnTime(Scored::deviceTimeMs, grace),
+                        new Aggregate<>(Totals.CODEC, Totals::of, (sum, event) -> sum.plus(Totals.of(event))))
+                .map(Totals::toVehicleWindow);
+        vehicleWindows.sink(VEHICLE_WINDOWS, vehicleWindowCodec);
+
+        vehicleWindows
+                .keyBy("fleets", VehicleWindow::getFleet, FLEET_NUMBER, vehicleWindowCodec)
+                .window(
+                        "fleet-windows",
+                        Windows.tumbling(window)
+                                .byOwnTime(VehicleWindow::getStartMs, (_, _, nowMs) -> nextSecond(nowMs)),
+                        new Aggregate<>(Totals.CODEC, Totals::of, (sum, report) -> sum.plus(Totals.of(report))))
+                .map(Totals::toFleetWindow)
+                .sink(FLEET_WINDOWS, Codecs.protobuf(FleetWindow.getDefaultInstance()));
+    }
+
+    private static long nextSecond(long timeMs) {
+        return (Math.floorDiv(timeMs, 1000) + 1) * 1000;
+    }
+}

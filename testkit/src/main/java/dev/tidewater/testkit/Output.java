@@ -1,0 +1,46 @@
+package dev.tidewater.testkit;
+
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/// A record for a sink, or for the job's rejects topic.
+///
+/// @param lane where it was made; a later stage runs as a whole, as its lane 0
+/// @param key null only in a reject
+/// @param value null only in a reject
+/// @param reason why the input was rejected, or null in a sink's record; free text, which equality ignores
+@SuppressWarnings("ArrayRecordComponent") // Equality is by content.
+public record Output(
+        String topic,
+        Lane lane,
+        long timeMs,
+        byte @Nullable [] key,
+        byte @Nullable [] value,
+        @Nullable String reason) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Output that
+                && topic.equals(that.topic)
+                && lane.equals(that.lane)
+                && timeMs == that.timeMs
+                && Arrays.equals(key, that.key)
+                && Arrays.equals(value, that.value);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(topic, lane, timeMs, Arrays.hashCode(key), Arrays.hashCode(value));
+    }
+
+    @Override
+    public String toString() {
+        return "%s at %d: %s = %s%s"
+                .formatted(topic, timeMs, hex(key), hex(value), reason == null ? "" : " (" + reason + ")");
+    }
+
+    private static String hex(byte @Nullable [] bytes) {
+        return bytes == null ? "null" : HexFormat.of().formatHex(bytes);
+    }
+}

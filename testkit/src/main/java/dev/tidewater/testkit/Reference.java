@@ -1,0 +1,68 @@
+package dev.tidewater.testkit;
+
+import dev.tidewater.api.graph.Graph;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/// The run of a job on one machine, which defines what a cluster must output.
+///
+/// It keeps the job's state, and the exchange records that wait for the slowest lane, but no input or output. To
+/// spread the run over threads or machines, use its two halves, [SourceLane] and [LaterStages].
+public final class Reference {
+    private final Map<Lane, SourceLane> sources = new LinkedHashMap<>();
+    private final LaterStages laterStages;
+    private final LaneTimes times;
+
+    /// @param lanes how many lanes each source has
+    /// @param onOutput takes the records of every sink and the rejects, each key's in order
+    public Reference(Graph graph, int lanes, Partitioner partitioner, Consumer<Output> onOutput) {
+        laterStages = new LaterStages(graph, onOutput);
+        times = new LaneTimes(graph, lanes);
+        for (Lane lane : times.sourceLanes()) {
+            sources.put(lane, new SourceLane(graph, lane, lanes, partitioner, onOutput, laterStages::accept));
+        }
+    }
+
+    /// Applies a lane's next record. How lanes are interleaved changes only how much waits in memory.
+    public void accept(Lane lane, Input input) {
+        SourceLane source = sources.get(lane);
+        if (source == null) {
+            throw new IllegalArgumentException(lane + " is not a source lane");
+        }
+        source.accept(input);
+        if (times.advance(lane, source.timeMs())) {
+            laterStages.advance(times);
+        }
+    }
+
+    /// Reads every lane to its end, always from the one whose time is least.
+    public void run(Map<Lane, ? extends Iterator<Input>> inputs) {
+        Queue<Map.Entry<Lane, ? extends Iterator<Input>>> unfinished =
+                new PriorityQueue<>(Comparator.comparingLong(entry -> times.timeMs(entry.getKey())));
+        unfinished.addAll(inputs.entrySet());
+        while (!unfinished.isEmpty()) {
+            var next = unfinished.remove();
+            if (next.getValue().hasNext()) {
+                accept(next.getKey(), next.getValue().next());
+                unfinished.add(next);
+            }
+        }
+    }
+
+    /// Each lane's time so far.
+    public LaneTimes times() {
+        return times;
+    }
+
+    List<StageRun> runs() {
+        return Stream.concat(sources.values().stream().map(SourceLane::run), laterStages.runs().stream())
+                .toList();
+    }
+}

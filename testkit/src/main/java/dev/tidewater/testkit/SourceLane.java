@@ -1,0 +1,103 @@
+package dev.tidewater.testkit;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.Node;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/// The reference run of one source lane. Lanes share nothing, so each may have a thread or a machine of its own.
+public final class SourceLane {
+    private static final int PAGE_BITS = 14;
+
+    private final Node.Source source;
+    private final Lane lane;
+    private final int lanes;
+    private final Partitioner partitioner;
+    private final StageRun run;
+
+    /// One bit for each origin whose copy has been seen, in pages that are named by their first origin.
+    private final Map<Input.Origin, BitSet> copied = new HashMap<>();
+
+    private long timeMs = Long.MIN_VALUE;
+    private long lastOffset = -1;
+
+    /// @param lanes how many lanes the source has in all
+    /// @param onExchange takes the records for [LaterStages], in order of time
+    public SourceLane(
+            Graph graph,
+            Lane lane,
+            int lanes,
+            Partitioner partitioner,
+            Consumer<Output> onOutput,
+            Consumer<ExchangeRecord> onExchange) {
+        Topology topology = new Topology(graph);
+        if (!(topology.roots().get(lane.stage()) instanceof Node.Source root) || lane.index() >= lanes) {
+            throw new IllegalArgumentException(lane + " is not a source lane");
+        }
+        this.source = root;
+        this.lane = lane;
+        this.lanes = lanes;
+        this.partitioner = partitioner;
+        this.run = new StageRun(topology, lane, onOutput, onExchange);
+    }
+
+    /// Applies the lane's next record. All the output of this stage that it causes is given before this returns.
+    public void accept(Input input) {
+        if (input.offset() <= lastOffset) {
+            throw new IllegalArgumentException("offset " + input.offset() + " follows " + lastOffset + " in " + lane);
+        }
+        lastOffset = input.offset();
+        timeMs = Math.max(timeMs, input.timestampMs());
+        run.fireThrough(timeMs);
+        if (isEvent(input)) {
+            run.apply(timeMs, Causes.ofEvent(lane, input.offset()), input.key(), input.value());
+        }
+    }
+
+    private boolean isEvent(Input input) {
+        byte[] key = input.key();
+        if (key == null) {
+            return !input.control();
+        }
+        if (key.length > 0 && partitioner.laneOf(key, lanes) != lane.index()) {
+            return !isReadable(key);
+        }
+        Input.Origin origin = input.origin();
+        if (origin == null) {
+            return true;
+        }
+        boolean rejectedAtOrigin = origin.lane().stage() == lane.stage() && !isReadable(key);
+        return !rejectedAtOrigin && isFirstCopy(origin);
+    }
+
+    /// A key that does not decode is rejected where it is found, so that its reject does not wait for a copy.
+    private boolean isReadable(byte[] key) {
+        try {
+            Codecs.decode(source.keyCodec(), key);
+            return true;
+        } catch (Exception _) {
+            return false;
+        }
+    }
+
+    private boolean isFirstCopy(Input.Origin origin) {
+        long pageStart = origin.offset() >> PAGE_BITS << PAGE_BITS;
+        BitSet page = copied.computeIfAbsent(new Input.Origin(origin.lane(), pageStart), _ -> new BitSet());
+        int bit = (int) (origin.offset() - pageStart);
+        boolean first = !page.get(bit);
+        page.set(bit);
+        return first;
+    }
+
+    /// The largest timestamp so far, or `Long.MIN_VALUE` before the first record.
+    public long timeMs() {
+        return timeMs;
+    }
+
+    StageRun run() {
+        return run;
+    }
+}

@@ -1,0 +1,75 @@
+package dev.tidewater.testkit;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.graph.Node;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// Applies one lane's events and timers, each either wholly or as a reject.
+final class StageRun {
+    private final Lane lane;
+    private final Consumer<Output> onOutput;
+    private final Consumer<ExchangeRecord> onExchange;
+    private final Store store = new Store();
+    private Topology topology;
+
+    StageRun(Topology topology, Lane lane, Consumer<Output> onOutput, Consumer<ExchangeRecord> onExchange) {
+        this.topology = topology;
+        this.lane = lane;
+        this.onOutput = onOutput;
+        this.onExchange = onExchange;
+    }
+
+    Store store() {
+        return store;
+    }
+
+    /// Hands the state to another instance of the job, as a move does.
+    void moveTo(Topology instance) {
+        topology = instance;
+    }
+
+    /// Fires every timer up to and including `timeMs`, with those that they set on the way.
+    void fireThrough(long timeMs) {
+        while (!store.timers().isEmpty() && store.timers().first().timeMs() <= timeMs) {
+            Timer timer = store.timers().removeFirst();
+            attempt(timer.timeMs(), Causes.ofTimer(lane.stage(), timer), timer.key(), null, step -> step.fire(timer));
+        }
+    }
+
+    void apply(long timeMs, byte[] cause, byte @Nullable [] key, byte @Nullable [] value) {
+        if (key == null || key.length == 0) {
+            reject(timeMs, key, value, "the key is null or empty");
+        } else if (value == null) {
+            reject(timeMs, key, null, "the value is null");
+        } else {
+            Node root = root();
+            Codec<Object> codec =
+                    root instanceof Node.Source source ? source.valueCodec() : ((Node.Exchange) root).valueCodec();
+            attempt(timeMs, cause, new Bytes(key), value, step -> step.pass(root.id(), Codecs.decode(codec, value)));
+        }
+    }
+
+    private void attempt(long timeMs, byte[] cause, Bytes key, byte @Nullable [] value, Consumer<Step> work) {
+        Codec<Object> codec =
+                root() instanceof Node.Source source ? source.keyCodec() : ((Node.Exchange) root()).keyCodec();
+        Step step;
+        try {
+            step = new Step(topology, store, lane, timeMs, cause, key, Codecs.decode(codec, key.array()));
+            work.accept(step);
+        } catch (Exception e) {
+            reject(timeMs, key.array(), value, e.toString());
+            return;
+        }
+        step.commit(onOutput, onExchange);
+    }
+
+    private Node root() {
+        return topology.roots().get(lane.stage());
+    }
+
+    private void reject(long timeMs, byte @Nullable [] key, byte @Nullable [] value, String reason) {
+        onOutput.accept(new Output(topology.graph().rejectsTopic(), lane, timeMs, key, value, reason));
+    }
+}

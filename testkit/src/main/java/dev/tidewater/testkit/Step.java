@@ -1,0 +1,195 @@
+package dev.tidewater.testkit;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.State;
+import dev.tidewater.api.ValueState;
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.Node;
+import dev.tidewater.testkit.Store.Cell;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// Takes one event or timer through one stage. Its effects stay here until [#commit], so a step that throws leaves
+/// no trace.
+final class Step {
+    private final Topology topology;
+    private final Store store;
+    private final Lane lane;
+    private final long timeMs;
+    private final byte[] cause;
+    private final Bytes keyBytes;
+    private final Object key;
+
+    private final Map<Cell, @Nullable Bytes> writes = new HashMap<>();
+    private final List<Timer> timers = new ArrayList<>();
+    private final List<Output> outputs = new ArrayList<>();
+    private final List<ExchangeRecord> exchanged = new ArrayList<>();
+
+    Step(Topology topology, Store store, Lane lane, long timeMs, byte[] cause, Bytes keyBytes, Object key) {
+        this.topology = topology;
+        this.store = store;
+        this.lane = lane;
+        this.timeMs = timeMs;
+        this.cause = cause;
+        this.keyBytes = keyBytes;
+        this.key = key;
+    }
+
+    /// Gives a value that node `from` made to each node that reads it, depth first.
+    void pass(int from, Object value) {
+        requireNonNull(value, "a value is null");
+        for (Node reader : topology.readersOf(from)) {
+            switch (reader) {
+                case Node.Transform transform -> {
+                    Object result = transform.function().apply(key, value);
+                    if (result != null) {
+                        pass(transform.id(), result);
+                    }
+                }
+                case Node.Keyed keyed -> keyed.function().onEvent(value, new NodeContext(keyed.id()));
+                case Node.Sink sink -> {
+                    byte[] bytes = encode(sink.codec(), value, keyBytes.array().length);
+                    outputs.add(new Output(sink.topic(), lane, timeMs, keyBytes.array(), bytes, null));
+                }
+                case Node.Exchange exchange ->
+                    exchange.feeds().stream()
+                            .filter(feed -> feed.input() == from)
+                            .forEach(feed -> send(exchange, feed.key().apply(value), value));
+                case Node.Source source -> throw new AssertionError(source + " reads no node");
+            }
+        }
+    }
+
+    void fire(Timer timer) {
+        Node.Keyed keyed = (Node.Keyed) topology.graph().nodes().get(timer.node());
+        keyed.function().onTimer(timer.tag(), new NodeContext(keyed.id()));
+    }
+
+    private void send(Node.Exchange exchange, Object newKey, Object value) {
+        byte[] newKeyBytes = Codecs.encode(exchange.keyCodec(), requireNonNull(newKey, "a new key is null"));
+        if (newKeyBytes.length == 0) {
+            throw new IllegalArgumentException("the key for stage '" + exchange.name() + "' is empty");
+        }
+        exchanged.add(new ExchangeRecord(
+                topology.stageOf(exchange.id()),
+                timeMs,
+                Causes.ofRecord(cause, exchanged.size()),
+                newKeyBytes,
+                encode(exchange.valueCodec(), value, newKeyBytes.length)));
+    }
+
+    private static <T> byte[] encode(Codec<T> codec, T value, int keyLength) {
+        byte[] bytes = Codecs.encode(codec, value);
+        if (bytes.length > Graph.MAX_RECORD_BYTES - keyLength) {
+            throw new IllegalArgumentException("a key and value have more than " + Graph.MAX_RECORD_BYTES + " bytes");
+        }
+        return bytes;
+    }
+
+    void commit(Consumer<Output> onOutput, Consumer<ExchangeRecord> onExchange) {
+        writes.forEach((cell, value) -> {
+            if (value == null) {
+                store.cells().remove(cell);
+            } else {
+                store.cells().put(cell, value);
+            }
+        });
+        store.timers().addAll(timers);
+        outputs.forEach(onOutput);
+        exchanged.forEach(onExchange);
+    }
+
+    private final class NodeContext implements Context<Object, Object> {
+        private final int node;
+
+        NodeContext(int node) {
+            this.node = node;
+        }
+
+        @Override
+        public Object key() {
+            return key;
+        }
+
+        @Override
+        public long timeMs() {
+            return timeMs;
+        }
+
+        @Override
+        public void emit(Object value) {
+            pass(node, value);
+        }
+
+        @Override
+        public void setTimer(long atMs, long tag) {
+            if (atMs <= timeMs) {
+                throw new IllegalArgumentException("a timer for " + atMs + " is not later than " + timeMs);
+            }
+            timers.add(new Timer(atMs, keyBytes, node, tag));
+        }
+
+        @Override
+        public <T> @Nullable T get(ValueState<T> state) {
+            return read(cell(state, Bytes.EMPTY), state.codec());
+        }
+
+        @Override
+        public <M, T> @Nullable T get(MapState<M, T> state, M entry) {
+            return read(entryCell(state, entry), state.codec());
+        }
+
+        @Override
+        public <T> void put(ValueState<T> state, T value) {
+            write(cell(state, Bytes.EMPTY), state.codec(), value);
+        }
+
+        @Override
+        public <M, T> void put(MapState<M, T> state, M entry, T value) {
+            write(entryCell(state, entry), state.codec(), value);
+        }
+
+        @Override
+        public void remove(ValueState<?> state) {
+            writes.put(cell(state, Bytes.EMPTY), null);
+        }
+
+        @Override
+        public <M> void remove(MapState<M, ?> state, M entry) {
+            writes.put(entryCell(state, entry), null);
+        }
+
+        private <M> Cell entryCell(MapState<M, ?> state, M entry) {
+            return cell(state, new Bytes(Codecs.encode(state.keyCodec(), entry)));
+        }
+
+        private Cell cell(State state, Bytes entry) {
+            for (State declared : topology.statesOf(node)) {
+                if (declared.name().equals(state.name())) {
+                    return new Cell(keyBytes, node, state.name(), entry);
+                }
+            }
+            throw new IllegalArgumentException("state '" + state.name() + "' is missing from the function's states()");
+        }
+
+        private <T> @Nullable T read(Cell cell, Codec<T> codec) {
+            Bytes bytes =
+                    writes.containsKey(cell) ? writes.get(cell) : store.cells().get(cell);
+            return bytes == null ? null : Codecs.decode(codec, bytes.array());
+        }
+
+        private <T> void write(Cell cell, Codec<T> codec, T value) {
+            int keyLength = keyBytes.array().length + cell.entry().array().length;
+            writes.put(cell, new Bytes(encode(codec, value, keyLength)));
+        }
+    }
+}
