@@ -32,7 +32,11 @@ public record BinStatus(
         return tenures.isEmpty() || tenures.getLast().generation() < newestGeneration ? null : tenures.getLast();
     }
 
-    boolean hasTenure(long writer) {
+    public boolean isHeadedBy(long writer) {
+        return !tenures.isEmpty() && tenures.getFirst().writer().id() == writer;
+    }
+
+    public boolean hasTenure(long writer) {
         return tenures.stream().anyMatch(tenure -> tenure.writer().id() == writer);
     }
 

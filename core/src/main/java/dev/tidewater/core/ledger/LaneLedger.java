@@ -1,5 +1,7 @@
 package dev.tidewater.core.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.core.ledger.LedgerRecord.Assign;
 import dev.tidewater.core.ledger.LedgerRecord.Evicted;
 import dev.tidewater.core.ledger.LedgerRecord.Fenced;
@@ -56,6 +58,7 @@ public final class LaneLedger {
             int generation,
             List<Group> groups,
             Map<Integer, Cut> cuts,
+            BinSet unscanned,
             List<Long> evicted,
             List<Long> unfenced,
             List<Long> fenceOffsets,
@@ -63,12 +66,15 @@ public final class LaneLedger {
 
     private final Checkpoint origin;
     private final BinStatus[] bins;
-    /// Where each bin's head tenure starts. A bin has none from the fencing of a head until its successor's scan.
+    /// Each bin's latest released or scanned cut.
     private final Map<Integer, Cut> cuts = new TreeMap<>();
 
     private final Set<Long> evicted = new TreeSet<>();
     private final Set<Long> unfenced = new TreeSet<>();
     private final Map<Long, Long> published = new TreeMap<>();
+    /// The bins whose head was fenced, and whose next tenure has yet to say what it found in the sinks.
+    private BinSet unscanned = BinSet.EMPTY;
+
     private List<Long> fenceOffsets;
     private long term;
     private int generation;
@@ -123,7 +129,7 @@ public final class LaneLedger {
     }
 
     private Verdict onReleased(Released released) {
-        BinSet started = BinSet.of(released.bins().stream().filter(cuts::containsKey));
+        BinSet started = released.bins().minus(unscanned);
         BinSet ended = update(started, status -> {
             Tenure head = liveHead(status, released.generation());
             return head == null || head.generation() == status.newestGeneration()
@@ -136,8 +142,9 @@ public final class LaneLedger {
 
     private Verdict onScanned(Scanned scanned) {
         BinSet started = BinSet.of(scanned.bins().stream()
-                .filter(bin -> !cuts.containsKey(bin) && liveHead(bins[bin], scanned.generation()) != null));
+                .filter(bin -> unscanned.contains(bin) && liveHead(bins[bin], scanned.generation()) != null));
         setCuts(scanned.bins(), scanned.cuts(), started);
+        unscanned = unscanned.minus(started);
         return Verdict.of(started);
     }
 
@@ -170,12 +177,7 @@ public final class LaneLedger {
         fenceOffsets = IntStream.range(0, before.size())
                 .mapToObj(sink -> Math.max(before.get(sink), fenced.offsets().get(sink)))
                 .toList();
-        for (int bin = 0; bin < bins.length; bin++) {
-            Tenure head = bins[bin].head();
-            if (head != null && head.writer().id() == writer) {
-                cuts.remove(bin);
-            }
-        }
+        unscanned = unscanned.union(BinSet.of(all().stream().filter(bin -> bins[bin].isHeadedBy(writer))));
         Predicate<Tenure> its = tenure -> tenure.writer().id() == writer;
         return new Verdict(true, update(all(), status -> status.hasTenure(writer) ? status.ended(writer, its) : null));
     }
@@ -189,7 +191,7 @@ public final class LaneLedger {
         published.put(id.writer(), id.sequence());
         BinSet valid = BinSet.EMPTY;
         for (Part part : publication.parts()) {
-            BinSet started = BinSet.of(part.bins().stream().filter(cuts::containsKey));
+            BinSet started = part.bins().minus(unscanned);
             valid = valid.union(update(started, status -> {
                 boolean counts = liveHead(status, part.generation()) != null
                         && checkpoint.offset() >= status.current().offset()
@@ -237,7 +239,12 @@ public final class LaneLedger {
 
     /// Where the bin's head tenure starts, or null if its writer has to scan the sinks first.
     public @Nullable Cut cut(int bin) {
-        return cuts.get(bin);
+        return unscanned.contains(bin) ? null : lastCut(bin);
+    }
+
+    /// The bin's latest cut, which a scan never goes below: an owner may have released after its successor's fence.
+    public Cut lastCut(int bin) {
+        return requireNonNull(cuts.get(bin));
     }
 
     public Checkpoint origin() {
@@ -305,6 +312,7 @@ public final class LaneLedger {
                 generation,
                 groups(),
                 new TreeMap<>(cuts),
+                unscanned,
                 List.copyOf(evicted),
                 unfenced(),
                 fenceOffsets,
@@ -316,7 +324,7 @@ public final class LaneLedger {
         term = snapshot.term();
         generation = snapshot.generation();
         snapshot.groups().forEach(group -> group.bins().stream().forEach(bin -> bins[bin] = group.status()));
-        cuts.clear();
+        unscanned = snapshot.unscanned();
         cuts.putAll(snapshot.cuts());
         evicted.addAll(snapshot.evicted());
         unfenced.addAll(snapshot.unfenced());

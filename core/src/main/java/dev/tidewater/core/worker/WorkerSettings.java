@@ -4,7 +4,7 @@ package dev.tidewater.core.worker;
 ///
 /// @param heldBytes the most output that its followed bins keep, together
 /// @param backlogBytes unacknowledged output for one partition at which its lanes' input waits
-/// @param agendaBytes one bin's timers and buffered records, beyond which the later ones leave the heap
+/// @param agendaBytes one lane's timers and buffered records, beyond which the later ones leave the heap
 /// @param handoffBoundMs how long past its time a handoff may take before the owner releases where it stands
 /// @param sliceItems how many events and timers one cursor handles before others get their turn
 public record WorkerSettings(
@@ -15,6 +15,5 @@ public record WorkerSettings(
         int agendaBytes,
         long handoffBoundMs,
         int sliceItems) {
-    public static final WorkerSettings DEFAULT =
-            new WorkerSettings(200, 5_000, 32 << 20, 4 << 20, 512 << 10, 1_000, 512);
+    public static final WorkerSettings DEFAULT = new WorkerSettings(200, 5_000, 32 << 20, 4 << 20, 8 << 20, 1_000, 512);
 }

@@ -1,0 +1,117 @@
+package dev.tidewater.core.bin;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.state.BinState;
+import dev.tidewater.core.wire.ByteReader;
+import dev.tidewater.core.wire.Origin;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/// All that one bin has accumulated from its lane. A [BinRunner] moves it on.
+public final class Bin implements AutoCloseable {
+    private static final int FORMAT = 1;
+
+    final BinState cells;
+    final Agenda agenda;
+    private final long[] produced;
+    private final int[] digests;
+    /// For each lane that has forwarded to this bin, the offset of the last record taken. Forwards come in order.
+    private final Map<LaneId, Long> forwarded = new TreeMap<>();
+
+    private final Consumer<Output> receiver;
+
+    /// An empty bin, which hands its output to `receiver`.
+    public Bin(BinState cells, Stage stage, int agendaBytes, Consumer<Output> receiver) {
+        this.cells = cells;
+        this.agenda = new Agenda(cells, agendaBytes);
+        this.produced = new long[stage.channels().size()];
+        this.digests = new int[produced.length];
+        this.receiver = receiver;
+    }
+
+    public BinState cells() {
+        return cells;
+    }
+
+    /// The time of its first timer or waiting record, or [Long#MAX_VALUE].
+    public long nextDueMs() {
+        return agenda.nextMs();
+    }
+
+    /// How many records it has produced for a channel.
+    public long produced(int channel) {
+        return produced[channel];
+    }
+
+    /// Numbers an output and hands it on.
+    void produce(Output output) {
+        int channel = output.channel;
+        Slice value = output.value;
+        output.ordinal = produced[channel]++;
+        output.digest = digests[channel] * 31 + KeyHash.of(value.array(), value.offset(), Math.max(value.length(), 0));
+        digests[channel] = output.digest;
+        receiver.accept(output);
+    }
+
+    boolean isFirstCopy(Origin origin) {
+        return origin.offset() > forwarded.getOrDefault(origin.lane(), -1L);
+    }
+
+    void noteCopy(Origin origin) {
+        forwarded.put(origin.lane(), origin.offset());
+    }
+
+    /// Takes all but the cells as they are now. The result gives their stored form, on any thread.
+    public Supplier<byte[]> capture() {
+        ByteWriter head = new ByteWriter();
+        head.putByte(FORMAT);
+        for (int channel = 0; channel < produced.length; channel++) {
+            head.putVarint(produced[channel]);
+            head.putInt(digests[channel]);
+        }
+        head.putVarint(forwarded.size());
+        forwarded.forEach((lane, offset) -> {
+            head.putVarint(lane.stage());
+            head.putVarint(lane.index());
+            head.putVarint(offset);
+        });
+        Consumer<ByteWriter> future = agenda.capture();
+        return () -> {
+            ByteWriter out = new ByteWriter();
+            out.putBytes(head.array(), 0, head.length());
+            future.accept(out);
+            return out.toArray();
+        };
+    }
+
+    /// Fills an empty bin from what [#capture] gave.
+    public void restore(ByteBuffer stored) {
+        byte[] bytes = new byte[stored.remaining()];
+        stored.duplicate().get(bytes);
+        ByteReader in = new ByteReader().reset(bytes, 0, bytes.length);
+        int format = in.getByte();
+        if (format != FORMAT) {
+            throw new IllegalStateException("bin format " + format + " needs a newer Tidewater");
+        }
+        for (int channel = 0; channel < produced.length; channel++) {
+            produced[channel] = in.getVarint();
+            digests[channel] = in.getInt();
+        }
+        for (long left = in.getVarint(); left > 0; left--) {
+            forwarded.put(new LaneId((int) in.getVarint(), (int) in.getVarint()), in.getVarint());
+        }
+        agenda.restore(in);
+    }
+
+    @Override
+    public void close() {
+        cells.close();
+    }
+}

@@ -1,0 +1,273 @@
+package dev.tidewater.core.bin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.Channel;
+import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.Topic;
+import dev.tidewater.core.wire.ByteReader;
+import dev.tidewater.core.wire.Origin;
+import dev.tidewater.core.wire.Signer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// Applies one lane's records, and the timers that they make due, to its bins.
+///
+/// A call that meets a cold cell changes nothing and says so. The caller makes it again later.
+public final class BinRunner {
+    private static final byte[] ORIGIN_HEADER = Origin.HEADER.getBytes(UTF_8);
+    private static final int REHEARSED_ENTRIES = 256;
+
+    private final LaneId lane;
+    private final Stage stage;
+    private final Program program;
+    private final Step step;
+    private final Signer signer;
+    private final int forwardChannel;
+    private final Stage home;
+
+    private final Output output = new Output();
+    private final Entries entry = new Entries();
+    private final ByteWriter scratch = new ByteWriter();
+    private final ByteReader in = new ByteReader();
+    private final Slice cell = new Slice();
+    private final Slice content = new Slice();
+    private final Consumer<ByteWriter> eventCause;
+    private final Consumer<ByteWriter> entryCause = entry.cause::copyTo;
+    /// The offset of the lane's record in hand.
+    private long offset;
+
+    private byte[] rehearsedFrom = {};
+
+    public BinRunner(Layout layout, LaneId lane, Signer signer) {
+        this.lane = lane;
+        this.stage = layout.stage(lane.stage());
+        this.program = new Program(layout, stage);
+        this.step = program.step;
+        this.signer = signer;
+        this.forwardChannel = stage.channels().size() - 1;
+        this.home = stage.channels().getLast() instanceof Channel.Forward(int to) ? layout.stage(to) : stage;
+        this.eventCause = out -> Entries.writeEventCause(out, lane, offset);
+    }
+
+    /// The bin that handles a record other than a control record.
+    public int binOf(Slice key) {
+        if (stage.kind() == Stage.Kind.BRIDGE || isKeyless(key)) {
+            return Stage.HOUSEKEEPING_BIN;
+        }
+        int hash = KeyHash.of(key.array(), key.offset(), key.length());
+        return stage.laneOf(hash) == lane.index() ? stage.binOf(hash) : Stage.HOUSEKEEPING_BIN;
+    }
+
+    private boolean isKeyless(Slice key) {
+        return stage.kind() == Stage.Kind.EXCHANGE ? key.isNull() : key.length() <= 0;
+    }
+
+    /// Applies a record to the bin that [#binOf] gave, at the lane's time. Returns false if a cell is cold.
+    public boolean apply(Bin bin, int number, LogRecord record, long timeMs) {
+        offset = record.offset();
+        Slice key = record.key();
+        if (isKeyless(key)) {
+            reject(bin, timeMs, key, record.value(), "the key is null or empty");
+        } else if (stage.kind() == Stage.Kind.EXCHANGE) {
+            buffer(bin, record, timeMs);
+        } else if (number == Stage.HOUSEKEEPING_BIN && !homeOf(key).equals(lane)) {
+            forward(bin, record, timeMs);
+        } else {
+            return event(bin, record, timeMs);
+        }
+        return true;
+    }
+
+    private boolean event(Bin bin, LogRecord record, long timeMs) {
+        Slice header = record.header(ORIGIN_HEADER);
+        Origin origin = header == null ? null : Origin.read(header, signer, lane, record.key(), record.value());
+        if (origin != null && !bin.isFirstCopy(origin)) {
+            return true;
+        }
+        step.begin(bin.cells, timeMs, record.key());
+        step.cause = eventCause;
+        if (!finish(bin, program.runRecord(record.value()), record.value())) {
+            return false;
+        }
+        if (origin != null) {
+            bin.noteCopy(origin);
+        }
+        return true;
+    }
+
+    private LaneId homeOf(Slice key) {
+        return new LaneId(home.index(), home.laneOf(KeyHash.of(key.array(), key.offset(), key.length())));
+    }
+
+    private void forward(Bin bin, LogRecord record, long timeMs) {
+        Slice key = record.key();
+        Slice value = record.value();
+        if (key.length() + value.length() > Topic.MAX_FORWARD_BYTES) {
+            reject(bin, timeMs, key, value, "too large to forward to " + home.topic());
+            return;
+        }
+        new Origin(lane, offset).write(scratch, signer, homeOf(key), key, value);
+        output.note.set(scratch);
+        produceCopy(bin, forwardChannel, timeMs, key, value);
+    }
+
+    /// Keeps a record of an exchange until the frontier passes it. One that it has passed already is a repeat.
+    private void buffer(Bin bin, LogRecord record, long frontierMs) {
+        long timeMs;
+        try {
+            in.reset(record.value());
+            Objects.checkIndex(in.getByte() - Program.EXCHANGE_VERSION, 1);
+            timeMs = in.getVarint();
+            in.getSized(cell);
+            in.getBytes(in.remaining(), content);
+        } catch (IndexOutOfBoundsException e) {
+            reject(
+                    bin,
+                    frontierMs,
+                    record.key(),
+                    record.value(),
+                    "not a record that Tidewater wrote to " + stage.topic());
+            return;
+        }
+        if (timeMs >= frontierMs) {
+            scratch.truncate(0);
+            Entries.writeRecord(scratch, cell, record.key(), content);
+            bin.agenda.add(timeMs, scratch.toArray());
+        }
+    }
+
+    /// Applies up to `limit` of the timers and records that wait for [Bin#nextDueMs], which the record at
+    /// `laneOffset` has made due. Returns how many, which is 0 only if a cell is cold.
+    public int applyDue(Bin bin, long laneOffset, int limit) {
+        offset = laneOffset;
+        long timeMs = bin.agenda.nextMs();
+        List<byte[]> due = bin.agenda.due();
+        if (due == null) {
+            return 0;
+        }
+        int done = 0;
+        while (done < Math.min(limit, due.size())) {
+            byte[] next = due.get(done);
+            if (!finish(bin, run(bin, timeMs, next), entry.value)) {
+                if (done == 0) {
+                    rehearse(bin, timeMs, due.subList(0, Math.min(due.size(), REHEARSED_ENTRIES)));
+                }
+                break;
+            }
+            do {
+                done++;
+            } while (done < due.size() && Entries.isRepeat(next, due.get(done)));
+        }
+        bin.agenda.remove(done);
+        return done;
+    }
+
+    private @Nullable String run(Bin bin, long timeMs, byte[] due) {
+        entry.read(due);
+        step.begin(bin.cells, timeMs, entry.key);
+        step.cause = entryCause;
+        return Entries.isTimer(due) ? program.runTimer(entry.node, entry.tag) : program.runRecord(entry.value);
+    }
+
+    private void rehearse(Bin bin, long timeMs, List<byte[]> entries) {
+        if (Arrays.equals(rehearsedFrom, entries.getFirst())) {
+            return;
+        }
+        rehearsedFrom = entries.getFirst();
+        step.isRehearsal = true;
+        entries.forEach(due -> run(bin, timeMs, due));
+        step.isRehearsal = false;
+    }
+
+    /// Runs a later event to no effect, so that the cold cells which it needs are fetched beside the others.
+    public void rehearse(Bin bin, LogRecord record, long timeMs) {
+        if (stage.kind() == Stage.Kind.SOURCE && !isKeyless(record.key())) {
+            step.isRehearsal = true;
+            step.begin(bin.cells, timeMs, record.key());
+            program.runRecord(record.value());
+            step.isRehearsal = false;
+        }
+    }
+
+    /// A key's value states as text, or null if a cell is cold.
+    public @Nullable Map<String, String> describe(Bin bin, Slice key) {
+        step.begin(bin.cells, 0, key);
+        Map<String, String> values = program.describe();
+        return step.isCold ? null : values;
+    }
+
+    /// Commits the step that has just run, or rejects its input. Returns false if it met a cold cell.
+    private boolean finish(Bin bin, @Nullable String rejection, Slice input) {
+        if (step.isCold) {
+            return false;
+        }
+        if (rejection == null) {
+            commit(bin, step.effects);
+        } else {
+            reject(bin, step.timeMs, step.keyBytes, input, rejection);
+        }
+        return true;
+    }
+
+    private void commit(Bin bin, Effects effects) {
+        for (int i = 0; i < effects.cells.size(); i++) {
+            if (effects.cells.number(i) == Step.REMOVE) {
+                bin.cells.remove(effects.cells.key(i, cell));
+            } else {
+                bin.cells.put(effects.cells.key(i, cell), effects.cells.value(i, content));
+            }
+        }
+        for (int i = 0; i < effects.timers.size(); i++) {
+            bin.agenda.add(effects.timers.get(i).timeMs(), effects.timers.get(i).entry());
+        }
+        output.note.set(scratch.array(), 0, -1);
+        for (int i = 0; i < effects.outputs.size(); i++) {
+            effects.outputs.key(i, output.key);
+            effects.outputs.value(i, output.value);
+            produce(bin, effects.outputs.number(i), step.timeMs);
+        }
+    }
+
+    /// Only a compressed input can be too large for the rejects. It is cut short, and the reason says where it is.
+    private void reject(Bin bin, long timeMs, Slice key, Slice value, String reason) {
+        int keyLength = Math.min(key.length(), Graph.MAX_RECORD_BYTES);
+        int valueLength = Math.min(value.length(), Graph.MAX_RECORD_BYTES - Math.max(keyLength, 0));
+        boolean whole = keyLength == key.length() && valueLength == value.length();
+        byte[] note = (whole
+                        ? reason
+                        : reason + " (cut short; see offset " + offset + " of " + stage.partition(lane.index()) + ")")
+                .getBytes(UTF_8);
+        output.note.set(note, 0, note.length);
+        produceCopy(
+                bin,
+                Stage.REJECTS,
+                timeMs,
+                cell.set(key.array(), key.offset(), keyLength),
+                content.set(value.array(), value.offset(), valueLength));
+    }
+
+    private void produceCopy(Bin bin, int channel, long timeMs, Slice key, Slice value) {
+        output.key.set(key.array(), key.offset(), key.length());
+        output.value.set(value.array(), value.offset(), value.length());
+        produce(bin, channel, timeMs);
+    }
+
+    private void produce(Bin bin, int channel, long timeMs) {
+        output.channel = channel;
+        output.timeMs = timeMs;
+        output.offset = offset;
+        bin.produce(output);
+    }
+}

@@ -1,0 +1,87 @@
+package dev.tidewater.core.bin;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.log.Slice;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/// What one input has caused so far. Nothing reaches the bin until the input has run to its end, so an input that
+/// throws, or meets a cold cell, leaves no trace.
+final class Effects {
+    /// Cells start with a number for their state. This one is the agenda's.
+    static final int AGENDA_STATE = 0;
+
+    /// A timer that was set, as an agenda entry.
+    @SuppressWarnings("ArrayRecordComponent") // Never compared, and the agenda takes the array over.
+ record Timer(long timeMs, byte[] entry) {}
+
+    /// Keys and values, one after the other, of the cells and outputs below.
+    final ByteWriter bytes = new ByteWriter();
+
+    final Pairs cells = new Pairs();
+    final Pairs outputs = new Pairs();
+    final List<Timer> timers = new ArrayList<>();
+
+    void clear() {
+        bytes.truncate(0);
+        cells.size = 0;
+        outputs.size = 0;
+        timers.clear();
+    }
+
+    /// A list of keys with values, each with a number.
+    final class Pairs {
+        private static final int WIDTH = 4;
+
+        private int[] fields = new int[8 * WIDTH];
+        private int size;
+
+        /// Adds the key that starts at `keyAt` in the bytes, and the value that runs from `valueAt` to their end.
+        void add(int number, int keyAt, int valueAt) {
+            if (bytes.length() - keyAt > Graph.MAX_RECORD_BYTES) {
+                throw new IllegalArgumentException("a key and value of " + (bytes.length() - keyAt)
+                        + " bytes pass the limit of " + Graph.MAX_RECORD_BYTES);
+            }
+            int at = size++ * WIDTH;
+            if (at == fields.length) {
+                fields = Arrays.copyOf(fields, at * 2);
+            }
+            fields[at] = number;
+            fields[at + 1] = keyAt;
+            fields[at + 2] = valueAt;
+            fields[at + 3] = bytes.length();
+        }
+
+        int size() {
+            return size;
+        }
+
+        int number(int index) {
+            return fields[index * WIDTH];
+        }
+
+        Slice key(int index, Slice into) {
+            int at = index * WIDTH;
+            return into.set(bytes.array(), fields[at + 1], fields[at + 2] - fields[at + 1]);
+        }
+
+        Slice value(int index, Slice into) {
+            int at = index * WIDTH;
+            return into.set(bytes.array(), fields[at + 2], fields[at + 3] - fields[at + 2]);
+        }
+
+        /// The index of the last pair whose key equals the bytes from `keyAt` on, or -1.
+        int findLast(int keyAt) {
+            byte[] all = bytes.array();
+            int index = size - 1;
+            while (index >= 0
+                    && !Arrays.equals(
+                            all, fields[index * WIDTH + 1], fields[index * WIDTH + 2], all, keyAt, bytes.length())) {
+                index--;
+            }
+            return index;
+        }
+    }
+}

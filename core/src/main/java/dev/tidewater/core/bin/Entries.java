@@ -1,0 +1,87 @@
+package dev.tidewater.core.bin;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.wire.ByteReader;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/// The forms of agenda entries and of causes. Both compare as unsigned bytes, in the order in which they apply.
+///
+/// ```
+/// timer cause   0, stage, key length, key, ~node, tag with its sign flipped
+/// event cause   1, stage, lane, offset
+/// timer entry   0, its cause
+/// record entry  1, cause, key, value, length of the cause
+/// ```
+/// A record sent to an exchange has its input's cause, followed by its index among what that input sent. It is the
+/// same on any replay, so it also tells repeats apart.
+final class Entries {
+    private static final int TIMER = 0;
+    private static final int RECORD = 1;
+    private static final int TIMER_KEY_LENGTH_AT = 2 + Integer.BYTES;
+
+    private final ByteReader in = new ByteReader();
+    final Slice cause = new Slice();
+    final Slice key = new Slice();
+    final Slice value = new Slice();
+    int node;
+    long tag;
+
+    static void writeEventCause(ByteWriter out, LaneId lane, long offset) {
+        out.putByte(RECORD);
+        out.putInt(lane.stage());
+        out.putInt(lane.index());
+        out.putLong(offset);
+    }
+
+    static void writeTimer(ByteWriter out, int stage, Slice key, int node, long tag) {
+        out.putByte(TIMER);
+        out.putByte(TIMER);
+        out.putInt(stage);
+        out.putInt(key.length());
+        key.copyTo(out);
+        out.putInt(~node);
+        out.putLong(tag ^ Long.MIN_VALUE);
+    }
+
+    static void writeRecord(ByteWriter out, Slice cause, Slice key, Slice value) {
+        out.putByte(RECORD);
+        cause.copyTo(out);
+        ByteReader.putSized(out, key);
+        ByteReader.putSized(out, value);
+        out.putInt(cause.length());
+    }
+
+    static boolean isTimer(byte[] entry) {
+        return entry[0] == TIMER;
+    }
+
+    /// Whether two entries for one time are the same timer, or copies of one record.
+    static boolean isRepeat(byte[] one, byte[] other) {
+        int differsAt = Arrays.mismatch(one, other);
+        return differsAt < 0 || (!isTimer(one) && differsAt > causeLength(one));
+    }
+
+    private static int causeLength(byte[] record) {
+        return ByteBuffer.wrap(record).getInt(record.length - Integer.BYTES);
+    }
+
+    /// Points this object's fields at an entry's parts.
+    void read(byte[] entry) {
+        if (isTimer(entry)) {
+            cause.set(entry, 1, entry.length - 1);
+            in.reset(entry, TIMER_KEY_LENGTH_AT, entry.length - TIMER_KEY_LENGTH_AT);
+            in.getBytes(in.getInt(), key);
+            value.set(entry, 0, -1);
+            node = ~in.getInt();
+            tag = in.getLong() ^ Long.MIN_VALUE;
+        } else {
+            in.reset(entry, 1, entry.length - 1);
+            in.getBytes(causeLength(entry), cause);
+            in.getSized(key);
+            in.getSized(value);
+        }
+    }
+}

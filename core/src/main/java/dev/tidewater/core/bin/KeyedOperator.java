@@ -1,0 +1,145 @@
+package dev.tidewater.core.bin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.State;
+import dev.tidewater.api.ValueState;
+import dev.tidewater.api.graph.Node;
+import dev.tidewater.core.model.KeyHash;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// Runs one keyed function, and is the context that it sees.
+final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
+    private final Node.Keyed node;
+    private final int stage;
+    private final Step step;
+    private final Consumer<Object> downstream;
+    private final State[] states;
+    private final int[] stateNumbers;
+    private final ByteWriter timer = new ByteWriter();
+
+    KeyedOperator(Node.Keyed node, int stage, Step step, Consumer<Object> downstream) {
+        this.node = node;
+        this.stage = stage;
+        this.step = step;
+        this.downstream = downstream;
+        this.states = node.function().states().toArray(State[]::new);
+        this.stateNumbers = Arrays.stream(states).mapToInt(this::hashOf).toArray();
+    }
+
+    /// A state's number follows from its name, so that a new version of the job finds the same cells.
+    private int hashOf(State state) {
+        byte[] name = nameOf(state).getBytes(UTF_8);
+        return KeyHash.of(name, 0, name.length);
+    }
+
+    private String nameOf(State state) {
+        return node.name() + "/" + state.name();
+    }
+
+    /// Adds this function's states to those of the stage, refusing one whose number is taken.
+    void claimNumbers(Map<Integer, String> taken) {
+        for (int i = 0; i < states.length; i++) {
+            String other = taken.put(stateNumbers[i], nameOf(states[i]));
+            if (other != null) {
+                throw new IllegalArgumentException(
+                        "state " + nameOf(states[i]) + " has the same hash as " + other + "; rename it");
+            }
+        }
+    }
+
+    @Override
+    public void accept(Object value) {
+        node.function().onEvent(value, this);
+    }
+
+    void onTimer(long tag) {
+        node.function().onTimer(tag, this);
+    }
+
+    /// Adds the key's value states to `into`, as text.
+    void describe(Map<String, String> into) {
+        for (State state : states) {
+            if (state instanceof ValueState<?> single && get(single) instanceof Object value) {
+                into.put(nameOf(state), value.toString());
+            }
+        }
+    }
+
+    @Override
+    public Object key() {
+        return step.key;
+    }
+
+    @Override
+    public long timeMs() {
+        return step.timeMs;
+    }
+
+    @Override
+    public void emit(Object value) {
+        downstream.accept(value);
+    }
+
+    @Override
+    public void setTimer(long timeMs, long tag) {
+        if (timeMs <= step.timeMs) {
+            throw new IllegalArgumentException("a timer for " + timeMs + " is not later than the time, " + step.timeMs);
+        }
+        timer.truncate(0);
+        Entries.writeTimer(timer, stage, step.keyBytes, node.id(), tag);
+        step.effects.timers.add(new Effects.Timer(timeMs, timer.toArray()));
+    }
+
+    @Override
+    public <T> @Nullable T get(ValueState<T> state) {
+        return step.read(cell(state), state.codec());
+    }
+
+    @Override
+    public <T> void put(ValueState<T> state, T value) {
+        step.write(cell(state), state.codec(), value);
+    }
+
+    @Override
+    public void remove(ValueState<?> state) {
+        step.remove(cell(state));
+    }
+
+    @Override
+    public <M, T> @Nullable T get(MapState<M, T> state, M entry) {
+        return step.read(cell(state, entry), state.codec());
+    }
+
+    @Override
+    public <M, T> void put(MapState<M, T> state, M entry, T value) {
+        step.write(cell(state, entry), state.codec(), value);
+    }
+
+    @Override
+    public <M> void remove(MapState<M, ?> state, M entry) {
+        step.remove(cell(state, entry));
+    }
+
+    private <M> int cell(MapState<M, ?> state, M entry) {
+        int at = cell(state);
+        state.keyCodec().encode(entry, step.effects.bytes);
+        return at;
+    }
+
+    private int cell(State state) {
+        String name = state.name();
+        for (int i = 0; i < states.length; i++) {
+            if (states[i].name().equals(name)) {
+                return step.startCell(stateNumbers[i]);
+            }
+        }
+        throw new IllegalArgumentException("state " + nameOf(state) + " is not among the function's states()");
+    }
+}

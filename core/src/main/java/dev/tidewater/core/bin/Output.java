@@ -1,0 +1,55 @@
+package dev.tidewater.core.bin;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.wire.ByteReader;
+
+/// A record that a bin has produced. It is reused, so a receiver copies what it keeps.
+public final class Output {
+    /// An index into the stage's channels.
+    public int channel;
+    /// How many records the bin had produced for the channel before.
+    public long ordinal;
+    /// Sums up the channel's values so far, this one included. Copies of a deterministic bin agree on it.
+    public int digest;
+
+    public long timeMs;
+    /// The offset of the lane's record that caused it, or that made its timer due.
+    public long offset;
+
+    public final Slice key = new Slice();
+    public final Slice value = new Slice();
+    /// The reason for a reject, or the origin of a forward.
+    public final Slice note = new Slice();
+
+    /// Appends all but the numbering to `out`.
+    void writeContent(ByteWriter out) {
+        out.putVarint(channel);
+        ByteReader.putSized(out, key);
+        ByteReader.putSized(out, value);
+        ByteReader.putSized(out, note);
+    }
+
+    void readContent(ByteReader in) {
+        channel = (int) in.getVarint();
+        in.getSized(key);
+        in.getSized(value);
+        in.getSized(note);
+    }
+
+    public void write(ByteWriter out) {
+        out.putLong(ordinal);
+        out.putInt(digest);
+        out.putLong(timeMs);
+        out.putLong(offset);
+        writeContent(out);
+    }
+
+    public void read(ByteReader in) {
+        ordinal = in.getLong();
+        digest = in.getInt();
+        timeMs = in.getLong();
+        offset = in.getLong();
+        readContent(in);
+    }
+}

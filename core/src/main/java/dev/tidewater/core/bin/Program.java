@@ -1,0 +1,164 @@
+package dev.tidewater.core.bin;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.graph.Node;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.Channel;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.wire.ByteReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// A stage's operators, joined up for one thread. It runs one input at a time and leaves the result in a [Step].
+final class Program {
+    /// The first byte of a record in an exchange. Its time, its cause and its value follow.
+    static final int EXCHANGE_VERSION = 1;
+
+    private static final int MAX_REASON_CHARS = 500;
+
+    final Step step = new Step();
+    private final Layout layout;
+    private final Stage stage;
+    private final Map<Integer, KeyedOperator> keyed = new TreeMap<>();
+    private final ByteWriter cause = new ByteWriter();
+    private final Slice scratch = new Slice();
+    private final Codec<Object> keyCodec;
+    private final Codec<Object> valueCodec;
+    private final Consumer<Object> first;
+
+    Program(Layout layout, Stage stage) {
+        this.layout = layout;
+        this.stage = stage;
+        Node root = layout.graph().nodes().get(stage.root());
+        keyCodec = root instanceof Node.Source source ? source.keyCodec() : ((Node.Exchange) root).keyCodec();
+        valueCodec = root instanceof Node.Source source ? source.valueCodec() : ((Node.Exchange) root).valueCodec();
+        first = stage.kind() == Stage.Kind.BRIDGE ? _ -> {} : readersOf(stage.root());
+        Map<Integer, String> numbers = new HashMap<>(Map.of(Effects.AGENDA_STATE, "the engine's timers"));
+        keyed.values().forEach(operator -> operator.claimNumbers(numbers));
+    }
+
+    private Consumer<Object> readersOf(int input) {
+        List<Consumer<Object>> readers = new ArrayList<>();
+        for (Node node : layout.graph().nodes()) {
+            switch (node) {
+                case Node.Transform transform when transform.input() == input -> readers.add(transform(transform));
+                case Node.Keyed function
+                when function.input() == input -> {
+                    KeyedOperator operator = new KeyedOperator(function, stage.index(), step, readersOf(function.id()));
+                    keyed.put(function.id(), operator);
+                    readers.add(operator);
+                }
+                case Node.Sink sink when sink.input() == input -> readers.add(sink(sink));
+                case Node.Exchange exchange ->
+                    exchange.feeds().stream()
+                            .filter(feed -> feed.input() == input)
+                            .forEach(feed -> readers.add(send(exchange, feed)));
+                case Node.Source _, Node.Transform _, Node.Keyed _, Node.Sink _ -> {}
+            }
+        }
+        return readers.stream().reduce(Consumer::andThen).orElse(_ -> {});
+    }
+
+    private Consumer<Object> transform(Node.Transform node) {
+        Consumer<Object> next = readersOf(node.id());
+        return value -> {
+            Object result = node.function().apply(step.key, value);
+            if (result != null) {
+                next.accept(result);
+            }
+        };
+    }
+
+    private Consumer<Object> sink(Node.Sink node) {
+        int channel = stage.channels().indexOf(new Channel.Sink(node.topic()));
+        ByteWriter bytes = step.effects.bytes;
+        return value -> {
+            int keyAt = bytes.length();
+            step.keyBytes.copyTo(bytes);
+            int valueAt = bytes.length();
+            node.codec().encode(value, bytes);
+            step.effects.outputs.add(channel, keyAt, valueAt);
+        };
+    }
+
+    private Consumer<Object> send(Node.Exchange exchange, Node.Feed feed) {
+        int channel = stage.channels().indexOf(new Channel.Exchange(layout.stageOf(exchange.id())));
+        ByteWriter bytes = step.effects.bytes;
+        return value -> {
+            int keyAt = bytes.length();
+            exchange.keyCodec().encode(feed.key().apply(value), bytes);
+            int valueAt = bytes.length();
+            cause.truncate(0);
+            step.cause.accept(cause);
+            cause.putInt(step.sentToExchanges++);
+            bytes.putByte(EXCHANGE_VERSION);
+            bytes.putVarint(step.timeMs);
+            ByteReader.putSized(bytes, scratch.set(cause));
+            exchange.valueCodec().encode(value, bytes);
+            step.effects.outputs.add(channel, keyAt, valueAt);
+        };
+    }
+
+    /// Runs the step that has begun on an event or a record. Returns why it is rejected, or null.
+    @Nullable
+    String runRecord(Slice value) {
+        if (value.isNull()) {
+            return "the value is null";
+        }
+        try {
+            decodeKey();
+            first.accept(valueCodec.decode(value.array(), value.offset(), value.length()));
+            return reasonFor(null);
+        } catch (Exception | AssertionError | StackOverflowError | Step.Abandoned e) {
+            return reasonFor(e);
+        }
+    }
+
+    /// Runs the step that has begun on a timer. Returns why it is rejected, or null.
+    @Nullable
+    String runTimer(int node, long tag) {
+        KeyedOperator operator = requireNonNull(keyed.get(node));
+        return guarded(() -> operator.onTimer(tag));
+    }
+
+    /// The value states of the key of the step that has begun, as text.
+    Map<String, String> describe() {
+        Map<String, String> values = new TreeMap<>();
+        String problem = guarded(() -> keyed.values().forEach(operator -> operator.describe(values)));
+        return problem == null ? values : Map.of("error", problem);
+    }
+
+    private @Nullable String guarded(Runnable call) {
+        try {
+            decodeKey();
+            call.run();
+            return reasonFor(null);
+        } catch (Exception | AssertionError | StackOverflowError | Step.Abandoned e) {
+            return reasonFor(e);
+        }
+    }
+
+    private void decodeKey() {
+        step.key = keyCodec.decode(step.keyBytes.array(), step.keyBytes.offset(), step.keyBytes.length());
+    }
+
+    private @Nullable String reasonFor(@Nullable Throwable thrown) {
+        if (step.failure != null) {
+            throw step.failure;
+        }
+        if (thrown == null || step.isCold) {
+            return null;
+        }
+        String reason = thrown.toString();
+        return reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS));
+    }
+}

@@ -1,0 +1,178 @@
+package dev.tidewater.core.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.ledger.Checkpoint;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.StateBackend;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// Takes checkpoints of a writer's bins in one lane, one cursor at a time, and publishes them.
+final class Checkpointer {
+    private sealed interface Phase {}
+
+    private record Resting(long untilMs) implements Phase {}
+
+    /// The sinks' ends are asked for before the bins are captured, so that no later output can lie before them.
+    private record Locating(List<CompletableFuture<Long>> sinkEnds) implements Phase {}
+
+    private record Storing(
+            LedgerRecord.Published record,
+            Map<Holding, Holding.Copy> copies,
+            CompletableFuture<Void> stored,
+            Barrier sent)
+            implements Phase {}
+
+    private record Publishing(CheckpointId id, Map<Holding, Holding.Copy> copies) implements Phase {}
+
+    private record Lineage(int generation, CheckpointId base) {}
+
+    private final Host host;
+    private final LaneId lane;
+    private final LaneLedger ledger;
+    private final Cursors cursors;
+    private final Outlet outlet;
+    private Phase phase;
+    private long sequence;
+
+    Checkpointer(Host host, LaneId lane, LaneLedger ledger, Cursors cursors, Outlet outlet) {
+        this.host = host;
+        this.lane = lane;
+        this.ledger = ledger;
+        this.cursors = cursors;
+        this.outlet = outlet;
+        // Writers and lanes start at different points of the interval, so that the store sees an even load.
+        long stagger = new SplittableRandom(host.writer().id() * 1_000_003 + lane.hashCode())
+                .nextLong(host.settings().checkpointMs());
+        this.phase = new Resting(host.clock().nowMs() + stagger);
+    }
+
+    /// Returns a record for the ledger when a checkpoint is durable and all output before it is acknowledged.
+    LedgerRecord.@Nullable Published advance(long nowMs) {
+        switch (phase) {
+            case Resting(long untilMs) when nowMs >= untilMs -> phase = mostDue() == null ? rest() : locate();
+            case Locating(var sinkEnds)
+            when sinkEnds.stream().allMatch(CompletableFuture::isDone) -> {
+                Cursor cursor = mostDue();
+                if (cursor == null || sinkEnds.stream().anyMatch(CompletableFuture::isCompletedExceptionally)) {
+                    phase = rest();
+                } else if (!cursor.isMidRecord()) {
+                    phase = capture(
+                            cursor,
+                            sinkEnds.stream().map(CompletableFuture::resultNow).toList());
+                }
+            }
+            case Storing(var record, var copies, var stored, Barrier sent)
+            when stored.isDone() && sent.hasPassed() -> {
+                if (stored.isCompletedExceptionally()) {
+                    throw new IllegalStateException("could not checkpoint lane " + lane, stored.exceptionNow());
+                }
+                phase = new Publishing(record.checkpoint().id(), copies);
+                return record;
+            }
+            case Resting _, Locating _, Storing _, Publishing _ -> {}
+        }
+        return null;
+    }
+
+    /// Takes in the ledger's verdict on a publication. Returns the holdings whose copies now build on files that
+    /// nothing keeps, and so have to be loaded again.
+    List<Holding> onPublished(CheckpointId id, BinSet valid) {
+        if (!(phase instanceof Publishing publishing) || !publishing.id().equals(id)) {
+            return List.of();
+        }
+        phase = rest();
+        List<Holding> unsupported = new ArrayList<>();
+        publishing.copies().forEach((holding, copy) -> {
+            copy.base = id;
+            if (!valid.contains(holding.number) && copy.equals(holding.copy)) {
+                unsupported.add(holding);
+            }
+        });
+        return unsupported;
+    }
+
+    private Phase rest() {
+        long sending = cursors.all().stream()
+                .filter(cursor -> !cursor.sending().isEmpty())
+                .count();
+        return new Resting(host.clock().nowMs() + host.settings().checkpointMs() / Math.max(sending, 1));
+    }
+
+    private Phase locate() {
+        return new Locating(host.layout().stage(lane.stage()).sinks(lane.index()).stream()
+                .map(host.log()::endOffset)
+                .toList());
+    }
+
+    /// The cursor with the bin that has the oldest checkpoint, among bins that a new one would help.
+    private @Nullable Cursor mostDue() {
+        return cursors.all().stream()
+                .flatMap(cursor -> cursor.members().stream())
+                .filter(holding -> canCapture(holding) && hasNews(holding))
+                .min(Comparator.comparingLong(holding -> holding.checkpointOffset))
+                .map(holding -> requireNonNull(holding.copy).cursor)
+                .orElse(null);
+    }
+
+    private static boolean canCapture(Holding holding) {
+        Holding.Copy copy = holding.copy;
+        return copy != null
+                && holding.ownership != null
+                && holding.ownership.isLevelWith(copy.bin)
+                && copy.cursor.position() >= holding.checkpointOffset
+                && copy.bin.cells().damage() == null;
+    }
+
+    private boolean hasNews(Holding holding) {
+        Holding.Copy copy = requireNonNull(holding.copy);
+        return copy.cursor.position() > holding.checkpointOffset
+                || !copy.base.equals(ledger.status(holding.number).current().id());
+    }
+
+    private Phase capture(Cursor cursor, List<Long> sinkEnds) {
+        List<Holding> holdings = cursor.members().stream()
+                .filter(Checkpointer::canCapture)
+                .sorted(Comparator.comparingInt(holding -> holding.number))
+                .toList();
+        Map<Holding, Holding.Copy> copies = new LinkedHashMap<>();
+        Map<Lineage, IntStream.Builder> lineages = new LinkedHashMap<>();
+        List<StateBackend.Capture> captures = new ArrayList<>();
+        for (Holding holding : holdings) {
+            Holding.Copy copy = requireNonNull(holding.copy);
+            copies.put(holding, copy);
+            Lineage lineage = new Lineage(requireNonNull(holding.ownership).generation, copy.base);
+            lineages.computeIfAbsent(lineage, _ -> IntStream.builder()).add(holding.number);
+            captures.add(new StateBackend.Capture(holding.number, copy.bin.cells(), copy.bin.capture()));
+        }
+        List<LedgerRecord.Part> parts = lineages.entrySet().stream()
+                .map(part -> new LedgerRecord.Part(
+                        BinSet.of(part.getValue().build()),
+                        part.getKey().generation(),
+                        part.getKey().base()))
+                .toList();
+        CheckpointId id = new CheckpointId(host.writer().id(), ++sequence);
+        Checkpoint checkpoint = new Checkpoint(id, cursor.position(), cursor.frontierMs(), sinkEnds);
+        return new Storing(
+                new LedgerRecord.Published(checkpoint, parts),
+                copies,
+                host.state().checkpoint(lane, id, captures),
+                outlet.barrier());
+    }
+
+    boolean isIdle() {
+        return phase instanceof Resting;
+    }
+}

@@ -1,0 +1,303 @@
+package dev.tidewater.core.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.bin.Bin;
+import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.ledger.Checkpoint;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.wire.Control;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/// A place in a lane, with the bins that have applied exactly the records before it.
+///
+/// Bins loaded from a checkpoint start on a cursor of their own, so that their catching up and their cold reads hold
+/// up no others. Warm cursors merge when they meet.
+final class Cursor implements AutoCloseable {
+    private static final byte[] CONTROL_HEADER = Control.HEADER.getBytes(UTF_8);
+    /// Passing over a record costs about this much less than applying one.
+    private static final int SKIPS_PER_ITEM = 16;
+
+    private static final int BYTES_PER_SKIP = 128;
+    private static final int REHEARSED_RECORDS = 1024;
+
+    /// Hears of the handoff records that a cursor meets.
+    interface Listener {
+        void onHandoff(Cursor cursor, Control.Handoff handoff);
+    }
+
+    private record Alarm(long timeMs, Holding holding) implements Comparable<Alarm> {
+        @Override
+        public int compareTo(Alarm other) {
+            return timeMs != other.timeMs
+                    ? Long.compare(timeMs, other.timeMs)
+                    : Integer.compare(holding.number, other.holding.number);
+        }
+    }
+
+    private final Host host;
+    private final LaneId lane;
+    private final Stage stage;
+    private final BinRunner runner;
+    private final Listener listener;
+    private final @Nullable Holding[] byNumber;
+    private final Set<Holding> members = new LinkedHashSet<>();
+    private final PriorityQueue<Alarm> alarms = new PriorityQueue<>();
+
+    private @Nullable LogReader reader;
+    private long position;
+    /// The lane's time: in a source the largest timestamp, and in an exchange the largest frontier, so far.
+    private long timeMs;
+    /// Its bins have applied everything before this time. It lags [#timeMs] only while due work is being done.
+    private long frontierMs;
+    /// Whether the record at the position has begun to take effect.
+    private boolean isMidRecord;
+
+    private long rehearsedThrough = -1;
+    private int budget;
+    private boolean isWarm;
+    private @Nullable String gap;
+    private @Nullable BinSet sending;
+
+    Cursor(Host host, LaneId lane, BinRunner runner, Listener listener, Checkpoint start) {
+        this.host = host;
+        this.lane = lane;
+        this.stage = host.layout().stage(lane.stage());
+        this.runner = runner;
+        this.listener = listener;
+        this.byNumber = new Holding[stage.binsPerLane()];
+        this.position = start.offset();
+        this.timeMs = start.timeMs();
+        this.frontierMs = start.timeMs();
+    }
+
+    /// Applies records before `limit`, for up to `items` of them and their timers. Returns whether it got anywhere.
+    boolean advance(long limit, int items) {
+        if (gap != null) {
+            return false;
+        }
+        if (reader == null) {
+            reader = host.log().read(stage.partition(lane.index()), position, Log.Isolation.COMMITTED);
+        }
+        budget = items * SKIPS_PER_ITEM;
+        try {
+            read(reader, limit);
+        } catch (LogGapException e) {
+            gap = e.getMessage();
+        }
+        return budget < items * SKIPS_PER_ITEM;
+    }
+
+    private void read(LogReader records, long limit) {
+        while (budget > 0) {
+            LogRecord record = records.peek();
+            position = record == null ? records.position() : record.offset();
+            if (record == null || position >= limit) {
+                return;
+            }
+            isMidRecord = true;
+            if (!apply(records, record)) {
+                return;
+            }
+            isMidRecord = false;
+            position++;
+            records.advance();
+        }
+    }
+
+    /// Takes the record as far as the budget and warm cells allow, and returns whether it is done. It can be resumed.
+    private boolean apply(LogReader records, LogRecord record) {
+        Control control = null;
+        if (record.key().isNull() && record.header(CONTROL_HEADER) != null) {
+            control = Control.read(record.value(), host.signer(), lane);
+        }
+        if (stage.kind() != Stage.Kind.EXCHANGE) {
+            timeMs = Math.max(timeMs, record.timestampMs());
+        } else if (control instanceof Control.Frontier(long passedMs)) {
+            timeMs = Math.max(timeMs, passedMs);
+        }
+        if (frontierMs < timeMs) {
+            if (!applyDue()) {
+                return false;
+            }
+            frontierMs = timeMs;
+        }
+        if (control instanceof Control.Handoff handoff) {
+            listener.onHandoff(this, handoff);
+        }
+        Holding holding = control == null ? byNumber[runner.binOf(record.key())] : null;
+        if (holding != null) {
+            if (!runner.apply(binOf(holding), holding.number, record, timeMs)) {
+                rehearse(records);
+                return false;
+            }
+            holding.events++;
+            charge(holding, 1);
+        }
+        budget -= 1 + Math.max(record.value().length(), 0) / BYTES_PER_SKIP;
+        return true;
+    }
+
+    private boolean applyDue() {
+        long untouchedMs = untouchedMs();
+        for (Alarm alarm; (alarm = nextAlarm()) != null && alarm.timeMs() < untouchedMs; ) {
+            Holding holding = alarm.holding();
+            Bin bin = binOf(holding);
+            while (bin.nextDueMs() < untouchedMs) {
+                int done = budget > 0 ? runner.applyDue(bin, position, Math.ceilDiv(budget, SKIPS_PER_ITEM)) : 0;
+                if (done == 0) {
+                    return false;
+                }
+                charge(holding, done);
+            }
+            alarms.remove();
+            holding.alarmMs = Long.MAX_VALUE;
+            setAlarm(holding);
+        }
+        return true;
+    }
+
+    private void charge(Holding holding, int items) {
+        holding.items += items;
+        budget -= items * SKIPS_PER_ITEM;
+        setAlarm(holding);
+    }
+
+    private void setAlarm(Holding holding) {
+        long dueMs = binOf(holding).nextDueMs();
+        if (dueMs < holding.alarmMs) {
+            holding.alarmMs = dueMs;
+            alarms.add(new Alarm(dueMs, holding));
+        }
+    }
+
+    /// The first alarm that still stands. An alarm lapses when its bin leaves or sets another.
+    private @Nullable Alarm nextAlarm() {
+        for (Alarm alarm; (alarm = alarms.peek()) != null; alarms.remove()) {
+            if (alarm.holding().alarmMs == alarm.timeMs() && members.contains(alarm.holding())) {
+                return alarm;
+            }
+        }
+        return null;
+    }
+
+    /// Starts the cold reads of the records that follow, so that they overlap with this one's.
+    private void rehearse(LogReader records) {
+        if (position <= rehearsedThrough) {
+            return;
+        }
+        records.preview(REHEARSED_RECORDS, record -> {
+            Holding holding = byNumber[runner.binOf(record.key())];
+            if (holding != null) {
+                runner.rehearse(binOf(holding), record, timeMs);
+            }
+            rehearsedThrough = record.offset();
+        });
+    }
+
+    private static Bin binOf(Holding holding) {
+        return requireNonNull(holding.copy).bin;
+    }
+
+    void add(Holding holding) {
+        requireNonNull(holding.copy).cursor = this;
+        byNumber[holding.number] = holding;
+        members.add(holding);
+        holding.alarmMs = Long.MAX_VALUE;
+        setAlarm(holding);
+        ownershipChanged();
+    }
+
+    void remove(Holding holding) {
+        byNumber[holding.number] = null;
+        members.remove(holding);
+        ownershipChanged();
+    }
+
+    /// Takes over the bins of a cursor that has applied the same records.
+    void absorb(Cursor other) {
+        timeMs = Math.max(timeMs, other.timeMs);
+        frontierMs = Math.min(frontierMs, other.frontierMs);
+        isMidRecord |= other.isMidRecord;
+        other.members.forEach(this::add);
+        other.members.clear();
+    }
+
+    Collection<Holding> members() {
+        return members;
+    }
+
+    /// The bins whose output this writer is sending.
+    BinSet sending() {
+        if (sending == null) {
+            sending = BinSet.of(members.stream().filter(Holding::isSending).mapToInt(holding -> holding.number));
+        }
+        return sending;
+    }
+
+    void ownershipChanged() {
+        sending = null;
+    }
+
+    /// Checks whether all of its bins have become warm.
+    void checkWarmth() {
+        isWarm = isWarm
+                || members.stream().allMatch(holding -> binOf(holding).cells().isWarm());
+    }
+
+    boolean isWarm() {
+        return isWarm;
+    }
+
+    /// The offset of the first record that its bins have not applied in full.
+    long position() {
+        return position;
+    }
+
+    boolean isMidRecord() {
+        return isMidRecord;
+    }
+
+    long frontierMs() {
+        return frontierMs;
+    }
+
+    /// The first time of which nothing is due yet. A source's timers fire at their time, and an exchange's after it.
+    long untouchedMs() {
+        return stage.kind() == Stage.Kind.EXCHANGE ? timeMs : timeMs + 1;
+    }
+
+    /// The time of its bins' first timer or waiting record, or [Long#MAX_VALUE].
+    long nextDueMs() {
+        Alarm alarm = nextAlarm();
+        return alarm == null ? Long.MAX_VALUE : alarm.timeMs();
+    }
+
+    boolean isAtEnd() {
+        return reader != null && reader.atEnd();
+    }
+
+    /// Why the lane cannot be read from here, or null.
+    @Nullable
+    String gap() {
+        return gap;
+    }
+
+    @Override
+    public void close() {
+        if (reader != null) {
+            reader.close();
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package dev.tidewater.core.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.wire.Control;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/// The old owner's side of a move: stop at the agreed time, wait for the acknowledgements, and release.
+///
+/// If the time does not come within a bound, or has passed, the bins are released where they stand.
+final class Handoff {
+    /// A planned time is never waited for longer than this, in case this worker's clock is behind.
+    private static final long LONGEST_WAIT_MS = 30_000;
+
+    private final int generation;
+    private final BinSet bins;
+    private final Outlet outlet;
+    private final long deadlineMs;
+    private final List<Holding> running;
+    private final Map<Integer, Cut> cuts = new TreeMap<>();
+    /// 0 until the handoff record has been met.
+    private long agreedMs;
+
+    private @Nullable Barrier sent;
+
+    Handoff(Host host, Outlet outlet, int generation, List<Holding> holdings, long plannedMs) {
+        this.generation = generation;
+        this.bins = BinSet.of(holdings.stream().mapToInt(holding -> holding.number));
+        this.outlet = outlet;
+        this.running = new ArrayList<>(holdings);
+        long waitMs = Math.clamp(plannedMs - host.clock().wallMs(), 0, LONGEST_WAIT_MS);
+        this.deadlineMs = host.clock().nowMs() + waitMs + host.settings().handoffBoundMs();
+    }
+
+    BinSet bins() {
+        return bins;
+    }
+
+    /// Takes the time from a handoff record, if it is this one's, for the bins on the cursor that met it.
+    void onRecord(Cursor cursor, Control.Handoff record) {
+        if (record.generation() != generation || !record.bins().equals(bins)) {
+            return;
+        }
+        agreedMs = record.timeMs() == Tenure.AT_ONCE ? cursor.untouchedMs() : record.timeMs();
+        stop(holding ->
+                cursor.members().contains(holding) && !ownershipOf(holding).endAt(agreedMs, cursor.untouchedMs()));
+    }
+
+    void stopWhereTheyStand() {
+        stop(_ -> true);
+    }
+
+    /// The time that the lane has to reach, or [Long#MAX_VALUE].
+    long awaitedMs() {
+        return agreedMs == 0 || running.isEmpty() ? Long.MAX_VALUE : agreedMs;
+    }
+
+    /// Stops the bins that are due to. Returns the release once all have stopped and their output is acknowledged.
+    LedgerRecord.@Nullable Released advance(long nowMs) {
+        stop(holding -> nowMs >= deadlineMs || ownershipOf(holding).hasEnded(holding.frontierMs()));
+        if (!running.isEmpty()) {
+            return null;
+        }
+        if (sent == null) {
+            sent = outlet.barrier();
+        }
+        return sent.hasPassed()
+                ? new LedgerRecord.Released(generation, bins, agreedMs, List.copyOf(cuts.values()))
+                : null;
+    }
+
+    private void stop(Predicate<Holding> isDue) {
+        for (Holding holding : running) {
+            if (isDue.test(holding)) {
+                cuts.put(holding.number, ownershipOf(holding).stop(holding.frontierMs()));
+                holding.ownershipChanged();
+            }
+        }
+        running.removeIf(holding -> cuts.containsKey(holding.number));
+    }
+
+    private static Ownership ownershipOf(Holding holding) {
+        return requireNonNull(holding.ownership);
+    }
+}

@@ -1,0 +1,123 @@
+package dev.tidewater.core.worker;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.bin.Bin;
+import dev.tidewater.core.bin.Output;
+import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.wire.ByteReader;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/// The latest output of a bin that this writer does not own, kept in case its owner has not sent it.
+///
+/// In each channel it is always the end of what the bin has produced, with no gap.
+final class HeldOutput {
+    private static final int CHUNK_BYTES = 8 << 10;
+
+    /// The memory that a writer's bins share for this.
+    static final class Budget {
+        private final long limitBytes;
+        private long usedBytes;
+
+        Budget(long limitBytes) {
+            this.limitBytes = limitBytes;
+        }
+
+        boolean isOverdrawn() {
+            return usedBytes > limitBytes;
+        }
+    }
+
+    private static final class Chunk {
+        final ByteWriter bytes = new ByteWriter();
+        long lastOffset;
+    }
+
+    private final Budget budget;
+    private final ArrayDeque<Chunk> chunks = new ArrayDeque<>(0);
+    /// The last lane offset that caused output which is not here.
+    private long missingThrough = -1;
+
+    HeldOutput(Budget budget) {
+        this.budget = budget;
+    }
+
+    void add(Output output) {
+        if (chunks.isEmpty() || chunks.getLast().bytes.length() >= CHUNK_BYTES - 256) {
+            chunks.add(new Chunk());
+        }
+        Chunk chunk = chunks.getLast();
+        budget.usedBytes -= chunk.bytes.length();
+        output.write(chunk.bytes);
+        budget.usedBytes += chunk.bytes.length();
+        chunk.lastOffset = output.offset;
+    }
+
+    /// Notes output that went elsewhere.
+    void pass(Output output) {
+        missingThrough = output.offset;
+    }
+
+    /// Drops what a checkpoint at this lane offset shows to be acknowledged.
+    void dropBefore(long offset) {
+        while (!chunks.isEmpty() && chunks.getFirst().lastOffset < offset) {
+            dropFirst();
+        }
+    }
+
+    void dropOlderHalf() {
+        for (int left = Math.ceilDiv(chunks.size(), 2); left > 0; left--) {
+            dropFirst();
+        }
+    }
+
+    /// Forgets everything, for a bin that starts again from a checkpoint.
+    void reset() {
+        dropBefore(Long.MAX_VALUE);
+        missingThrough = -1;
+    }
+
+    private void dropFirst() {
+        Chunk chunk = chunks.removeFirst();
+        budget.usedBytes -= chunk.bytes.length();
+        missingThrough = Math.max(missingThrough, chunk.lastOffset);
+    }
+
+    /// Whether it has all that `bin` has produced beyond both the cut and the checkpoint at `checkpointOffset`.
+    boolean covers(Bin bin, Cut cut, long checkpointOffset) {
+        if (missingThrough < checkpointOffset) {
+            return true;
+        }
+        long[] held = new long[cut.ordinals().size()];
+        forEach(output -> held[output.channel]++);
+        return IntStream.range(0, held.length)
+                .allMatch(channel ->
+                        bin.produced(channel) - held[channel] <= cut.ordinals().get(channel));
+    }
+
+    /// Hands over and forgets all that it has, oldest first. The receiver may add to it again.
+    void drain(Consumer<Output> receiver) {
+        List<Chunk> taken = List.copyOf(chunks);
+        dropBefore(Long.MAX_VALUE);
+        forEach(taken, receiver);
+    }
+
+    private void forEach(Consumer<Output> receiver) {
+        forEach(chunks, receiver);
+    }
+
+    private static void forEach(Collection<Chunk> some, Consumer<Output> receiver) {
+        Output output = new Output();
+        ByteReader in = new ByteReader();
+        for (Chunk chunk : some) {
+            in.reset(chunk.bytes.array(), 0, chunk.bytes.length());
+            while (in.remaining() > 0) {
+                output.read(in);
+                receiver.accept(output);
+            }
+        }
+    }
+}

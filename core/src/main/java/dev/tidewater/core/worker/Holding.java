@@ -1,0 +1,105 @@
+package dev.tidewater.core.worker;
+
+import dev.tidewater.core.bin.Bin;
+import dev.tidewater.core.bin.Output;
+import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.state.CheckpointId;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// A bin that the ledger has this writer hold. It decides whether the bin's output is sent, kept or dropped.
+final class Holding implements Consumer<Output> {
+    /// The bin's state, with the cursor that moves it on and the checkpoint that it builds on.
+    static final class Copy {
+        final Bin bin;
+        Cursor cursor;
+        CheckpointId base;
+
+        Copy(Bin bin, Cursor cursor, CheckpointId base) {
+            this.bin = bin;
+            this.cursor = cursor;
+            this.base = base;
+        }
+    }
+
+    final int number;
+    final HeldOutput held;
+    private final Outlet outlet;
+
+    /// Null while the bin is being loaded.
+    @Nullable
+    Copy copy;
+
+    @Nullable
+    Ownership ownership;
+    /// Whether the ledger has a tenure for this writer, started or not.
+    boolean isAssigned;
+    /// The offset of the current checkpoint. Whatever earlier records caused is acknowledged.
+    long checkpointOffset;
+    /// The time for which the cursor has an alarm for this bin.
+    long alarmMs = Long.MAX_VALUE;
+    /// Events, and events with timers, applied since the last load report.
+    long events;
+
+    long items;
+
+    Holding(int number, Outlet outlet, HeldOutput.Budget budget) {
+        this.number = number;
+        this.outlet = outlet;
+        this.held = new HeldOutput(budget);
+    }
+
+    @Override
+    public void accept(Output output) {
+        if (output.offset < checkpointOffset) {
+            return;
+        }
+        Ownership own = ownership;
+        if (own == null || !own.includes(output.timeMs)) {
+            held.add(output);
+            return;
+        }
+        held.pass(output);
+        if (own.claim(output)) {
+            outlet.send(number, own.generation, output);
+        } else if (own.isStopped()) {
+            ownershipChanged();
+        }
+    }
+
+    /// Starts a tenure, and sends what the bin has produced since the cut. Returns false if some of that is no longer
+    /// held, so that the bin has to be loaded again.
+    boolean start(int generation, Cut cut) {
+        ownership = new Ownership(generation, cut);
+        ownershipChanged();
+        if (copy != null && !held.covers(copy.bin, cut, checkpointOffset)) {
+            return false;
+        }
+        held.drain(this);
+        return true;
+    }
+
+    void ownershipChanged() {
+        if (copy != null) {
+            copy.cursor.ownershipChanged();
+        }
+    }
+
+    boolean isSending() {
+        return ownership != null && !ownership.isStopped();
+    }
+
+    /// The bin has applied everything before this time.
+    long frontierMs() {
+        return copy == null ? 0 : copy.cursor.frontierMs();
+    }
+
+    void unload() {
+        if (copy != null) {
+            copy.cursor.remove(this);
+            copy.bin.close();
+            copy = null;
+        }
+        held.reset();
+    }
+}

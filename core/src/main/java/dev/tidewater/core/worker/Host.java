@@ -1,0 +1,19 @@
+package dev.tidewater.core.worker;
+
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.state.StateBackend;
+import dev.tidewater.core.wire.Signer;
+
+/// What all of a writer's lanes share.
+record Host(
+        Writer writer,
+        Layout layout,
+        WorkerSettings settings,
+        Log log,
+        StateBackend state,
+        Clock clock,
+        Signer signer,
+        HeldOutput.Budget held) {}

@@ -1,0 +1,194 @@
+package dev.tidewater.core.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.bin.Bin;
+import dev.tidewater.core.ledger.BinStatus;
+import dev.tidewater.core.ledger.Checkpoint;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.state.BinState;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.DamagedCheckpointException;
+import dev.tidewater.core.state.StateBackend;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Loads a lane's bins from checkpoints, going back to an earlier one when a checkpoint is damaged.
+final class Loader implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Loader.class);
+    private static final int LEAST_AGENDA_BYTES = 4 << 10;
+
+    private record Source(Checkpoint checkpoint, StateBackend.Urgency urgency) {}
+
+    private record Load(Source source, List<Holding> holdings, CompletableFuture<List<StateBackend.Restored>> result) {}
+
+    private final Host host;
+    private final LaneId lane;
+    private final LaneLedger ledger;
+    private final Function<Checkpoint, Cursor> newCursor;
+    private final Set<Holding> wanted = new LinkedHashSet<>();
+    /// For each holding that is being loaded, the load that counts. Any other has been overtaken.
+    private final Map<Holding, Load> awaited = new HashMap<>();
+
+    private final List<Load> loads = new ArrayList<>();
+    /// How often each checkpoint has failed a bin. Damage to a local file alone is cured by loading it again.
+    private final Map<Holding, Map<CheckpointId, Integer>> failures = new HashMap<>();
+
+    Loader(Host host, LaneId lane, LaneLedger ledger, Function<Checkpoint, Cursor> newCursor) {
+        this.host = host;
+        this.lane = lane;
+        this.ledger = ledger;
+        this.newCursor = newCursor;
+    }
+
+    /// Discards whatever copy the holding has, and loads another.
+    void load(Holding holding) {
+        holding.unload();
+        awaited.remove(holding);
+        wanted.add(holding);
+    }
+
+    void forget(Holding holding) {
+        holding.unload();
+        awaited.remove(holding);
+        wanted.remove(holding);
+        failures.remove(holding);
+    }
+
+    /// Loads a bin again if its copy reports damage.
+    void checkDamage(Holding holding) {
+        Holding.Copy copy = holding.copy;
+        String damage = copy == null ? null : copy.bin.cells().damage();
+        if (copy != null && damage != null) {
+            LOG.warn("Loading bin {} of lane {} again: {}", holding.number, lane, damage);
+            fail(holding, copy.base, 1);
+        }
+    }
+
+    private void fail(Holding holding, CheckpointId checkpoint, int weight) {
+        failures.computeIfAbsent(holding, _ -> new HashMap<>()).merge(checkpoint, weight, Integer::sum);
+        load(holding);
+    }
+
+    boolean doWork() {
+        boolean worked = !wanted.isEmpty();
+        if (worked) {
+            Map<Source, List<Holding>> groups = new LinkedHashMap<>();
+            wanted.forEach(holding -> groups.computeIfAbsent(sourceOf(holding), _ -> new ArrayList<>())
+                    .add(holding));
+            wanted.clear();
+            groups.forEach(this::start);
+        }
+        for (int i = loads.size() - 1; i >= 0; i--) {
+            if (loads.get(i).result().isDone()) {
+                finish(loads.remove(i));
+                worked = true;
+            }
+        }
+        return worked;
+    }
+
+    /// Only a head tenure can rely on the current checkpoint staying current. Any other holder starts from its pin.
+    private Source sourceOf(Holding holding) {
+        BinStatus status = ledger.status(holding.number);
+        long me = host.writer().id();
+        Checkpoint first = status.isHeadedBy(me)
+                ? status.current()
+                : requireNonNull(status.pins().get(me));
+        Map<CheckpointId, Integer> failed = failures.getOrDefault(holding, Map.of());
+        Checkpoint checkpoint = List.of(first, status.current(), status.previous()).stream()
+                .filter(candidate -> failed.getOrDefault(candidate.id(), 0) < 2)
+                .findFirst()
+                .orElse(ledger.origin());
+        return new Source(checkpoint, holding.isAssigned ? StateBackend.Urgency.NOW : StateBackend.Urgency.PACED);
+    }
+
+    private void start(Source source, List<Holding> holdings) {
+        holdings.sort(Comparator.comparingInt(holding -> holding.number));
+        CheckpointId id = source.checkpoint().id();
+        if (id.equals(CheckpointId.ORIGIN)) {
+            Cursor cursor = newCursor.apply(source.checkpoint());
+            holdings.forEach(holding ->
+                    install(holding, newBin(holding, host.state().empty(lane, holding.number)), cursor, id));
+            cursor.checkWarmth();
+            return;
+        }
+        BinSet bins = BinSet.of(holdings.stream().mapToInt(holding -> holding.number));
+        Load load = new Load(source, holdings, host.state().restore(lane, id, bins, source.urgency()));
+        loads.add(load);
+        holdings.forEach(holding -> awaited.put(holding, load));
+    }
+
+    private void finish(Load load) {
+        Checkpoint checkpoint = load.source().checkpoint();
+        if (load.result().isCompletedExceptionally()) {
+            if (!(load.result().exceptionNow() instanceof DamagedCheckpointException damage)) {
+                throw new IllegalStateException(
+                        "could not load lane " + lane, load.result().exceptionNow());
+            }
+            LOG.warn("Going back past checkpoint {} of lane {}: {}", checkpoint.id(), lane, damage.getMessage());
+            load.holdings().stream()
+                    .filter(holding -> awaited.remove(holding, load))
+                    .forEach(holding -> fail(holding, checkpoint.id(), 2));
+            return;
+        }
+        Cursor cursor = newCursor.apply(checkpoint);
+        Iterator<Holding> holdings = load.holdings().iterator();
+        for (StateBackend.Restored restored : load.result().resultNow()) {
+            Holding holding = holdings.next();
+            if (awaited.remove(holding, load)) {
+                Bin bin = newBin(holding, restored.state());
+                bin.restore(restored.extra());
+                install(holding, bin, cursor, checkpoint.id());
+            } else {
+                restored.state().close();
+            }
+        }
+    }
+
+    private Bin newBin(Holding holding, BinState cells) {
+        Stage stage = host.layout().stage(lane.stage());
+        int laneBytes = host.settings().agendaBytes();
+        return new Bin(
+                cells,
+                stage,
+                Math.max(laneBytes / stage.binsPerLane(), Math.min(laneBytes, LEAST_AGENDA_BYTES)),
+                holding);
+    }
+
+    private void install(Holding holding, Bin bin, Cursor cursor, CheckpointId base) {
+        holding.copy = new Holding.Copy(bin, cursor, base);
+        cursor.add(holding);
+        if (holding.isAssigned) {
+            host.state().hurry(bin.cells());
+        }
+    }
+
+    boolean isIdle() {
+        return loads.isEmpty() && wanted.isEmpty();
+    }
+
+    @Override
+    public void close() {
+        for (Load load : loads) {
+            if (!load.result().cancel(false) && !load.result().isCompletedExceptionally()) {
+                load.result().resultNow().forEach(restored -> restored.state().close());
+            }
+        }
+        loads.clear();
+    }
+}

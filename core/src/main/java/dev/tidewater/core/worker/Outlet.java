@@ -1,0 +1,113 @@
+package dev.tidewater.core.worker;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.bin.Output;
+import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Header;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.Channel;
+import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.wire.Origin;
+import dev.tidewater.core.wire.OutputPosition;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/// Writes the output of one lane's bins to the partitions of their channels.
+final class Outlet {
+    private final Layout layout;
+    private final Stage stage;
+    private final LaneId lane;
+    private final Channel[] channels;
+    private final Appender[][] appenders;
+    private final Appender[] all;
+    /// For each channel, the time of the latest record sent.
+    private final long[] latestMs;
+
+    private final ByteWriter position = new ByteWriter();
+    private final Slice positionBytes = new Slice();
+    private final Header[] sinkHeaders = {new Header(OutputPosition.HEADER, positionBytes)};
+
+    Outlet(Log log, Layout layout, LaneId lane) {
+        this.layout = layout;
+        this.stage = layout.stage(lane.stage());
+        this.lane = lane;
+        this.channels = stage.channels().toArray(Channel[]::new);
+        this.appenders = new Appender[channels.length][];
+        Arrays.setAll(
+                appenders,
+                i -> partitionsOf(channels[i]).stream().map(log::appender).toArray(Appender[]::new));
+        this.all = Arrays.stream(appenders).flatMap(Arrays::stream).toArray(Appender[]::new);
+        this.latestMs = new long[channels.length];
+    }
+
+    private List<Partition> partitionsOf(Channel channel) {
+        return switch (channel) {
+            case Channel.Sink(String topic) -> List.of(new Partition(topic, lane.index()));
+            case Channel.Exchange(int to) -> lanesOf(layout.stage(to));
+            case Channel.Forward(int to) -> lanesOf(layout.stage(to));
+        };
+    }
+
+    private static List<Partition> lanesOf(Stage target) {
+        return IntStream.range(0, target.lanes()).mapToObj(target::partition).toList();
+    }
+
+    void send(int bin, int generation, Output output) {
+        int channel = output.channel;
+        latestMs[channel] = Math.max(latestMs[channel], output.timeMs);
+        switch (channels[channel]) {
+            case Channel.Sink _ -> {
+                position.truncate(0);
+                OutputPosition.write(
+                        position,
+                        stage.index(),
+                        stage.binNumber(lane.index(), bin),
+                        generation,
+                        output.ordinal,
+                        output.timeMs);
+                positionBytes.set(position);
+                Header[] headers = output.note.isNull()
+                        ? sinkHeaders
+                        : new Header[] {new Header(OutputPosition.REASON_HEADER, output.note), sinkHeaders[0]};
+                appenders[channel][0].append(output.key, output.value, headers);
+            }
+            case Channel.Exchange(int to) -> laneFor(output, to).append(output.key, output.value);
+            case Channel.Forward(int to) ->
+                laneFor(output, to).append(output.key, output.value, new Header(Origin.HEADER, output.note));
+        }
+    }
+
+    private Appender laneFor(Output output, int target) {
+        Slice key = output.key;
+        return appenders[output.channel][
+                layout.stage(target).laneOf(KeyHash.of(key.array(), key.offset(), key.length()))];
+    }
+
+    long latestMs(int channel) {
+        return latestMs[channel];
+    }
+
+    /// Stands behind all that has been sent.
+    Barrier barrier() {
+        return new Barrier(all);
+    }
+
+    Barrier barrier(int channel) {
+        return new Barrier(appenders[channel]);
+    }
+
+    boolean hasBacklogOver(long bytes) {
+        for (Appender appender : all) {
+            if (appender.backlogBytes() > bytes) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,102 @@
+package dev.tidewater.core.worker;
+
+import dev.tidewater.core.bin.Bin;
+import dev.tidewater.core.bin.Output;
+import dev.tidewater.core.ledger.Cut;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/// A started tenure of one bin, as its writer sees it: how far each channel has been sent, and where to stop.
+///
+/// It outlives any reloading of the bin, so a generation never sends a record twice.
+final class Ownership {
+    private static final long OPEN_ENDED = Long.MAX_VALUE;
+
+    final int generation;
+    private final long[] next;
+    private final int[] digests;
+    /// The latest of the tenure's start and the time of all that it has sent.
+    private long timeMs;
+    /// Output from this time on is the successor's.
+    private long endMs = OPEN_ENDED;
+
+    private boolean stopped;
+    private boolean diverged;
+    private boolean handingOff;
+
+    Ownership(int generation, Cut start) {
+        this.generation = generation;
+        this.next = start.ordinals().stream().mapToLong(Long::longValue).toArray();
+        this.digests = start.digests().stream().mapToInt(Integer::intValue).toArray();
+        this.timeMs = start.timeMs();
+    }
+
+    /// Whether output of this time belongs to the tenure.
+    boolean includes(long outputMs) {
+        return !stopped && outputMs < endMs;
+    }
+
+    /// Notes an output that belongs to the tenure, and returns whether it still has to be sent.
+    boolean claim(Output output) {
+        int channel = output.channel;
+        if (output.ordinal < next[channel]) {
+            if (output.ordinal == next[channel] - 1 && digests[channel] != 0 && digests[channel] != output.digest) {
+                diverged = true;
+                stopped = true;
+            }
+            return false;
+        }
+        next[channel] = output.ordinal + 1;
+        digests[channel] = output.digest;
+        timeMs = Math.max(timeMs, output.timeMs);
+        return true;
+    }
+
+    /// Whether this copy of the bin computed other output than was sent. It then sends no more.
+    boolean hasDiverged() {
+        return diverged;
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    /// Whether the bin has replayed all that has been sent, and has sent all that it has produced since.
+    boolean isLevelWith(Bin bin) {
+        return !stopped
+                && endMs == OPEN_ENDED
+                && IntStream.range(0, next.length).allMatch(channel -> bin.produced(channel) >= next[channel]);
+    }
+
+    /// Marks the tenure as superseded, and returns whether that is news.
+    boolean beginHandoff() {
+        boolean news = !handingOff;
+        handingOff = true;
+        return news;
+    }
+
+    /// Ends the tenure at an agreed time. `untouchedMs` is the first time of which the bin has applied nothing.
+    /// Returns false if the time has passed.
+    boolean endAt(long agreedMs, long untouchedMs) {
+        if (agreedMs < Math.max(untouchedMs, timeMs)) {
+            return false;
+        }
+        endMs = agreedMs;
+        return true;
+    }
+
+    /// Whether a bin that has applied everything before `frontierMs` has reached the agreed end.
+    boolean hasEnded(long frontierMs) {
+        return frontierMs >= endMs;
+    }
+
+    /// Sends no more, and returns the cut for a bin that has applied everything before `frontierMs`.
+    Cut stop(long frontierMs) {
+        long cutMs = diverged ? timeMs : Math.max(timeMs, Math.min(frontierMs, endMs));
+        stopped = true;
+        return new Cut(
+                cutMs,
+                Arrays.stream(next).boxed().toList(),
+                Arrays.stream(digests).boxed().toList());
+    }
+}

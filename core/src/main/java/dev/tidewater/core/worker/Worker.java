@@ -1,0 +1,247 @@
+package dev.tidewater.core.worker;
+
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.message.CoordinatorMessage;
+import dev.tidewater.core.message.Link;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.state.StateBackend;
+import dev.tidewater.core.wire.Signer;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/// One writer, as a state machine. Its driver calls [#doWork] in a loop, and moves the log's bytes in between.
+///
+/// The coordinators tell it only which ledgers to read. What it may do, it learns from the ledgers.
+public final class Worker implements AutoCloseable {
+    private static final long TEND_MS = 20;
+    private static final long LONGEST_IDLE_MS = 100;
+    private static final long SELF_EVICTION_MS = 2_000;
+
+    private record Retirement(String reason, List<Barrier> evictions, long deadlineMs) {}
+
+    private final Host host;
+    private final Link link;
+    private final FrontierReporter frontiers;
+    private final LoadMeter meter;
+    /// Every lane that it has had a part in. None is forgotten, so that no ledger is ever read twice.
+    private final Map<LaneId, LaneWorker> known = new HashMap<>();
+
+    private final List<LaneWorker> lanes = new ArrayList<>();
+    private final List<CoordinatorMessage.Inspect> inspections = new ArrayList<>();
+    private Set<LaneId> directed = Set.of();
+    private List<BinSet> announcedReady = List.of();
+    private boolean isFollowing;
+    private long term;
+    private long heartbeatMs = Long.MIN_VALUE / 2;
+    private long tendedMs = Long.MIN_VALUE / 2;
+    private volatile boolean leaving;
+    private @Nullable Retirement retirement;
+
+    public Worker(
+            Writer writer,
+            Layout layout,
+            WorkerSettings settings,
+            Log log,
+            StateBackend state,
+            Link link,
+            Clock clock) {
+        this.host = new Host(
+                writer,
+                layout,
+                settings,
+                log,
+                state,
+                clock,
+                new Signer(layout.spec()),
+                new HeldOutput.Budget(settings.heldBytes()));
+        this.link = link;
+        this.frontiers = new FrontierReporter(link);
+        this.meter = new LoadMeter(host);
+        log.confirmConnectionsWith(() -> lanes.stream().allMatch(LaneWorker::isConfirmed));
+    }
+
+    /// Does a bounded amount of work, and returns whether there may be more to do at once.
+    public boolean doWork() {
+        if (retirement != null) {
+            return false;
+        }
+        long startNs = host.clock().nowNs();
+        long nowMs = Math.floorDiv(startNs, 1_000_000);
+        for (CoordinatorMessage message; (message = link.poll()) != null; ) {
+            switch (message) {
+                case CoordinatorMessage.Directions directions -> follow(directions);
+                case CoordinatorMessage.Inspect inspection -> inspections.add(inspection);
+            }
+        }
+        if (host.log().failure() instanceof String failure) {
+            retire(
+                    failure,
+                    lanes.stream()
+                            .filter(lane -> !lane.holdings().isEmpty())
+                            .map(lane -> lane.evictSelf(failure))
+                            .toList());
+        }
+        boolean worked = host.state().doWork();
+        for (int i = 0; i < lanes.size() && retirement == null; i++) {
+            worked |= lanes.get(i).doWork(nowMs);
+            if (lanes.get(i).isEvicted()) {
+                retire("evicted in the ledger of lane " + lanes.get(i).id, List.of());
+            }
+        }
+        if (retirement != null) {
+            return false;
+        }
+        while (host.held().isOverdrawn()) {
+            lanes.forEach(lane -> lane.holdings().forEach(holding -> holding.held.dropOlderHalf()));
+        }
+        frontiers.report(nowMs);
+        meter.sample(lanes, nowMs);
+        inspections.removeIf(this::answer);
+        if (nowMs - tendedMs >= TEND_MS) {
+            tend(nowMs);
+        }
+        if (worked) {
+            meter.addBusy(host.clock().nowNs() - startNs);
+        }
+        return worked;
+    }
+
+    private void follow(CoordinatorMessage.Directions directions) {
+        if (directions.evicted()) {
+            retire("evicted by the coordinator", List.of());
+        }
+        if (directions.term() < term) {
+            return;
+        }
+        if (directions.term() > term) {
+            term = directions.term();
+            frontiers.repeat();
+        }
+        directed = Set.copyOf(directions.lanes());
+        for (LaneId id : directions.lanes()) {
+            LaneWorker lane = known.computeIfAbsent(id, this::open);
+            if (!lanes.contains(lane)) {
+                lanes.add(lane);
+            }
+        }
+        host.state().setCopyRate(directions.copyBytesPerSecond());
+        frontiers.setInterval(directions.frontierIntervalMs());
+    }
+
+    private LaneWorker open(LaneId id) {
+        LaneWorker lane = new LaneWorker(host, id);
+        frontiers.add(lane);
+        return lane;
+    }
+
+    private void tend(long nowMs) {
+        tendedMs = nowMs;
+        boolean beatIsDue = nowMs - heartbeatMs >= host.settings().heartbeatMs();
+        for (LaneWorker lane : List.copyOf(lanes)) {
+            lane.tend(beatIsDue);
+            if (!directed.contains(lane.id) && lane.isIdle()) {
+                lane.pause();
+                lanes.remove(lane);
+            }
+        }
+        List<WorkerMessage.Followed> followed = lanes.stream()
+                .map(LaneWorker::followed)
+                .filter(Objects::nonNull)
+                .toList();
+        List<BinSet> ready =
+                followed.stream().map(WorkerMessage.Followed::ready).toList();
+        isFollowing = !followed.isEmpty();
+        if (beatIsDue || !ready.equals(announcedReady)) {
+            heartbeatMs = nowMs;
+            announcedReady = ready;
+            link.sendToAll(new WorkerMessage.Heartbeat(
+                    host.writer(), leaving, host.log().stalledMs(), followed, problems()));
+        }
+        if (meter.report(lanes, nowMs) instanceof WorkerMessage.Load load) {
+            link.sendToLeader(load);
+        }
+    }
+
+    private List<WorkerMessage.Problem> problems() {
+        List<WorkerMessage.Problem> problems = new ArrayList<>();
+        if (host.state().trouble() instanceof String trouble) {
+            problems.add(new WorkerMessage.Problem(null, BinSet.EMPTY, trouble));
+        }
+        lanes.forEach(lane -> problems.addAll(lane.problems()));
+        return problems;
+    }
+
+    /// Returns false while the key's cells are being read.
+    private boolean answer(CoordinatorMessage.Inspect inspection) {
+        Slice key = Slice.of(Base64.getDecoder().decode(inspection.keyBase64()));
+        Stage stage = host.layout().stage(inspection.stage());
+        int hash = KeyHash.of(key.array(), 0, key.length());
+        LaneWorker lane = known.get(new LaneId(stage.index(), stage.laneOf(hash)));
+        Holding holding = lane == null ? null : lane.holding(stage.binOf(hash));
+        Map<String, String> values = null;
+        if (lane != null && holding != null && holding.copy != null) {
+            values = lane.runner.describe(holding.copy.bin, key);
+            if (values == null) {
+                return false;
+            }
+        }
+        link.sendToLeader(new WorkerMessage.KeyState(inspection.request(), values));
+        return true;
+    }
+
+    private void retire(String reason, List<Barrier> evictions) {
+        if (retirement == null) {
+            retirement = new Retirement(reason, evictions, host.clock().nowMs() + SELF_EVICTION_MS);
+        }
+    }
+
+    /// How long the driver may wait for I/O after [#doWork] has returned false.
+    public long idleNs() {
+        long nowMs = host.clock().nowMs();
+        long idleMs = Math.min(isFollowing ? TEND_MS : LONGEST_IDLE_MS, frontiers.idleMs(nowMs));
+        idleMs = Math.min(idleMs, Math.max(heartbeatMs + host.settings().heartbeatMs(), tendedMs + TEND_MS) - nowMs);
+        for (LaneWorker lane : lanes) {
+            idleMs = Math.min(idleMs, lane.untilTickMs());
+        }
+        return Math.max(idleMs, 1) * 1_000_000;
+    }
+
+    /// Asks the leader to move all of its bins away. Any thread may call it.
+    public void leave() {
+        leaving = true;
+    }
+
+    /// Whether it has a tenure that has not ended.
+    public boolean holdsBins() {
+        return lanes.stream().anyMatch(lane -> lane.holdings().stream().anyMatch(holding -> holding.isAssigned));
+    }
+
+    /// Why this writer is finished, or null. The driver then closes it, its log and its state, and starts another.
+    public @Nullable String retired() {
+        Retirement current = retirement;
+        boolean done = current != null
+                && (host.clock().nowMs() >= current.deadlineMs()
+                        || current.evictions().stream().allMatch(Barrier::hasPassed));
+        return current != null && done ? current.reason() : null;
+    }
+
+    @Override
+    public void close() {
+        known.values().forEach(LaneWorker::close);
+        lanes.clear();
+    }
+}
