@@ -15,7 +15,7 @@ final class Effects {
 
     /// A timer that was set, as an agenda entry.
     @SuppressWarnings("ArrayRecordComponent") // Never compared, and the agenda takes the array over.
- record Timer(long timeMs, byte[] entry) {}
+    record Timer(long timeMs, byte[] entry) {}
 
     /// Keys and values, one after the other, of the cells and outputs below.
     final ByteWriter bytes = new ByteWriter();
