@@ -66,7 +66,8 @@ final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
     /// Adds the key's value states to `into`, as text.
     void describe(Map<String, String> into) {
         for (State state : states) {
-            if (state instanceof ValueState<?> single && get(single) instanceof Object value) {
+            Object value = state instanceof ValueState<?> single ? get(single) : null;
+            if (value != null) {
                 into.put(nameOf(state), value.toString());
             }
         }

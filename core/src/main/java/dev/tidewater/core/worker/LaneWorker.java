@@ -294,7 +294,8 @@ final class LaneWorker implements AutoCloseable {
     List<WorkerMessage.Problem> problems() {
         List<WorkerMessage.Problem> problems = new ArrayList<>();
         for (Cursor cursor : cursors.all()) {
-            if (cursor.gap() instanceof String gap) {
+            String gap = cursor.gap();
+            if (gap != null) {
                 problems.add(new WorkerMessage.Problem(
                         id, BinSet.of(cursor.members().stream().mapToInt(holding -> holding.number)), gap));
             }

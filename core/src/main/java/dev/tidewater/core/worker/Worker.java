@@ -87,7 +87,8 @@ public final class Worker implements AutoCloseable {
                 case CoordinatorMessage.Inspect inspection -> inspections.add(inspection);
             }
         }
-        if (host.log().failure() instanceof String failure) {
+        String failure = host.log().failure();
+        if (failure != null) {
             retire(
                     failure,
                     lanes.stream()
@@ -171,14 +172,16 @@ public final class Worker implements AutoCloseable {
             link.sendToAll(new WorkerMessage.Heartbeat(
                     host.writer(), leaving, host.log().stalledMs(), followed, problems()));
         }
-        if (meter.report(lanes, nowMs) instanceof WorkerMessage.Load load) {
+        WorkerMessage.Load load = meter.report(lanes, nowMs);
+        if (load != null) {
             link.sendToLeader(load);
         }
     }
 
     private List<WorkerMessage.Problem> problems() {
         List<WorkerMessage.Problem> problems = new ArrayList<>();
-        if (host.state().trouble() instanceof String trouble) {
+        String trouble = host.state().trouble();
+        if (trouble != null) {
             problems.add(new WorkerMessage.Problem(null, BinSet.EMPTY, trouble));
         }
         lanes.forEach(lane -> problems.addAll(lane.problems()));
