@@ -1,0 +1,73 @@
+package dev.tidewater.tools.load;
+
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/// Times the records of some partitions of one output.
+final class Listener implements Client.Handler {
+    private static final long POLL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final Output output;
+    private final @Nullable Cohorts cohorts;
+    private final LatencyLog log;
+    private final long sinceUs;
+    private final Map<String, Histogram> histograms = new HashMap<>();
+    private final AtomicLong received = new AtomicLong();
+    private long second;
+    private volatile boolean stopped;
+
+    /// Records whose latency starts before `sinceUs` belong to an earlier load, and are left out.
+    Listener(Output output, @Nullable Cohorts cohorts, LatencyLog log, long sinceUs) {
+        this.output = output;
+        this.cohorts = cohorts;
+        this.log = log;
+        this.sinceUs = sinceUs;
+    }
+
+    /// Listens until it is stopped, and returns how many records it timed.
+    long run(Client.Receiver receiver) {
+        try (receiver) {
+            while (!stopped) {
+                receiver.poll(POLL_NS, this);
+                startSecond(WallClock.nowUs() / 1_000_000);
+            }
+        }
+        startSecond(-1);
+        return received();
+    }
+
+    @Override
+    public void onRecord(Partition partition, Slice value, @Nullable Slice position) {
+        long startUs = output.startUs(value);
+        if (startUs < sinceUs) {
+            return;
+        }
+        long nowUs = WallClock.nowUs();
+        startSecond(nowUs / 1_000_000);
+        String tag = cohorts == null ? output.name() : cohorts.of(partition.index(), position);
+        histograms.computeIfAbsent(tag, _ -> LatencyLog.newHistogram()).recordValue(Math.max(0, nowUs - startUs));
+        received.lazySet(received.getPlain() + 1);
+    }
+
+    private void startSecond(long now) {
+        if (now != second) {
+            histograms.forEach((tag, histogram) -> log.write(tag, second, histogram));
+            histograms.clear();
+            second = now;
+        }
+    }
+
+    long received() {
+        return received.get();
+    }
+
+    void stop() {
+        stopped = true;
+    }
+}

@@ -1,0 +1,68 @@
+package dev.tidewater.tools.load;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/// `tidewater load report`.
+@Command(
+        name = "report",
+        mixinStandardHelpOptions = true,
+        description = "Adds up latency logs from any number of machines, and prints them by phase.")
+public final class ReportCommand implements Callable<Integer> {
+    private static final Pattern PHASE = Pattern.compile("([^=]+)=(\\d{1,12})\\.\\.(\\d{1,12})");
+    /// No run lasts so many seconds, and every Unix time is later.
+    private static final long UNIX_TIMES_FROM = 1_000_000_000;
+
+    @Parameters(arity = "1..*", paramLabel = "LOG", description = "Files that `load --log` wrote.")
+    private List<Path> logs = new ArrayList<>();
+
+    @Option(
+            names = "--phase",
+            paramLabel = "NAME=FROM..TO",
+            description = "Seconds from the start of the logs, or Unix times. Repeatable. Default: the whole run.")
+    private List<String> phases = new ArrayList<>();
+
+    @Option(names = "--seconds", paramLabel = "OUTPUT", description = "Prints one output second by second, as CSV.")
+    private String series = "";
+
+    @Override
+    public Integer call() throws IOException {
+        Latencies latencies = Latencies.read(logs);
+        Latencies.Phase whole = latencies.whole();
+        if (series.isEmpty()) {
+            System.out.print(latencies.table(
+                    phases.isEmpty()
+                            ? List.of(whole)
+                            : phases.stream()
+                                    .map(text -> parse(text, whole.from()))
+                                    .toList()));
+        } else if (latencies.names().contains(series)) {
+            System.out.println("unix_second,records,p50_ms,p99_ms,max_ms");
+            latencies
+                    .points(series)
+                    .forEach(point -> System.out.println(point.second() + "," + point.count() + "," + point.p50Ms()
+                            + "," + point.p99Ms() + "," + point.maxMs()));
+        } else {
+            throw new IllegalArgumentException("the logs hold " + latencies.names() + ", but not '" + series + "'");
+        }
+        return 0;
+    }
+
+    static Latencies.Phase parse(String text, long start) {
+        Matcher parts = PHASE.matcher(text);
+        if (!parts.matches() || Long.parseLong(parts.group(2)) >= Long.parseLong(parts.group(3))) {
+            throw new IllegalArgumentException("'" + text + "' is not a phase such as steady=10..40");
+        }
+        long from = Long.parseLong(parts.group(2));
+        long base = from < UNIX_TIMES_FROM ? start : 0;
+        return new Latencies.Phase(parts.group(1), base + from, base + Long.parseLong(parts.group(3)));
+    }
+}

@@ -1,0 +1,30 @@
+package dev.tidewater.tools.verify;
+
+import java.util.Locale;
+
+/// A broken promise.
+///
+/// @param timeMs the logical time at which it shows, by which findings are ordered
+/// @param where the partition and bin
+public record Finding(Kind kind, long timeMs, String where, String detail) {
+    /// What is wrong.
+    public enum Kind {
+        LOST,
+        DOUBLED,
+        REORDERED,
+        ALTERED,
+        /// A record that the reference does not produce.
+        SURPLUS,
+        /// The right record, with a header that gives another position.
+        MISNUMBERED,
+        /// A record written outside its writer's tenure, or tenures that overlap.
+        TWO_OWNERS,
+        /// A release whose agreed time no record in the lane supports.
+        FALSE_HANDOFF
+    }
+
+    @Override
+    public String toString() {
+        return kind.name().toLowerCase(Locale.ROOT).replace('_', ' ') + " in " + where + ": " + detail;
+    }
+}

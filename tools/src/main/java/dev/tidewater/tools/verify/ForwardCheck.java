@@ -1,0 +1,150 @@
+package dev.tidewater.tools.verify;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.Channel;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.wire.Origin;
+import dev.tidewater.tools.verify.Finding.Kind;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/// Checks that every record which belongs in one lane, but was written elsewhere, has a copy there: unchanged, and
+/// the first copies from each origin in order. The first pass took the copies as the events, and would not miss one.
+final class ForwardCheck {
+    /// The records that one other lane owes this one.
+    private final class Debt {
+        final Notes.In<Notes.Stray> strays;
+        final Partition from;
+        long lastCopied = -1;
+        /// What was found in place of the next copy.
+        @Nullable
+        Finding fault;
+
+        Debt(LaneId origin) {
+            strays = scope.notes().strays(scope.spool(), origin, lane.index());
+            from = scope.layout().stage(origin.stage()).partition(origin.index());
+        }
+
+        boolean isWaiting() {
+            return fault == null && strays.peek() != null;
+        }
+
+        void onCopy(long origin, ConsumerRecord<byte[], byte[]> copy) {
+            Notes.Stray due = strays.peek();
+            if (origin <= lastCopied || (due == null && origin >= strays.end().offset())) {
+                return;
+            }
+            if (fault != null) {
+                if (fault.kind() == Kind.LOST && due != null && due.offset() == origin) {
+                    fault = finding(Kind.REORDERED, origin, copy, "has its first copy after that of a later record");
+                }
+            } else if (due == null || origin < due.offset()) {
+                fault = finding(Kind.SURPLUS, origin, copy, "was copied here, but should not have been");
+            } else if (origin > due.offset()) {
+                fault = finding(Kind.LOST, due.offset(), copy, "has no copy, although a later record has");
+            } else if (digest(copy) != due.digest()) {
+                fault = finding(Kind.ALTERED, origin, copy, "differs from its copy");
+            } else {
+                lastCopied = origin;
+                strays.advance();
+                copied++;
+            }
+        }
+
+        private Finding finding(Kind kind, long origin, ConsumerRecord<byte[], byte[]> at, String what) {
+            return new Finding(
+                    kind,
+                    at.timestamp(),
+                    partition + ", offset " + at.offset(),
+                    "offset " + origin + " of " + from + " " + what);
+        }
+
+        void judge() {
+            Notes.Stray due = strays.peek();
+            if (fault != null) {
+                scope.verdict().add(fault);
+            } else if (due != null) {
+                scope.verdict()
+                        .add(new Finding(
+                                Kind.LOST,
+                                lastMs,
+                                partition.toString(),
+                                "offset " + due.offset() + " of " + from + " belongs here, but no copy came"));
+            }
+        }
+    }
+
+    private final Scope scope;
+    private final LaneId lane;
+    private final Partition partition;
+    private final long end;
+    private final boolean holdsCopies;
+    private long copied;
+    private long lastMs;
+
+    /// The first pass read the lane up to `end`, and says whether it met any copy.
+    ForwardCheck(Scope scope, LaneId lane, long end, boolean holdsCopies) {
+        this.scope = scope;
+        this.lane = lane;
+        this.partition = scope.layout().stage(lane.stage()).partition(lane.index());
+        this.end = end;
+        this.holdsCopies = holdsCopies;
+    }
+
+    static long digest(ConsumerRecord<byte[], byte[]> record) {
+        CRC32C sum = new CRC32C();
+        sum.update(record.key());
+        if (record.value() != null) {
+            sum.update(record.value());
+        }
+        return (long) (record.value() == null ? -1 : record.value().length) << 32 | sum.getValue();
+    }
+
+    void run() {
+        Map<LaneId, Debt> debts = new HashMap<>();
+        try {
+            for (LaneId origin : scope.notes().inputLanes()) {
+                if (scope.layout().stage(origin.stage()).channels().contains(new Channel.Forward(lane.stage()))) {
+                    debts.put(origin, new Debt(origin));
+                }
+            }
+            if (holdsCopies || debts.values().stream().anyMatch(Debt::isWaiting)) {
+                read(debts);
+            }
+            debts.values().forEach(Debt::judge);
+            scope.verdict().forwards(copied);
+        } finally {
+            debts.values().forEach(debt -> debt.strays.close());
+        }
+    }
+
+    private void read(Map<LaneId, Debt> debts) {
+        Marks marks = new Marks(scope.layout(), lane);
+        Patience reading = new Patience(scope.patience());
+        Patience waiting = new Patience(scope.patience());
+        try (Logs.Cursor cursor =
+                scope.logs().open(partition, scope.layout().spec().startOffset(partition))) {
+            while (cursor.position() < end
+                    || (debts.values().stream().anyMatch(Debt::isWaiting) && !waiting.isOver(copied))) {
+                List<ConsumerRecord<byte[], byte[]>> records = cursor.poll(Patience.POLL);
+                for (ConsumerRecord<byte[], byte[]> record : records) {
+                    lastMs = record.timestamp();
+                    Origin origin = marks.origin(record);
+                    if (origin != null) {
+                        requireNonNull(debts.get(origin.lane()), "a signed copy from an unknown lane")
+                                .onCopy(origin.offset(), record);
+                    }
+                }
+                if (cursor.position() < end) {
+                    reading.demand(cursor.position(), partition);
+                }
+            }
+        }
+    }
+}

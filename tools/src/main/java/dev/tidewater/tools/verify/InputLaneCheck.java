@@ -1,0 +1,153 @@
+package dev.tidewater.tools.verify;
+
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.Topic;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.Origin;
+import dev.tidewater.testkit.Input;
+import dev.tidewater.testkit.Lane;
+import dev.tidewater.testkit.Output;
+import dev.tidewater.testkit.SourceLane;
+import java.util.Arrays;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/// The first pass, over one lane of a source or bridge: runs the reference, compares the lane's sinks as it goes, and
+/// spools what concerns other lanes.
+final class InputLaneCheck {
+    private final Scope scope;
+    private final Graph graph;
+    private final LaneId lane;
+    private final Partition partition;
+    private final Marks marks;
+    private final LaneOutputs outputs;
+    private final Notes.Out notes;
+    /// A bridge has none: it only forwards.
+    private final @Nullable SourceLane reference;
+    private long timeMs;
+    private long inputs;
+    private boolean holdsCopies;
+    private @Nullable Output lastReject;
+
+    private InputLaneCheck(Scope scope, LaneId lane, LaneOutputs outputs, Notes.Out notes) {
+        this.scope = scope;
+        this.graph = scope.layout().graph();
+        this.lane = lane;
+        this.outputs = outputs;
+        this.notes = notes;
+        Stage stage = scope.layout().stage(lane.stage());
+        partition = stage.partition(lane.index());
+        marks = new Marks(scope.layout(), lane);
+        reference = stage.kind() == Stage.Kind.BRIDGE
+                ? null
+                : new SourceLane(
+                        graph,
+                        new Lane(lane.stage(), lane.index()),
+                        stage.lanes(),
+                        Homes::lane,
+                        this::onOutput,
+                        notes::exchange);
+    }
+
+    /// Returns the second pass that the lane needs, if forwards can reach it.
+    static Optional<ForwardCheck> run(Scope scope, LaneId lane) {
+        try (LaneOutputs outputs = new LaneOutputs(scope, lane);
+                Notes.Out notes = scope.notes().write(scope.spool(), lane)) {
+            InputLaneCheck check = new InputLaneCheck(scope, lane, outputs, notes);
+            long end = check.read();
+            notes.end(new Notes.End(end, check.timeMs));
+            scope.verdict().inputs(check.inputs);
+            outputs.finish(check.timeMs, true);
+            return check.reference == null
+                    ? Optional.empty()
+                    : Optional.of(new ForwardCheck(scope, lane, end, check.holdsCopies));
+        }
+    }
+
+    /// Returns the offset that it got to, which is past the lane's end if that was fixed in the middle of a batch.
+    private long read() {
+        long next = scope.layout().spec().startOffset(partition);
+        Patience patience = new Patience(scope.patience());
+        try (Logs.Cursor cursor = scope.logs().open(partition, next)) {
+            while (next < end()) {
+                var records = cursor.poll(Patience.POLL);
+                long end = Math.max(next, end());
+                for (ConsumerRecord<byte[], byte[]> record : records) {
+                    if (record.offset() < end) {
+                        onRecord(record);
+                    }
+                }
+                next = Math.min(end, cursor.position());
+                scope.progress().put(partition, next);
+                outputs.keepUp();
+                if (scope.ends().isDone()) {
+                    patience.demand(next, partition);
+                }
+            }
+        }
+        return next;
+    }
+
+    private long end() {
+        return scope.ends().isDone() ? scope.ends().join().of(partition) : Long.MAX_VALUE;
+    }
+
+    private void onRecord(ConsumerRecord<byte[], byte[]> record) {
+        timeMs = Math.max(timeMs, record.timestamp());
+        Control control = marks.control(record);
+        if (control instanceof Control.Handoff handoff) {
+            outputs.tenures().onHandoff(handoff, timeMs + 1);
+        }
+        byte[] key = record.key();
+        boolean keyed = key != null && key.length > 0;
+        Origin origin = marks.origin(record);
+        holdsCopies |= origin != null;
+        inputs += control == null && origin == null ? 1 : 0;
+        if (reference != null) {
+            lastReject = null;
+            reference.accept(new Input(
+                    record.offset(),
+                    record.timestamp(),
+                    key,
+                    record.value(),
+                    control != null,
+                    origin == null
+                            ? null
+                            : new Input.Origin(
+                                    new Lane(
+                                            origin.lane().stage(), origin.lane().index()),
+                                    origin.offset())));
+            boolean rejectedHere = lastReject != null && Arrays.equals(lastReject.key(), key);
+            if (keyed && !rejectedHere && homeOf(record) != lane.index()) {
+                expectForward(record);
+            }
+        } else if (keyed) {
+            expectForward(record);
+        } else if (control == null) {
+            outputs.expect(graph.rejectsTopic(), timeMs, key, record.value());
+        }
+    }
+
+    private int homeOf(ConsumerRecord<byte[], byte[]> record) {
+        return Homes.lane(record.key(), scope.layout().spec().lanes());
+    }
+
+    private void expectForward(ConsumerRecord<byte[], byte[]> record) {
+        if (record.key().length + (record.value() == null ? 0 : record.value().length) > Topic.MAX_FORWARD_BYTES) {
+            outputs.expect(graph.rejectsTopic(), timeMs, record.key(), record.value());
+        } else {
+            notes.stray(homeOf(record), new Notes.Stray(record.offset(), ForwardCheck.digest(record)));
+        }
+    }
+
+    private void onOutput(Output output) {
+        if (output.reason() != null) {
+            lastReject = output;
+        }
+        outputs.expect(output.topic(), output.timeMs(), output.key(), output.value());
+    }
+}

@@ -1,0 +1,54 @@
+package dev.tidewater.tools.verify;
+
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.tools.StockKafka;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+
+/// Reads with Kafka's own consumer, so that a fault in the engine's client cannot hide itself.
+public record KafkaLogs(StockKafka kafka) implements Logs {
+    @Override
+    public Map<Partition, Long> ends(List<Partition> partitions) {
+        return kafka.ends(partitions);
+    }
+
+    @Override
+    public Cursor open(Partition partition, long offset) {
+        TopicPartition assigned = StockKafka.inKafka(partition);
+        Consumer<byte[], byte[]> consumer = kafka.consumer(Map.of(partition, offset));
+        return new Cursor() {
+            private long position = offset;
+
+            @Override
+            public List<ConsumerRecord<byte[], byte[]>> poll(Duration timeout) {
+                try {
+                    var records = consumer.poll(timeout);
+                    var next = records.nextOffsets().get(assigned);
+                    position = next == null ? position : next.offset();
+                    return records.records(assigned);
+                } catch (OffsetOutOfRangeException e) {
+                    throw new IllegalStateException(
+                            partition + " no longer holds offset " + position + ", and the reference needs every record"
+                                    + " since the job began; start `verify --follow` before the logs are trimmed",
+                            e);
+                }
+            }
+
+            @Override
+            public long position() {
+                return position;
+            }
+
+            @Override
+            public void close() {
+                consumer.close(CloseOptions.timeout(Duration.ZERO));
+            }
+        };
+    }
+}

@@ -1,0 +1,76 @@
+package dev.tidewater.tools.verify;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.ledger.History;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// Everything that one lane's owners wrote: its sinks and its ledger.
+final class LaneOutputs implements AutoCloseable {
+    private final Scope scope;
+    private final LaneId lane;
+    private final Stage stage;
+    private final TenureCheck tenures;
+    private final Map<String, SinkCheck> sinks = new LinkedHashMap<>();
+
+    LaneOutputs(Scope scope, LaneId lane) {
+        this.scope = scope;
+        this.lane = lane;
+        stage = scope.layout().stage(lane.stage());
+        tenures = new TenureCheck(stage, lane);
+        List<Partition> partitions = stage.sinks(lane.index());
+        for (int sink = 0; sink < partitions.size(); sink++) {
+            Partition partition = partitions.get(sink);
+            sinks.put(
+                    partition.topic(),
+                    new SinkCheck(
+                            scope.layout(), lane, partition, scope.logs(), scope.patience(), tenures.writes(sink)));
+        }
+    }
+
+    TenureCheck tenures() {
+        return tenures;
+    }
+
+    void expect(String topic, long timeMs, byte @Nullable [] key, byte @Nullable [] value) {
+        requireNonNull(sinks.get(topic)).expect(Homes.bin(stage, lane.index(), key), key, value, timeMs);
+    }
+
+    void keepUp() {
+        for (SinkCheck sink : sinks.values()) {
+            sink.keepUp();
+            if (!sink.partition().topic().equals(scope.layout().graph().rejectsTopic())) {
+                scope.progress().put(sink.partition(), sink.position());
+            }
+        }
+    }
+
+    /// Waits for what is due, and gives the verdict.
+    ///
+    /// @param undecidedFromMs the first time for which input past the ends may add outputs
+    /// @param endsAreOrdered whether the sinks' ends were fixed before those of all the input that feeds them
+    void finish(long undecidedFromMs, boolean endsAreOrdered) {
+        Ends ends = scope.ends().join();
+        for (SinkCheck sink : sinks.values()) {
+            long end = ends.of(sink.partition());
+            sink.finish(end, found -> found.timeMs() >= undecidedFromMs && (found.offset() >= end || !endsAreOrdered))
+                    .forEach(scope.verdict()::add);
+            scope.verdict().outputs(sink.partition().topic(), sink.matched());
+        }
+        Ledgers ledgers = new Ledgers(scope.layout(), scope.logs());
+        History atTheEnds = ledgers.history(lane, ends.of(scope.layout().ledger(lane)));
+        tenures.judgeHandoffs(atTheEnds, scope.verdict());
+        tenures.judgeOwners(ledgers.history(lane), scope.verdict());
+    }
+
+    @Override
+    public void close() {
+        sinks.values().forEach(SinkCheck::close);
+    }
+}

@@ -1,0 +1,26 @@
+package dev.tidewater.tools.verify;
+
+import dev.tidewater.core.log.Partition;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/// The committed records of a job's topics.
+public interface Logs {
+    Map<Partition, Long> ends(List<Partition> partitions);
+
+    Cursor open(Partition partition, long offset);
+
+    /// Reads one partition in order, for one thread.
+    interface Cursor extends AutoCloseable {
+        /// The next records, or none if none came in time.
+        List<ConsumerRecord<byte[], byte[]>> poll(Duration timeout);
+
+        /// Every record before this offset has been returned.
+        long position();
+
+        @Override
+        void close();
+    }
+}

@@ -1,0 +1,96 @@
+package dev.tidewater.tools.verify;
+
+import dev.tidewater.tools.verify.Finding.Kind;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/// Matches the records that must appear in one order against those that did. It holds only the side that is ahead.
+/// At the first difference it stops matching, and keeps what follows on both sides to tell what went wrong.
+final class Sequence {
+    private static final int LOOKAHEAD = 256;
+
+    private final Deque<Emission> due = new ArrayDeque<>(2);
+    private final Deque<Emission> found = new ArrayDeque<>(2);
+    private @Nullable Emission lastMatched;
+    private long expected;
+    private long matched;
+    private boolean diverged;
+
+    void expect(byte @Nullable [] key, byte @Nullable [] value, long timeMs) {
+        add(due, new Emission(key, value, timeMs, expected++, -1));
+    }
+
+    void find(Emission record) {
+        add(found, record);
+    }
+
+    private void add(Deque<Emission> side, Emission record) {
+        if (!diverged || side.size() < LOOKAHEAD) {
+            side.add(record);
+        }
+        if (!diverged && !due.isEmpty() && !found.isEmpty()) {
+            diverged = !due.element().sameAs(found.element()) || found.element().ordinal() != matched;
+            if (!diverged) {
+                due.remove();
+                lastMatched = found.remove();
+                matched++;
+            }
+        }
+    }
+
+    long matched() {
+        return matched;
+    }
+
+    /// How many records have been found, if none has been dropped after a difference.
+    long foundCount() {
+        return matched + found.size();
+    }
+
+    /// Whether records are due that may yet come.
+    boolean isWaiting() {
+        return !diverged && !due.isEmpty();
+    }
+
+    /// The first difference, once nothing more is expected or awaited.
+    ///
+    /// @param beyondEnd whether a record may come from input that the reference has not been given
+    Optional<Finding> judge(String where, Predicate<Emission> beyondEnd) {
+        Emission wanted = due.peek();
+        Emission got = found.peek();
+        if (got == null) {
+            return Optional.ofNullable(wanted)
+                    .map(lost -> new Finding(Kind.LOST, lost.timeMs(), where, lost + " never came"));
+        }
+        boolean repeat = got.ordinal() < matched || (lastMatched != null && got.sameAs(lastMatched));
+        if (wanted == null) {
+            return got.ordinal() == matched && beyondEnd.test(got)
+                    ? Optional.empty()
+                    : Optional.of(new Finding(
+                            repeat ? Kind.DOUBLED : Kind.SURPLUS,
+                            got.timeMs(),
+                            where,
+                            "nothing was due, found " + got));
+        }
+        return Optional.of(new Finding(
+                kind(wanted, got, repeat), wanted.timeMs(), where, "expected " + wanted + ", found " + got));
+    }
+
+    private Kind kind(Emission wanted, Emission got, boolean repeat) {
+        if (wanted.sameAs(got)) {
+            return Kind.MISNUMBERED;
+        }
+        if (repeat) {
+            return Kind.DOUBLED;
+        }
+        boolean wantedComesLater = found.stream().anyMatch(wanted::sameAs);
+        boolean gotIsEarly = got.ordinal() > matched || due.stream().anyMatch(got::sameAs);
+        if (gotIsEarly) {
+            return wantedComesLater ? Kind.REORDERED : Kind.LOST;
+        }
+        return wantedComesLater ? Kind.SURPLUS : Kind.ALTERED;
+    }
+}

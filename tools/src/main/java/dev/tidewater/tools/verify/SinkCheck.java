@@ -1,0 +1,154 @@
+package dev.tidewater.tools.verify;
+
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.wire.OutputPosition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
+
+/// Compares one lane's records in one sink with the reference's, bin by bin, reading the sink in step with it.
+final class SinkCheck implements AutoCloseable {
+    /// How far the reference may run ahead of a sink that has nothing more to give yet.
+    private static final long MAX_LEAD = 500_000;
+
+    private final Layout layout;
+    private final Stage stage;
+    private final LaneId lane;
+    private final Partition partition;
+    private final Logs.Cursor cursor;
+    private final Duration patience;
+    private final Sequence[] bins;
+    private final TenureCheck.Writes writes;
+    private @Nullable Finding stranger;
+    private long expected;
+    private long found;
+    private boolean gaveUp;
+
+    SinkCheck(
+            Layout layout, LaneId lane, Partition partition, Logs logs, Duration patience, TenureCheck.Writes writes) {
+        this.layout = layout;
+        this.stage = layout.stage(lane.stage());
+        this.lane = lane;
+        this.partition = partition;
+        this.patience = patience;
+        this.writes = writes;
+        cursor = logs.open(partition, layout.spec().startOffset(partition));
+        bins = new Sequence[stage.binsPerLane()];
+        Arrays.setAll(bins, _ -> new Sequence());
+    }
+
+    Partition partition() {
+        return partition;
+    }
+
+    long position() {
+        return cursor.position();
+    }
+
+    void expect(int bin, byte @Nullable [] key, byte @Nullable [] value, long timeMs) {
+        if (!gaveUp) {
+            bins[bin].expect(key, value, timeMs);
+            expected++;
+        }
+    }
+
+    /// Reads until the sink is level with the reference or, if it is not far behind, has nothing at hand.
+    void keepUp() {
+        Patience wait = new Patience(patience);
+        while (found < expected && !gaveUp) {
+            boolean farBehind = expected - found > MAX_LEAD;
+            if (!read(farBehind ? Patience.POLL : Duration.ZERO) && !farBehind) {
+                return;
+            }
+            gaveUp = wait.isOver(cursor.position());
+        }
+    }
+
+    /// Reads to `end`, and then on until all that is due has come or the patience is over.
+    ///
+    /// @param beyondEnd whether a record may come from input that the reference has not been given
+    List<Finding> finish(long end, Predicate<Emission> beyondEnd) {
+        Patience reading = new Patience(patience);
+        while (cursor.position() < end && !gaveUp) {
+            read(Patience.POLL);
+            reading.demand(cursor.position(), partition);
+        }
+        // Only matches are progress here: other bins' newer records may arrive for ever.
+        Patience waiting = new Patience(patience);
+        while (!gaveUp && Arrays.stream(bins).anyMatch(Sequence::isWaiting) && !waiting.isOver(matched())) {
+            read(Patience.POLL);
+        }
+        List<Finding> findings = new ArrayList<>();
+        if (stranger != null) {
+            findings.add(stranger);
+        }
+        for (int bin = 0; bin < bins.length; bin++) {
+            bins[bin]
+                    .judge(partition + ", bin " + stage.binNumber(lane.index(), bin), beyondEnd)
+                    .ifPresent(findings::add);
+        }
+        return findings;
+    }
+
+    long matched() {
+        return Arrays.stream(bins).mapToLong(Sequence::matched).sum();
+    }
+
+    private boolean read(Duration timeout) {
+        List<ConsumerRecord<byte[], byte[]>> records = cursor.poll(timeout);
+        records.forEach(this::onRecord);
+        return !records.isEmpty();
+    }
+
+    private void onRecord(ConsumerRecord<byte[], byte[]> record) {
+        OutputPosition position = positionOf(record);
+        if (position != null && position.stage() != stage.index() && sharesSink(position.stage())) {
+            return;
+        }
+        int bin = position == null ? -1 : position.bin() - stage.binNumber(lane.index(), 0);
+        if (position != null && position.stage() == stage.index() && bin >= 0 && bin < bins.length) {
+            found++;
+            bins[bin].find(
+                    new Emission(record.key(), record.value(), position.timeMs(), position.ordinal(), record.offset()));
+            writes.add(bin, position, record.offset());
+        } else if (stranger == null) {
+            stranger = new Finding(
+                    Finding.Kind.SURPLUS,
+                    record.timestamp(),
+                    partition.toString(),
+                    "the record at offset " + record.offset() + ", key " + Emission.show(record.key())
+                            + ", has no header that names a bin of this lane");
+        }
+    }
+
+    /// All stages write to the rejects. Each one's check reads its own records there.
+    private boolean sharesSink(int other) {
+        return layout.stages().stream()
+                .anyMatch(each -> each.index() == other
+                        && lane.index() < each.lanes()
+                        && each.sinks(lane.index()).contains(partition));
+    }
+
+    private static @Nullable OutputPosition positionOf(ConsumerRecord<byte[], byte[]> record) {
+        Header header = record.headers().lastHeader(OutputPosition.HEADER);
+        try {
+            return header == null ? null : OutputPosition.read(Slice.of(header.value()));
+        } catch (RuntimeException unreadable) {
+            return null;
+        }
+    }
+
+    @Override
+    public void close() {
+        cursor.close();
+    }
+}

@@ -1,0 +1,190 @@
+package dev.tidewater.tools.verify;
+
+import dev.tidewater.core.ledger.History;
+import dev.tidewater.core.ledger.History.Ending;
+import dev.tidewater.core.ledger.History.Span;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.OutputPosition;
+import dev.tidewater.tools.verify.Finding.Kind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Checks one lane's tenures against each other, against who wrote what, and against the lane's handoff records.
+final class TenureCheck {
+    /// Records of one bin in one sink that follow each other and have one generation.
+    private static final class Run {
+        final OutputPosition first;
+        final long offset;
+        long lastOrdinal;
+        long lastMs;
+
+        Run(OutputPosition first, long offset) {
+            this.first = first;
+            this.offset = offset;
+        }
+    }
+
+    /// Who wrote each bin's records in one sink. It grows with the moves, not with the records.
+    static final class Writes {
+        private final List<List<Run>> bins;
+
+        private Writes(int count) {
+            bins = Stream.<List<Run>>generate(ArrayList::new).limit(count).toList();
+        }
+
+        void add(int bin, OutputPosition position, long offset) {
+            List<Run> runs = bins.get(bin);
+            if (runs.isEmpty() || runs.getLast().first.generation() != position.generation()) {
+                runs.add(new Run(position, offset));
+            }
+            Run run = runs.getLast();
+            run.lastOrdinal = position.ordinal();
+            run.lastMs = Math.max(run.lastMs, position.timeMs());
+        }
+    }
+
+    private record Agreement(Control.Handoff handoff, long timeMs) {}
+
+    private final Stage stage;
+    private final LaneId lane;
+    private final List<Writes> sinks;
+    private final Map<Integer, List<Agreement>> agreements = new HashMap<>();
+
+    TenureCheck(Stage stage, LaneId lane) {
+        this.stage = stage;
+        this.lane = lane;
+        sinks = stage.sinks(lane.index()).stream()
+                .map(_ -> new Writes(stage.binsPerLane()))
+                .toList();
+    }
+
+    Writes writes(int sink) {
+        return sinks.get(sink);
+    }
+
+    /// Notes a handoff record, and the first time of which nothing is due where it lies.
+    void onHandoff(Control.Handoff handoff, long frontierMs) {
+        long timeMs = handoff.timeMs() == Tenure.AT_ONCE ? frontierMs : handoff.timeMs();
+        agreements.computeIfAbsent(handoff.generation(), _ -> new ArrayList<>()).add(new Agreement(handoff, timeMs));
+    }
+
+    /// Judges the releases in a history that was read before the lane's end was fixed, so that their records are in.
+    void judgeHandoffs(History history, Verdict.Builder verdict) {
+        for (Span span : history.tenures()) {
+            if (span.ending() != Ending.RELEASED) {
+                continue;
+            }
+            int bin = span.bin() - stage.binNumber(lane.index(), 0);
+            boolean inLane = agreements.getOrDefault(span.generation(), List.of()).stream()
+                    .anyMatch(agreed -> agreed.handoff().bins().contains(bin) && agreed.timeMs() == span.agreedMs());
+            if (span.agreedMs() != 0 && !inLane) {
+                verdict.add(new Finding(
+                        Kind.FALSE_HANDOFF,
+                        span.agreedMs(),
+                        where(bin),
+                        name(span) + " was released as agreed for time " + span.agreedMs()
+                                + ", but no handoff record in the lane sets that time"));
+            }
+            verdict.handoff(inLane && Long.valueOf(span.agreedMs()).equals(span.toMs()));
+        }
+    }
+
+    /// Judges the writers by a history that was read after the sinks, so that all their tenures are in.
+    void judgeOwners(History history, Verdict.Builder verdict) {
+        for (int bin = 0; bin < stage.binsPerLane(); bin++) {
+            List<Span> spans = history.tenures(bin);
+            verdict.tenures(spans.size());
+            judgeTiling(bin, spans).ifPresent(verdict::add);
+            for (int sink = 0; sink < sinks.size(); sink++) {
+                judgeRuns(bin, sink, spans).ifPresent(verdict::add);
+            }
+        }
+    }
+
+    private Optional<Finding> judgeTiling(int bin, List<Span> spans) {
+        for (int i = 1; i < spans.size(); i++) {
+            Span before = spans.get(i - 1);
+            Span span = spans.get(i);
+            boolean tiles = before.generation() < span.generation()
+                    && Long.valueOf(span.fromMs()).equals(before.toMs())
+                    && span.fromOrdinals().equals(before.toOrdinals());
+            for (int sink = 0; sink < sinks.size(); sink++) {
+                tiles &= before.fromOrdinals().get(sink) <= span.fromOrdinals().get(sink);
+            }
+            if (!tiles) {
+                return Optional.of(new Finding(
+                        Kind.TWO_OWNERS,
+                        span.fromMs(),
+                        where(bin),
+                        name(span) + " does not start where " + name(before) + " ends, or starts before it did"));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Optional<Finding> judgeRuns(int bin, int sink, List<Span> spans) {
+        int highest = Integer.MIN_VALUE;
+        for (Run run : sinks.get(sink).bins.get(bin)) {
+            int generation = run.first.generation();
+            String fault =
+                    generation < highest ? "after generation " + highest + " had written" : trespass(run, sink, spans);
+            if (fault != null) {
+                return Optional.of(new Finding(
+                        Kind.TWO_OWNERS,
+                        run.first.timeMs(),
+                        stage.sinks(lane.index()).get(sink) + ", bin " + stage.binNumber(lane.index(), bin),
+                        "generation %d wrote #%d to #%d (times %d to %d) from offset %d, %s"
+                                .formatted(
+                                        generation,
+                                        run.first.ordinal(),
+                                        run.lastOrdinal,
+                                        run.first.timeMs(),
+                                        run.lastMs,
+                                        run.offset,
+                                        fault)));
+            }
+            highest = generation;
+        }
+        return Optional.empty();
+    }
+
+    private static @Nullable String trespass(Run run, int sink, List<Span> spans) {
+        Span span = spans.stream()
+                .filter(each -> each.generation() == run.first.generation())
+                .findAny()
+                .orElse(null);
+        if (span == null) {
+            return "but the ledger starts no such tenure for this bin";
+        }
+        List<Long> toOrdinals = span.toOrdinals();
+        Long toMs = span.toMs();
+        // A writer that is fenced may have been further on in one sink than in another. Its successors fill that in.
+        boolean fillsIn = spans.stream()
+                .anyMatch(earlier -> earlier.generation() < span.generation()
+                        && earlier.ending() == Ending.FENCED
+                        && Long.valueOf(span.fromMs()).equals(earlier.toMs()));
+        if (run.first.ordinal() < span.fromOrdinals().get(sink) || (run.first.timeMs() < span.fromMs() && !fillsIn)) {
+            return "but its tenure starts at #" + span.fromOrdinals().get(sink) + ", time " + span.fromMs();
+        }
+        if (toOrdinals != null && toMs != null && (run.lastOrdinal >= toOrdinals.get(sink) || run.lastMs > toMs)) {
+            return "but its tenure ends before #" + toOrdinals.get(sink) + ", at time " + toMs;
+        }
+        return null;
+    }
+
+    private String where(int bin) {
+        return "stage " + stage.index() + ", bin " + stage.binNumber(lane.index(), bin);
+    }
+
+    private static String name(Span span) {
+        return "generation " + span.generation() + " on " + span.worker();
+    }
+}

@@ -1,0 +1,91 @@
+package dev.tidewater.tools.verify;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/// What a check found.
+///
+/// @param inputs the records of sources that the reference took, bad ones included
+/// @param outputs for each sink, the records that equal the reference's
+/// @param forwards the records whose copy was found in their home lane
+/// @param handoffs the tenures that were released, one for each bin
+/// @param fellBack those of them that were not cut at an agreed time
+/// @param findings the first fault of each bin in each sink, earliest first
+public record Verdict(
+        long inputs,
+        Map<String, Long> outputs,
+        long forwards,
+        long tenures,
+        long handoffs,
+        long fellBack,
+        List<Finding> findings) {
+    private static final int SHOWN_FINDINGS = 10;
+
+    public boolean passed() {
+        return findings.isEmpty();
+    }
+
+    /// For people. The last line starts with `PASSED` or `FAILED`.
+    public String report() {
+        StringBuilder text = new StringBuilder(
+                String.format(Locale.ROOT, "%,14d inputs, %,d of them forwarded%n", inputs, forwards));
+        outputs.forEach((topic, count) -> text.append(String.format(Locale.ROOT, "%,14d equal in %s%n", count, topic)));
+        text.append(String.format(
+                Locale.ROOT, "%,14d tenures; %,d handoffs, of which %,d fell back%n", tenures, handoffs, fellBack));
+        findings.stream()
+                .limit(SHOWN_FINDINGS)
+                .forEach(finding -> text.append(finding).append('\n'));
+        return text
+                + (passed()
+                        ? "PASSED: every output equals the reference, and every bin had one owner at a time"
+                        : "FAILED: " + findings.size() + " findings, the earliest first");
+    }
+
+    /// Gathers the lanes' results, from any thread.
+    static final class Builder {
+        private final Map<String, Long> outputs = new TreeMap<>();
+        private final List<Finding> findings = new ArrayList<>();
+        private long inputs;
+        private long forwards;
+        private long tenures;
+        private long handoffs;
+        private long fellBack;
+
+        synchronized void add(Finding finding) {
+            findings.add(finding);
+        }
+
+        synchronized void inputs(long count) {
+            inputs += count;
+        }
+
+        synchronized void outputs(String topic, long count) {
+            outputs.merge(topic, count, Long::sum);
+        }
+
+        synchronized void forwards(long count) {
+            forwards += count;
+        }
+
+        synchronized void tenures(long count) {
+            tenures += count;
+        }
+
+        synchronized void handoff(boolean asAgreed) {
+            handoffs++;
+            fellBack += asAgreed ? 0 : 1;
+        }
+
+        synchronized Verdict build() {
+            List<Finding> ordered = findings.stream()
+                    .distinct()
+                    .sorted(Comparator.comparingLong(Finding::timeMs).thenComparing(Finding::where))
+                    .toList();
+            return new Verdict(inputs, new TreeMap<>(outputs), forwards, tenures, handoffs, fellBack, ordered);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package dev.tidewater.tools.verify;
+
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.tools.Shard;
+import dev.tidewater.tools.Tasks;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/// Checks a job's logs, or one shard of them, from the job's start up to a moment. It is used once.
+///
+/// The first pass runs each input lane through the reference. The second checks the forwards and the later stages,
+/// from what the first passes of all shards have spooled.
+public final class Verifier {
+    private final Scope scope;
+    private final Shard shard;
+
+    /// @param patience how long to wait for a further output while some are due
+    public Verifier(Layout layout, Logs logs, Spool spool, Shard shard, Duration patience) {
+        this.shard = shard;
+        scope = new Scope(
+                layout,
+                logs,
+                new Notes(layout),
+                spool,
+                patience,
+                new CompletableFuture<>(),
+                new ConcurrentHashMap<>(),
+                new Verdict.Builder());
+    }
+
+    /// Checks all that the logs hold now.
+    public Verdict check() throws InterruptedException {
+        endHere();
+        return run(Runtime.getRuntime().availableProcessors());
+    }
+
+    /// Keeps up with a running job until another thread calls [#endHere].
+    public Verdict follow() throws InterruptedException {
+        return run(scope.notes().inputLanes().size());
+    }
+
+    /// Fixes the end of the check at what the logs hold now.
+    public void endHere() {
+        try {
+            scope.ends().complete(Ends.fix(scope.layout(), scope.logs()));
+        } catch (RuntimeException e) {
+            scope.ends().completeExceptionally(e);
+            throw e;
+        }
+    }
+
+    /// How far the input lanes and their sinks have been read. Only a lane with forwards in it is read again.
+    public Map<Partition, Long> progress() {
+        return Map.copyOf(scope.progress());
+    }
+
+    private Verdict run(int firstPassThreads) throws InterruptedException {
+        List<Optional<ForwardCheck>> forwards;
+        try (Tasks<Optional<ForwardCheck>> first = new Tasks<>("verify", firstPassThreads)) {
+            for (LaneId lane : scope.notes().inputLanes()) {
+                if (shard.has(lane.index())) {
+                    first.start(() -> InputLaneCheck.run(scope, lane));
+                }
+            }
+            forwards = first.join();
+        }
+        try (Tasks<Boolean> second = new Tasks<>("verify", Runtime.getRuntime().availableProcessors())) {
+            for (int group : shard.lanes(scope.notes().groups())) {
+                second.start(() -> {
+                    new LaterStagesCheck(scope, group).run(shard.count() == 1);
+                    return true;
+                });
+            }
+            forwards.stream()
+                    .flatMap(Optional::stream)
+                    .forEach(check -> second.start(() -> {
+                        check.run();
+                        return true;
+                    }));
+            second.join();
+        }
+        return scope.verdict().build();
+    }
+}

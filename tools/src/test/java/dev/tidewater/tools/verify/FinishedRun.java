@@ -1,0 +1,156 @@
+package dev.tidewater.tools.verify;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.Flow;
+import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.ledger.LedgerCodec;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.log.Header;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.Origin;
+import dev.tidewater.core.wire.OutputPosition;
+import dev.tidewater.core.wire.Signer;
+import dev.tidewater.fleet.FleetJob;
+import dev.tidewater.testkit.Input;
+import dev.tidewater.testkit.Lane;
+import dev.tidewater.testkit.Output;
+import dev.tidewater.testkit.Reference;
+import dev.tidewater.tools.load.LaneTraffic;
+import dev.tidewater.tools.load.Shape;
+import dev.tidewater.tools.load.Traffic;
+import dev.tidewater.tools.verify.MemoryLogs.Entry;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/// The logs that a faultless engine leaves after ten seconds of the fleet job, with bad and misplaced records. Each
+/// lane has two bins, and half-way through, bin 1 of the first lane moves from generation 1 to generation 2.
+final class FinishedRun {
+    static final long START_MS = 1_000_000;
+    static final long CUT_MS = START_MS + 5_001;
+    static final LaneId MOVED = new LaneId(0, 0);
+
+    final Layout layout = new Layout(
+            Flow.graphOf(new FleetJob(), Map.of("window", "1s", "grace", "1s")),
+            new JobSpec(2, 4, 2, 4, "secret", Map.of()));
+    final MemoryLogs logs = new MemoryLogs();
+
+    private final Signer signer = new Signer(layout.spec());
+    private final Stage source = layout.stage(0);
+    private final Map<List<Object>, Long> ordinals = new HashMap<>();
+    private final List<Long> cut =
+            new ArrayList<>(Collections.nCopies(source.channels().size(), 0L));
+    private final Reference reference = new Reference(layout.graph(), 2, Homes::lane, this::write);
+
+    FinishedRun() {
+        for (LaneId lane : layout.lanes()) {
+            record(lane, new LedgerRecord.Term(1));
+            record(
+                    lane,
+                    new LedgerRecord.Assign(1, BinSet.range(0, 2), new Tenure(1, new Writer(1, "worker-0", 0), 0)));
+        }
+        var traffic = new Traffic(1, 20, 8, 2, Set.of(Shape.BAD_RECORDS, Shape.WRONG_PARTITION));
+        List<LaneTraffic> lanes = LaneTraffic.of(traffic, 2, List.of(0, 1));
+        for (long ms = START_MS; ms < START_MS + 10_000; ms += 2) {
+            long nowMs = ms;
+            lanes.forEach(
+                    lane -> lane.sendNext(nowMs * 1000, (partition, key, value) -> send(partition, key, value, nowMs)));
+            if (ms == CUT_MS - 1) {
+                control(0, new Control.Handoff(BinSet.of(1), 1, Tenure.AT_ONCE), ms);
+            }
+        }
+        for (long ms : List.of(START_MS + 20_000, START_MS + 30_000)) {
+            control(0, new Control.Tick(), ms);
+            control(1, new Control.Tick(), ms);
+        }
+        record(MOVED, new LedgerRecord.Assign(1, BinSet.of(1), new Tenure(2, new Writer(2, "worker-1", 0), 0)));
+        release(CUT_MS, CUT_MS);
+    }
+
+    /// Ends generation 1 of the bin that moves.
+    void release(long agreedMs, long cutMs) {
+        record(
+                MOVED,
+                new LedgerRecord.Released(
+                        1, BinSet.of(1), agreedMs, List.of(new Cut(cutMs, cut, Collections.nCopies(cut.size(), 0)))));
+    }
+
+    private void record(LaneId lane, LedgerRecord record) {
+        LedgerCodec.append(logs.appender(layout.ledger(lane), 0), record);
+    }
+
+    private void control(int lane, Control control, long nowMs) {
+        control.appendTo(logs.appender(source.partition(lane), nowMs), signer, new LaneId(0, lane));
+        reference.accept(new Lane(0, lane), Input.tick(lastOffset(lane), nowMs));
+    }
+
+    private void send(int lane, Slice key, Slice value, long nowMs) {
+        byte[] keyBytes = MemoryLogs.bytes(key);
+        byte[] valueBytes = MemoryLogs.bytes(value);
+        logs.appender(source.partition(lane), nowMs).append(key, value);
+        long offset = lastOffset(lane);
+        reference.accept(new Lane(0, lane), Input.event(offset, nowMs, keyBytes, valueBytes));
+        int home = key.length() <= 0 || keyBytes[0] == (byte) 0xff ? lane : Homes.lane(keyBytes, 2);
+        if (home != lane) {
+            ByteWriter origin = new ByteWriter();
+            new Origin(new LaneId(0, lane), offset).write(origin, signer, new LaneId(0, home), key, value);
+            logs.appender(source.partition(home), nowMs)
+                    .append(key, value, new Header(Origin.HEADER, new Slice().set(origin)));
+            reference.accept(
+                    new Lane(0, home),
+                    new Input(
+                            lastOffset(home),
+                            nowMs,
+                            keyBytes,
+                            valueBytes,
+                            false,
+                            new Input.Origin(new Lane(0, lane), offset)));
+        }
+    }
+
+    private long lastOffset(int lane) {
+        return logs.entries(source.partition(lane)).size() - 1L;
+    }
+
+    private void write(Output output) {
+        Stage stage = layout.stage(output.lane().stage());
+        int lane = stage.index() == 0 ? output.lane().index() : Homes.lane(output.key(), 2);
+        int bin = stage.binNumber(lane, Homes.bin(stage, lane, output.key()));
+        Partition sink = new Partition(output.topic(), lane);
+        long ordinal = ordinals.merge(List.of(sink, stage.index(), bin), 1L, Long::sum) - 1;
+        boolean moves = stage.index() == 0 && bin == 1;
+        if (moves && output.timeMs() < CUT_MS) {
+            cut.set(stage.sinks(0).indexOf(sink), ordinal + 1);
+        }
+        int generation = moves && output.timeMs() >= CUT_MS ? 2 : 1;
+        logs.entries(sink)
+                .add(new Entry(
+                        output.timeMs(),
+                        output.key(),
+                        output.value(),
+                        header(new OutputPosition(stage.index(), bin, generation, ordinal, output.timeMs()))));
+    }
+
+    static Map<String, byte[]> header(OutputPosition position) {
+        ByteWriter out = new ByteWriter();
+        OutputPosition.write(
+                out, position.stage(), position.bin(), position.generation(), position.ordinal(), position.timeMs());
+        return Map.of(OutputPosition.HEADER, out.toArray());
+    }
+
+    static OutputPosition position(Entry entry) {
+        return OutputPosition.read(Slice.of(entry.headers().get(OutputPosition.HEADER)));
+    }
+}
