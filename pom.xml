@@ -12,6 +12,7 @@
     <module>api</module>
     <module>core</module>
     <module>state</module>
+    <module>broker</module>
     <module>kafka</module>
     <module>node</module>
     <module>fleet</module>

@@ -41,6 +41,7 @@ public interface Log {
         /// Stops before the first open transaction. For input.
         COMMITTED,
         /// Reads to the replicated end, whatever transactions are open. For ledgers and scans of sinks.
+        /// It cannot tell which transactions aborted, so it leaves out the records of all.
         REPLICATED
     }
 }

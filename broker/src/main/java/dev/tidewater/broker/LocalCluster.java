@@ -1,0 +1,186 @@
+package dev.tidewater.broker;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+
+/// Small brokers on free loopback ports, for tests. They end when this is closed, or when the JVM exits.
+public final class LocalCluster implements AutoCloseable {
+    /// Below the range that the system hands to outgoing connections, so a stopped broker finds its port free again.
+    private static final int FIRST_PORT = 11_000;
+
+    private static final int BLOCKS = 50;
+    private static final int BLOCK_PORTS = 20;
+    private static final int CONTROLLER_PORTS = 3;
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+
+    /// Holding the first port of a block tells other clusters that the block is taken.
+    private final ServerSocket reservation = reserveBlock();
+
+    private final List<LocalBroker> brokers;
+    private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
+    private final Thread exitHook = new Thread(this::killAll);
+
+    private LocalCluster(Path dir, int count, Map<String, String> overrides) {
+        int base = reservation.getLocalPort() + 1;
+        List<LocalBroker.Endpoint> cluster = LocalBroker.endpoints("127.0.0.1", count, base + CONTROLLER_PORTS, base);
+        brokers = IntStream.range(0, count)
+                .mapToObj(id -> new LocalBroker(id, cluster, dir.resolve("broker-" + id), 2, overrides))
+                .toList();
+    }
+
+    /// Returns when every broker accepts connections.
+    public static LocalCluster start(Path dir, int count) {
+        return start(dir, count, Map.of());
+    }
+
+    public static LocalCluster start(Path dir, int count, Map<String, String> overrides) {
+        if (count < 1 || count >= BLOCK_PORTS - CONTROLLER_PORTS) {
+            throw new IllegalArgumentException(count + " brokers: need 1 to " + (BLOCK_PORTS - CONTROLLER_PORTS - 1));
+        }
+        LocalCluster cluster = new LocalCluster(dir, count, overrides);
+        Runtime.getRuntime().addShutdownHook(cluster.exitHook);
+        try {
+            cluster.startStopped();
+            return cluster;
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    public String bootstrap() {
+        return LocalBroker.bootstrap(brokers.getFirst().cluster());
+    }
+
+    public LocalBroker broker(int id) {
+        return brokers.get(id);
+    }
+
+    /// Starts every broker that is not running, and waits until all accept connections.
+    public void startStopped() {
+        try {
+            for (LocalBroker broker : brokers) {
+                if (!processes.containsKey(broker.id())) {
+                    ProcessBuilder builder = new ProcessBuilder(broker.prepare())
+                            .redirectErrorStream(true)
+                            .redirectOutput(
+                                    ProcessBuilder.Redirect.appendTo(log(broker).toFile()));
+                    processes.put(broker.id(), builder.start());
+                }
+            }
+            for (LocalBroker broker : brokers) {
+                awaitListening(broker);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /// Ends a broker as a crash would.
+    public void kill(int id) {
+        process(id).destroyForcibly().onExit().join();
+        processes.remove(id);
+    }
+
+    /// Freezes a broker, whose connections stay open.
+    public void pause(int id) {
+        signal("STOP", id);
+    }
+
+    public void resume(int id) {
+        signal("CONT", id);
+    }
+
+    @Override
+    public void close() {
+        killAll();
+        Runtime.getRuntime().removeShutdownHook(exitHook);
+        try {
+            reservation.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void killAll() {
+        new ArrayList<>(processes.keySet()).forEach(this::kill);
+    }
+
+    private Process process(int id) {
+        Process process = processes.get(id);
+        if (process == null) {
+            throw new IllegalStateException("broker " + id + " is not running");
+        }
+        return process;
+    }
+
+    private void signal(String name, int id) {
+        try {
+            String command = "kill -" + name + " " + process(id).pid();
+            if (new ProcessBuilder("sh", "-c", command).start().onExit().join().exitValue() != 0) {
+                throw new IOException(command + " failed");
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void awaitListening(LocalBroker broker) throws IOException {
+        LocalBroker.Endpoint endpoint = broker.cluster().get(broker.id());
+        long deadlineNs = System.nanoTime() + START_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                new Socket(endpoint.host(), endpoint.port()).close();
+                return;
+            } catch (IOException e) {
+                if (!process(broker.id()).isAlive() || System.nanoTime() - deadlineNs > 0) {
+                    throw new IOException(
+                            "broker " + broker.id() + " did not start:\n" + Files.readString(log(broker)), e);
+                }
+                LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+            }
+        }
+    }
+
+    private static Path log(LocalBroker broker) {
+        return broker.dir().resolve("broker.log");
+    }
+
+    private static ServerSocket reserveBlock() {
+        IOException last = new IOException("no port was tried");
+        for (int block = 0; block < BLOCKS; block++) {
+            int first = FIRST_PORT + block * BLOCK_PORTS;
+            try {
+                ServerSocket reservation = listen(first);
+                try {
+                    for (int port = first + 1; port < first + BLOCK_PORTS; port++) {
+                        listen(port).close();
+                    }
+                    return reservation;
+                } catch (IOException e) {
+                    reservation.close();
+                    throw e;
+                }
+            } catch (IOException e) {
+                last = e;
+            }
+        }
+        throw new UncheckedIOException("no free block of ports from " + FIRST_PORT, last);
+    }
+
+    private static ServerSocket listen(int port) throws IOException {
+        return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+    }
+}

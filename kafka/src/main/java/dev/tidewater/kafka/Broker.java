@@ -1,0 +1,45 @@
+package dev.tidewater.kafka;
+
+/// A broker's address and the connections to it. Each purpose has its own, so none waits behind another's slow request.
+final class Broker {
+    private static final int CONTROL_CONNECTIONS = 8;
+
+    final String host;
+    final int port;
+    final Pool produce;
+    final Pool fetch;
+    final Pool metadata;
+    final Pool offsets;
+    /// For fences and producer ids.
+    final Pool control;
+
+    /// Before this, readers that have caught up gather for the next round of fetches.
+    long nextFetchRoundNs;
+    /// When the latest metadata request that it answered was sent.
+    long metadataAskedNs;
+
+    private long lostLeadershipNs;
+
+    Broker(Network network, String host, int port, int produceConnections) {
+        this.host = host;
+        this.port = port;
+        this.produce = new Pool(network, this, produceConnections);
+        this.fetch = new Pool(network, this, Integer.MAX_VALUE);
+        this.metadata = new Pool(network, this, 1);
+        this.offsets = new Pool(network, this, 2);
+        this.control = new Pool(network, this, CONTROL_CONNECTIONS);
+    }
+
+    void onLostLeadership(long nowNs) {
+        lostLeadershipNs = nowNs;
+    }
+
+    boolean lostLeadershipSince(long timeNs) {
+        return lostLeadershipNs >= timeNs;
+    }
+
+    @Override
+    public String toString() {
+        return host + ":" + port;
+    }
+}

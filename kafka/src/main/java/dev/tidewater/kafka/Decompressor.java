@@ -1,0 +1,97 @@
+package dev.tidewater.kafka;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.graph.Graph;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
+
+/// Decompresses one batch a piece at a time, because a megabyte may stand for more than the heap holds.
+final class Decompressor {
+    /// A larger record is shown with a null key and value and no headers, which makes it a reject.
+    static final int MAX_RECORD_BYTES = Graph.MAX_RECORD_BYTES + (64 << 10);
+
+    private static final int PIECE_BYTES = 128 << 10;
+    /// Enough for a record's attributes, time delta and offset delta.
+    private static final int PREFIX_BYTES = 16;
+
+    private static final byte[] NULL_KEY_AND_VALUE_NO_HEADERS = {1, 1, 0};
+
+    private final int codec;
+    private final ByteBuffer compressed;
+    private final BufferSupplier buffers;
+    private int recordsLeft;
+    private @Nullable InputStream stream;
+
+    Decompressor(int codec, ByteBuffer compressed, int count, BufferSupplier buffers) {
+        this.codec = codec;
+        this.compressed = compressed;
+        this.recordsLeft = count;
+        this.buffers = buffers;
+    }
+
+    boolean hasMore() {
+        return recordsLeft > 0;
+    }
+
+    byte[] nextRecords() {
+        try {
+            if (stream == null) {
+                stream = Compression.of(CompressionType.forId(codec))
+                        .build()
+                        .wrapForInput(compressed, BatchFormat.VERSION, buffers);
+            }
+            ByteWriter out = new ByteWriter();
+            for (; recordsLeft > 0 && out.length() < PIECE_BYTES; recordsLeft--) {
+                copyRecord(stream, out);
+            }
+            if (recordsLeft == 0) {
+                close();
+            }
+            return out.toArray();
+        } catch (IOException | RuntimeException e) {
+            throw new DamagedBatchException("it cannot be decompressed: " + e);
+        }
+    }
+
+    /// Frees the codec's native memory.
+    void close() {
+        try {
+            if (stream != null) {
+                stream.close();
+                stream = null;
+            }
+        } catch (IOException e) {
+            throw new DamagedBatchException("it cannot be decompressed: " + e);
+        }
+    }
+
+    private static void copyRecord(InputStream in, ByteWriter out) throws IOException {
+        int length = ByteUtils.readVarint(in);
+        if (length < 0) {
+            throw new IOException("a record has length " + length);
+        }
+        if (length <= MAX_RECORD_BYTES) {
+            out.putVarint(2L * length);
+            int at = out.reserve(length);
+            if (in.readNBytes(out.array(), at, length) < length) {
+                throw new EOFException();
+            }
+            return;
+        }
+        ByteBuffer prefix = ByteBuffer.wrap(in.readNBytes(PREFIX_BYTES));
+        in.skipNBytes(length - PREFIX_BYTES);
+        prefix.get();
+        ByteUtils.readVarlong(prefix);
+        ByteUtils.readVarint(prefix);
+        out.putVarint(2L * (prefix.position() + NULL_KEY_AND_VALUE_NO_HEADERS.length));
+        out.putBytes(prefix.array(), 0, prefix.position());
+        out.putBytes(NULL_KEY_AND_VALUE_NO_HEADERS);
+    }
+}

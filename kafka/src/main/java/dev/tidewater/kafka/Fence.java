@@ -1,0 +1,53 @@
+package dev.tidewater.kafka;
+
+import static dev.tidewater.kafka.LoopTime.MS;
+
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.KafkaException;
+
+/// One producer id to be fenced on one partition. Its marker is asked for again and again until it has been read: an
+/// answer may come before the marker is written, and a written marker may be lost with its leader.
+final class Fence {
+    private static final long READ_BACK_NS = 1000 * MS;
+    private static final long RETRY_NS = 50 * MS;
+
+    final Route route;
+    final long producerId;
+    final CompletableFuture<Long> markerOffset = new CompletableFuture<>();
+    private final LoopTime time;
+    /// The greatest long while a request is under way.
+    private long dueNs;
+
+    Fence(Route route, long producerId, LoopTime time) {
+        this.route = route;
+        this.producerId = producerId;
+        this.time = time;
+    }
+
+    /// Whether to ask for the marker now. If so, one of the three outcomes below must follow.
+    boolean takeIfDue() {
+        if (markerOffset.isDone() || !time.reached(dueNs)) {
+            return false;
+        }
+        dueNs = Long.MAX_VALUE;
+        return true;
+    }
+
+    void onAccepted() {
+        askAgainAfter(READ_BACK_NS);
+    }
+
+    void onUncertain() {
+        askAgainAfter(RETRY_NS);
+    }
+
+    void onRefused(String reason) {
+        markerOffset.completeExceptionally(
+                new KafkaException("cannot fence producer " + producerId + " on " + route.partition + ": " + reason));
+    }
+
+    private void askAgainAfter(long delayNs) {
+        dueNs = time.nowNs() + delayNs;
+        time.wakeAt(dueNs);
+    }
+}

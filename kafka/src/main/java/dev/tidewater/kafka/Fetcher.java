@@ -1,0 +1,209 @@
+package dev.tidewater.kafka;
+
+import static dev.tidewater.kafka.LoopTime.MS;
+
+import dev.tidewater.core.log.Log.Isolation;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
+
+/// Groups readers into fetch requests. Those that are ready together share one, and a reader that becomes ready later
+/// gets another connection, so none waits behind a long poll.
+///
+/// Groups that have split would stay apart, so they are led back together: polls for new records start in rounds, and
+/// those that bring nothing all end at the same time.
+final class Fetcher {
+    static final long LONGEST_WAIT_NS = 500 * MS;
+
+    /// How long after their common end the empty polls are taken to have returned.
+    private static final long REGROUP_NS = 3 * MS;
+
+    private static final int MIN_PARTITION_BYTES = 64 << 10;
+    private static final int MAX_PARTITION_BYTES = 1 << 20;
+    private static final int MAX_RESPONSE_BYTES = 2 << 20;
+
+    private final Network network;
+    private final Routes routes;
+    private final OffsetQueries offsets;
+    private final LoopTime time;
+    private final long intervalNs;
+    private final int bufferBytes;
+    private final BufferSupplier codecBuffers = BufferSupplier.create();
+    private final List<KafkaReader> readers = new ArrayList<>();
+    private final List<KafkaReader> ready = new ArrayList<>();
+    private int gaps;
+
+    Fetcher(KafkaConfig config, Network network, Routes routes, OffsetQueries offsets) {
+        this.network = network;
+        this.routes = routes;
+        this.offsets = offsets;
+        this.time = network.time;
+        this.intervalNs = config.fetchIntervalNs();
+        this.bufferBytes = config.fetchBufferBytes();
+    }
+
+    KafkaReader open(Route route, long offset, Isolation isolation, FetchedRecords.@Nullable MarkerListener markers) {
+        readers.add(new KafkaReader(route, isolation, new FetchedRecords(offset, codecBuffers, markers), this, time));
+        return readers.getLast();
+    }
+
+    void remove(KafkaReader reader) {
+        readers.remove(reader);
+    }
+
+    void close() {
+        List.copyOf(readers).forEach(KafkaReader::close);
+    }
+
+    long answerDueNs() {
+        long earliestNs = Long.MAX_VALUE;
+        for (KafkaReader reader : readers) {
+            earliestNs = Math.min(earliestNs, reader.answerDueNs());
+        }
+        return earliestNs;
+    }
+
+    long heldBytes() {
+        long bytes = 0;
+        for (KafkaReader reader : readers) {
+            bytes += reader.heldBytes();
+        }
+        return bytes;
+    }
+
+    /// How many readers have met a gap.
+    int gaps() {
+        return gaps;
+    }
+
+    void step() {
+        boolean mayFetchAhead = heldBytes() < bufferBytes;
+        for (KafkaReader reader : readers) {
+            Broker broker = reader.source(mayFetchAhead);
+            if (broker != null && (!reader.hasCaughtUp() || time.reached(broker.nextFetchRoundNs))) {
+                ready.add(reader);
+            }
+        }
+        // Only the first partition with records may exceed its limit, so the longest unserved goes first.
+        ready.sort(Comparator.comparingLong(KafkaReader::lastDataNs));
+        while (!ready.isEmpty()) {
+            send(takeGroup());
+        }
+    }
+
+    private List<KafkaReader> takeGroup() {
+        KafkaReader first = ready.getFirst();
+        List<KafkaReader> group = new ArrayList<>();
+        for (KafkaReader reader : ready) {
+            if (Objects.equals(reader.route.leader, first.route.leader)
+                    && reader.isolation == first.isolation
+                    && reader.hasCaughtUp() == first.hasCaughtUp()
+                    && !covers(group, reader.route)) {
+                group.add(reader);
+            }
+        }
+        ready.removeAll(group);
+        return group;
+    }
+
+    /// A request may name a partition only once.
+    private static boolean covers(List<KafkaReader> group, Route route) {
+        for (KafkaReader member : group) {
+            if (member.route.equals(route)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void send(List<KafkaReader> group) {
+        KafkaReader first = group.getFirst();
+        Broker broker = Objects.requireNonNull(first.route.leader);
+        Connection connection = broker.fetch.free();
+        if (connection == null) {
+            return;
+        }
+        long nowNs = time.nowNs();
+        long waitNs = first.hasCaughtUp() ? LONGEST_WAIT_NS - nowNs % LONGEST_WAIT_NS : 0;
+        if (first.hasCaughtUp()) {
+            broker.nextFetchRoundNs = nowNs + intervalNs;
+        }
+        IsolationLevel level = first.isolation == Isolation.COMMITTED
+                ? IsolationLevel.READ_COMMITTED
+                : IsolationLevel.READ_UNCOMMITTED;
+        FetchRequestData request = new FetchRequestData()
+                .setMaxWaitMs((int) Math.ceilDiv(waitNs, MS))
+                .setMinBytes(1)
+                .setMaxBytes(MAX_RESPONSE_BYTES)
+                .setIsolationLevel(level.id());
+        int maxBytes = Math.clamp(bufferBytes / (2L * readers.size()), MIN_PARTITION_BYTES, MAX_PARTITION_BYTES);
+        List<FetchTopic> topics = request.topics();
+        for (KafkaReader reader : group) {
+            if (topics.isEmpty() || !topics.getLast().topicId().equals(reader.route.topicId)) {
+                topics.add(new FetchTopic().setTopicId(reader.route.topicId));
+            }
+            topics.getLast().partitions().add(reader.ask(maxBytes));
+        }
+        connection.start(new Call<>(
+                Api.FETCH,
+                request,
+                waitNs,
+                answer -> onAnswer(group, answer, nowNs + waitNs),
+                () -> group.forEach(KafkaReader::onLost)));
+    }
+
+    private void onAnswer(List<KafkaReader> group, FetchResponseData answer, long pollEndNs) {
+        boolean brought = false;
+        for (KafkaReader reader : group) {
+            PartitionData result = find(answer, reader.route);
+            if (result != null) {
+                brought |= reader.onAnswer(result);
+            } else {
+                // A throttled fetch is answered with no partitions and no error.
+                reader.onLost();
+            }
+        }
+        if (answer.errorCode() != Errors.NONE.code()) {
+            onRetry(group.getFirst().route, Errors.forCode(answer.errorCode()));
+        }
+        if (!brought && pollEndNs % LONGEST_WAIT_NS == 0 && time.nowNs() >= pollEndNs - MS) {
+            group.forEach(reader -> reader.restUntil(pollEndNs + REGROUP_NS));
+        }
+    }
+
+    private static @Nullable PartitionData find(FetchResponseData answer, Route route) {
+        for (FetchableTopicResponse topic : answer.responses()) {
+            if (topic.topicId().equals(route.topicId)) {
+                for (PartitionData result : topic.partitions()) {
+                    if (result.partitionIndex() == route.partition.index()) {
+                        return result;
+                    }
+                }
+            }
+        }
+        return null;
+    }
+
+    RangeCheck checkRange(Route route, long offset, int leaderEpoch) {
+        return new RangeCheck(route, offset, leaderEpoch, routes, offsets, time.nowNs());
+    }
+
+    void onRetry(Route route, Errors error) {
+        network.warn("fetch from " + route.partition + ": " + Api.describe(error));
+        routes.refreshSoon();
+    }
+
+    void onGap() {
+        gaps++;
+    }
+}

@@ -1,0 +1,146 @@
+package dev.tidewater.kafka;
+
+import static dev.tidewater.kafka.LoopTime.MS;
+
+import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Header;
+import dev.tidewater.core.log.Slice;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
+
+/// One partition's unacknowledged batches. Only the oldest is ever in flight: a broker that has no state for a
+/// producer takes any sequence as the first, so a second batch in flight could land without the first.
+final class KafkaAppender implements Appender {
+    private static final long RETRY_NS = 20 * MS;
+
+    final Route route;
+    private final Producer producer;
+    private final LoopTime time;
+    private final Deque<OutgoingBatch> batches = new ArrayDeque<>();
+    private @Nullable OutgoingBatch newest;
+    private long appended;
+    private long acknowledged;
+    private long backlogBytes;
+    /// The partition is known to have reached this offset. A batch that lands before it shows that records were lost.
+    private long acknowledgedEnd;
+
+    private long notBeforeNs;
+    private boolean inFlight;
+    private boolean stopped;
+
+    KafkaAppender(Route route, Producer producer, LoopTime time) {
+        this.route = route;
+        this.producer = producer;
+        this.time = time;
+    }
+
+    @Override
+    public void append(Slice key, Slice value, Header... headers) {
+        int payloadBytes = OutgoingBatch.payloadBytes(key, value, headers);
+        appended++;
+        OutgoingBatch batch = newest;
+        if (batch == null || !batch.hasRoomFor(payloadBytes)) {
+            if (stopped) {
+                backlogBytes += payloadBytes;
+                return;
+            }
+            batch = new OutgoingBatch(producer.takeBuffer(), time.exactNs());
+            batches.add(batch);
+            newest = batch;
+        }
+        backlogBytes += batch.append(payloadBytes, key, value, headers);
+    }
+
+    @Override
+    public long appended() {
+        return appended;
+    }
+
+    @Override
+    public long acknowledged() {
+        return acknowledged;
+    }
+
+    @Override
+    public long backlogBytes() {
+        return backlogBytes;
+    }
+
+    /// When the oldest unacknowledged batch was opened, or the greatest long if there is none.
+    long waitingSinceNs() {
+        return batches.isEmpty() ? Long.MAX_VALUE : batches.getFirst().openedNs;
+    }
+
+    /// The broker to send a batch to now, if there is both.
+    @Nullable
+    Broker destination() {
+        if (inFlight || batches.isEmpty()) {
+            return null;
+        }
+        String obstacle = route.gap != null ? route.gap : route.refusal;
+        if (obstacle != null) {
+            stop(obstacle);
+            return null;
+        }
+        return time.reached(notBeforeNs) ? route.leader : null;
+    }
+
+    MemoryRecords send(long producerId) {
+        inFlight = true;
+        // Sequences count records from 0, and wrap to 0 after the greatest int.
+        int sequence = (int) (acknowledged & Integer.MAX_VALUE);
+        return batches.getFirst().seal(producerId, sequence, System.currentTimeMillis());
+    }
+
+    void onLost() {
+        inFlight = false;
+        notBeforeNs = time.nowNs() + RETRY_NS;
+        time.wakeAt(notBeforeNs);
+    }
+
+    void onAnswer(PartitionProduceResponse answer) {
+        Errors error = Errors.forCode(answer.errorCode());
+        inFlight = false;
+        switch (error) {
+            case NONE -> acknowledge(answer.baseOffset());
+            case INVALID_PRODUCER_EPOCH, PRODUCER_FENCED -> stop("this writer has been fenced");
+            case OUT_OF_ORDER_SEQUENCE_NUMBER, UNKNOWN_PRODUCER_ID ->
+                stop("the log has lost records that it had acknowledged: " + Api.describe(error));
+            default -> {
+                if (Api.isTransient(error)) {
+                    producer.onRetry(route, error);
+                    onLost();
+                } else {
+                    stop(Api.describe(error) + (answer.errorMessage() == null ? "" : ": " + answer.errorMessage()));
+                }
+            }
+        }
+    }
+
+    private void acknowledge(long baseOffset) {
+        if (baseOffset < acknowledgedEnd) {
+            stop("the log has lost records: it ended at offset %d, but had acknowledged all before %d"
+                    .formatted(baseOffset, acknowledgedEnd));
+            return;
+        }
+        OutgoingBatch batch = batches.removeFirst();
+        if (batches.isEmpty()) {
+            newest = null;
+        }
+        acknowledged += batch.count();
+        acknowledgedEnd = baseOffset + batch.count();
+        backlogBytes -= batch.bytes.length() - BatchFormat.RECORDS;
+        producer.returnBuffer(batch.bytes);
+    }
+
+    private void stop(String reason) {
+        stopped = true;
+        batches.clear();
+        newest = null;
+        producer.onFailure(route.partition + ": " + reason);
+    }
+}

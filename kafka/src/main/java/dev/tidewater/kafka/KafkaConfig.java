@@ -1,0 +1,108 @@
+package dev.tidewater.kafka;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.CommonClientConfigs;
+
+/// How to reach a job's Kafka cluster.
+///
+/// @param properties Kafka's client properties, such as those for TLS and SASL, and any of the names declared here
+/// @param topics as they were when the job was created; other topics are held to how they are first seen
+public record KafkaConfig(
+        String bootstrap, Map<String, String> properties, Fencing fencing, Map<String, TopicIdentity> topics) {
+    /// The least time between two produce requests to one broker. A lone record does not wait.
+    public static final String LINGER_US = "tidewater.linger.us";
+
+    /// The least time between two rounds of fetches from one broker, for readers that have caught up.
+    public static final String FETCH_INTERVAL_US = "tidewater.fetch.interval.us";
+
+    /// How many fetched bytes one log may hold before it stops fetching ahead.
+    public static final String FETCH_BUFFER_BYTES = "tidewater.fetch.buffer.bytes";
+
+    /// How many produce requests, for different partitions, may be at one broker at a time.
+    public static final String PRODUCE_CONNECTIONS = "tidewater.produce.connections";
+
+    /// Starts every transactional id under [Fencing#TRANSACTION].
+    public static final String TRANSACTIONAL_ID_PREFIX = "tidewater.transactional.id.prefix";
+
+    /// How often a writer renews its transactional id. Must be well below `transactional.id.expiration.ms`.
+    public static final String TRANSACTIONAL_ID_RENEWAL_MS = "tidewater.transactional.id.renewal.ms";
+
+    public KafkaConfig {
+        properties = Map.copyOf(properties);
+        topics = Map.copyOf(topics);
+    }
+
+    public KafkaConfig(String bootstrap, Map<String, String> properties) {
+        this(bootstrap, properties, Fencing.MARKER, Map.of());
+    }
+
+    public KafkaConfig(String bootstrap) {
+        this(bootstrap, Map.of());
+    }
+
+    public KafkaConfig withFencing(Fencing newFencing) {
+        return new KafkaConfig(bootstrap, properties, newFencing, topics);
+    }
+
+    public KafkaConfig withTopics(Map<String, TopicIdentity> recorded) {
+        return new KafkaConfig(bootstrap, properties, fencing, recorded);
+    }
+
+    public KafkaConfig withProperty(String name, String value) {
+        Map<String, String> changed = new HashMap<>(properties);
+        changed.put(name, value);
+        return new KafkaConfig(bootstrap, changed, fencing, topics);
+    }
+
+    /// A fresh map that Kafka's own clients accept.
+    public Map<String, Object> clientProperties() {
+        Map<String, Object> client = new HashMap<>(properties);
+        client.keySet().removeIf(name -> name.startsWith("tidewater."));
+        client.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrap);
+        return client;
+    }
+
+    /// Leaves out the properties, which may hold passwords.
+    @Override
+    public String toString() {
+        return "Kafka at " + bootstrap;
+    }
+
+    long lingerNs() {
+        return TimeUnit.MICROSECONDS.toNanos(number(LINGER_US, 1000, 0));
+    }
+
+    long fetchIntervalNs() {
+        return TimeUnit.MICROSECONDS.toNanos(number(FETCH_INTERVAL_US, 1000, 0));
+    }
+
+    int fetchBufferBytes() {
+        return number(FETCH_BUFFER_BYTES, 16 << 20, 1);
+    }
+
+    int produceConnections() {
+        return number(PRODUCE_CONNECTIONS, 2, 1);
+    }
+
+    String transactionalIdPrefix() {
+        return properties.getOrDefault(TRANSACTIONAL_ID_PREFIX, "tidewater-");
+    }
+
+    long renewalNs() {
+        return TimeUnit.MILLISECONDS.toNanos(number(TRANSACTIONAL_ID_RENEWAL_MS, 3_600_000, 1));
+    }
+
+    private int number(String name, int usual, int least) {
+        String text = properties.get(name);
+        if (text == null) {
+            return usual;
+        }
+        if (!text.matches("\\d{1,9}") || Integer.parseInt(text) < least) {
+            throw new IllegalArgumentException(
+                    name + " is '" + text + "': need a number from " + least + " to 999999999");
+        }
+        return Integer.parseInt(text);
+    }
+}

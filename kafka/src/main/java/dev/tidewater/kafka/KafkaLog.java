@@ -1,0 +1,199 @@
+package dev.tidewater.kafka;
+
+import static dev.tidewater.kafka.LoopTime.MS;
+
+import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.log.Partition;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/// The [Log] on Kafka. It has no thread of its own: nothing is sent or received except in [#poll]. Only [#wakeup] may
+/// be called from another thread.
+public final class KafkaLog implements Log, AutoCloseable {
+    private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(60);
+    /// How often [#await] looks at a condition that the log itself does not change.
+    private static final long AWAIT_STEP_NS = 20 * MS;
+
+    private final LoopTime time = new LoopTime();
+    private final AtomicBoolean woken = new AtomicBoolean();
+    private final String bootstrap;
+    private final Network network;
+    private final Routes routes;
+    private final ProducerIdentity identity;
+    private final OffsetQueries offsets;
+    private final Fetcher fetcher;
+    private final Producer producer;
+    private final TransactionMarkers transactionMarkers;
+    private final Fencer fencer;
+
+    private KafkaLog(KafkaConfig config) {
+        bootstrap = config.bootstrap();
+        network = new Network(config, time);
+        try {
+            routes = new Routes(config, network);
+            identity = new ProducerIdentity(config, network, routes);
+            offsets = new OffsetQueries(routes, time);
+            fetcher = new Fetcher(config, network, routes, offsets);
+            producer = new Producer(config, network, routes);
+        } catch (RuntimeException e) {
+            network.close();
+            throw e;
+        }
+        DirectMarkers direct = new DirectMarkers(routes);
+        transactionMarkers = new TransactionMarkers(routes, time, direct);
+        fencer = new Fencer(
+                fetcher,
+                offsets,
+                time,
+                config.fencing() == Fencing.MARKER ? direct::askFor : transactionMarkers::askFor);
+    }
+
+    /// Blocks until Kafka has given a fresh producer id.
+    ///
+    /// @throws KafkaException if it refuses, or does not answer within a minute
+    public static KafkaLog open(KafkaConfig config) {
+        return open(config, OPEN_TIMEOUT);
+    }
+
+    public static KafkaLog open(KafkaConfig config, Duration timeout) {
+        KafkaLog log = new KafkaLog(config);
+        try {
+            log.await("a producer id", timeout, () -> log.producerId() >= 0 || log.failure() != null);
+            if (log.failure() != null) {
+                throw new KafkaException(log.failure());
+            }
+            return log;
+        } catch (RuntimeException e) {
+            log.close();
+            throw e;
+        }
+    }
+
+    /// Sends what is ready and takes in what has arrived. If nothing has, it waits until something does, [#wakeup] is
+    /// called, or the time-out has passed, which is rounded up to whole milliseconds.
+    public void poll(long timeoutNs) {
+        time.tick();
+        long deadlineNs = time.nowNs() + Math.min(timeoutNs, Long.MAX_VALUE / 2);
+        int gaps = fetcher.gaps();
+        send();
+        boolean done;
+        do {
+            long waitNs = woken.get() ? 0 : Math.min(deadlineNs, time.wakeNs()) - time.nowNs();
+            boolean arrived = network.receive(Math.max(0, waitNs));
+            // Only after reading: following a pause of this process, answers look overdue but are waiting.
+            if (network.check()) {
+                routes.refreshSoon();
+            }
+            if (arrived || timeoutNs > 0) {
+                send();
+            }
+            done = arrived || time.nowNs() >= deadlineNs || fetcher.gaps() != gaps;
+        } while (!woken.getAndSet(false) && !done && !Thread.currentThread().isInterrupted());
+    }
+
+    private void send() {
+        if (identity.producerId() >= 0) {
+            producer.step(identity.producerId());
+        }
+        fencer.step();
+        fetcher.step();
+        offsets.step();
+        transactionMarkers.step();
+        identity.step();
+        network.startWaiting();
+        routes.step();
+    }
+
+    /// Polls until `done` holds. For start-up and tools, which may block.
+    ///
+    /// @param what is being waited for, for the error message
+    /// @throws KafkaException if the time-out passes, or Kafka refuses the login
+    public void await(String what, Duration timeout, BooleanSupplier done) {
+        long deadlineNs = time.exactNs() + timeout.toNanos();
+        while (!done.getAsBoolean()) {
+            if (network.refusedLogin() != null) {
+                throw network.refusedLogin();
+            }
+            if (Thread.interrupted()) {
+                throw new InterruptException("interrupted while waiting for " + what);
+            }
+            if (time.exactNs() >= deadlineNs) {
+                throw new TimeoutException("waited %d s for %s from Kafka at %s; the last problem was: %s"
+                        .formatted(timeout.toSeconds(), what, bootstrap, network.lastProblem()));
+            }
+            poll(AWAIT_STEP_NS);
+        }
+    }
+
+    /// Makes the current or next [#poll] return without waiting. Safe on any thread.
+    public void wakeup() {
+        if (!woken.getAndSet(true)) {
+            network.wakeup();
+        }
+    }
+
+    @Override
+    public long producerId() {
+        return identity.producerId();
+    }
+
+    @Override
+    public LogReader read(Partition partition, long offset, Isolation isolation) {
+        return fetcher.open(routes.route(partition), offset, isolation, null);
+    }
+
+    @Override
+    public Appender appender(Partition partition) {
+        return producer.appender(partition);
+    }
+
+    @Override
+    public void confirmConnectionsWith(BooleanSupplier stillOwner) {
+        producer.confirmConnectionsWith(stillOwner);
+    }
+
+    @Override
+    public CompletableFuture<Long> endOffset(Partition partition) {
+        return offsets.end(routes.route(partition));
+    }
+
+    /// The offset of the first record that the partition still holds.
+    public CompletableFuture<Long> startOffset(Partition partition) {
+        return offsets.start(routes.route(partition));
+    }
+
+    @Override
+    public CompletableFuture<Long> fence(Partition partition, long producerId) {
+        return fencer.fence(routes.route(partition), producerId);
+    }
+
+    @Override
+    public @Nullable String failure() {
+        return producer.failure() != null ? producer.failure() : identity.failure();
+    }
+
+    @Override
+    public long stalledMs() {
+        return Math.max(0, time.exactNs() - Math.min(producer.waitingSinceNs(), fetcher.answerDueNs())) / MS;
+    }
+
+    /// The memory held by records that have been fetched and not yet passed.
+    public long fetchedBytes() {
+        return fetcher.heldBytes();
+    }
+
+    /// Drops the connections at once. Appends that are not acknowledged may or may not be in the log.
+    @Override
+    public void close() {
+        fetcher.close();
+        network.close();
+    }
+}

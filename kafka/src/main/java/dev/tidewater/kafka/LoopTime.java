@@ -1,0 +1,43 @@
+package dev.tidewater.kafka;
+
+/// The time of the current pass over a log's work, and the earliest time at which some of that work asked for
+/// another pass. Times count from the log's opening, so that 0 is always in the past.
+final class LoopTime {
+    static final long MS = 1_000_000;
+    static final long SECOND = 1000 * MS;
+
+    private final long originNs = System.nanoTime() - 1;
+    private long nowNs = 1;
+    private long wakeNs = Long.MAX_VALUE;
+
+    /// Starts a pass.
+    void tick() {
+        nowNs = exactNs();
+        wakeNs = Long.MAX_VALUE;
+    }
+
+    long nowNs() {
+        return nowNs;
+    }
+
+    long exactNs() {
+        return System.nanoTime() - originNs;
+    }
+
+    /// Whether `timeNs` has come. If not, there will be a pass when it does.
+    boolean reached(long timeNs) {
+        if (nowNs >= timeNs) {
+            return true;
+        }
+        wakeAt(timeNs);
+        return false;
+    }
+
+    void wakeAt(long timeNs) {
+        wakeNs = Math.min(wakeNs, timeNs);
+    }
+
+    long wakeNs() {
+        return wakeNs;
+    }
+}

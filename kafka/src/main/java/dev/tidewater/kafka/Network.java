@@ -1,0 +1,212 @@
+package dev.tidewater.kafka;
+
+import static dev.tidewater.kafka.LoopTime.MS;
+import static dev.tidewater.kafka.LoopTime.SECOND;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.ChannelState;
+import org.apache.kafka.common.network.KafkaChannel;
+import org.apache.kafka.common.network.NetworkReceive;
+import org.apache.kafka.common.network.NetworkSend;
+import org.apache.kafka.common.network.Selectable;
+import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.network.Send;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// All of one log's sockets, on Kafka's selector, which brings TLS and SASL.
+final class Network implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Network.class);
+    private static final int MAX_RESPONSE_BYTES = 100 << 20;
+    private static final long WARNING_INTERVAL_NS = 10 * SECOND;
+
+    final LoopTime time;
+    final String clientId;
+    private final int produceConnections;
+    private final Metrics metrics;
+    private final Selector selector;
+    private final List<Broker> brokers = new ArrayList<>();
+    private final List<Connection> connections = new ArrayList<>();
+    private final Map<String, Connection> connectionsById = new HashMap<>();
+    private long connectionsOpened;
+    private boolean troubled;
+    private String lastProblem = "no answer";
+    private long nextWarningNs;
+    private @Nullable AuthenticationException refusedLogin;
+
+    Network(KafkaConfig config, LoopTime time) {
+        this.time = time;
+        this.clientId = config.properties().getOrDefault(AdminClientConfig.CLIENT_ID_CONFIG, "tidewater");
+        this.produceConnections = config.produceConnections();
+        AbstractConfig client = new AbstractConfig(AdminClientConfig.configDef(), config.clientProperties(), false);
+        LogContext context = new LogContext();
+        this.metrics = new Metrics();
+        this.selector = new Selector(
+                MAX_RESPONSE_BYTES,
+                Selector.NO_IDLE_TIMEOUT_MS,
+                metrics,
+                Time.SYSTEM,
+                "tidewater",
+                Map.of(),
+                false,
+                ClientUtils.createChannelBuilder(client, Time.SYSTEM, context),
+                context);
+    }
+
+    Broker broker(String host, int port) {
+        for (Broker broker : brokers) {
+            if (broker.port == port && broker.host.equals(host)) {
+                return broker;
+            }
+        }
+        brokers.add(new Broker(this, host, port, produceConnections));
+        return brokers.getLast();
+    }
+
+    /// Checks every connection. Returns whether one has failed since the last check, or is overdue.
+    boolean check() {
+        for (int i = connections.size() - 1; i >= 0; i--) {
+            troubled |= connections.get(i).check();
+        }
+        boolean result = troubled;
+        troubled = false;
+        return result;
+    }
+
+    /// Starts the calls that were submitted to pools.
+    void startWaiting() {
+        for (Broker broker : brokers) {
+            broker.offsets.startWaiting();
+            broker.control.startWaiting();
+        }
+    }
+
+    /// Waits for the sockets, starts a new pass, and runs callbacks. Returns whether any answer arrived.
+    boolean receive(long timeoutNs) {
+        try {
+            selector.poll(Math.ceilDiv(timeoutNs, MS));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        time.tick();
+        boolean arrived = !selector.completedReceives().isEmpty();
+        if (arrived) {
+            for (NetworkReceive receive : List.copyOf(selector.completedReceives())) {
+                Connection connection = connectionsById.get(receive.source());
+                if (connection != null) {
+                    connection.onResponse(receive.payload());
+                }
+            }
+            selector.clearCompletedReceives();
+        }
+        if (!selector.disconnected().isEmpty()) {
+            Map.copyOf(selector.disconnected()).forEach(this::onDisconnected);
+        }
+        return arrived;
+    }
+
+    /// Safe on any thread.
+    void wakeup() {
+        selector.wakeup();
+    }
+
+    String lastProblem() {
+        return lastProblem;
+    }
+
+    @Nullable
+    AuthenticationException refusedLogin() {
+        return refusedLogin;
+    }
+
+    /// Notes a problem that is being retried. Few are logged, since an outage repeats them many times a second.
+    void warn(String problem) {
+        lastProblem = problem;
+        if (time.nowNs() >= nextWarningNs) {
+            nextWarningNs = time.nowNs() + WARNING_INTERVAL_NS;
+            LOG.warn("Retrying: {}", problem);
+        }
+    }
+
+    void onTrouble(Broker broker, String reason) {
+        troubled = true;
+        time.wakeAt(time.nowNs());
+        warn("broker " + broker + ": " + reason);
+    }
+
+    @Nullable
+    Connection connect(Pool pool) {
+        String id = Long.toString(connectionsOpened++);
+        InetSocketAddress address = new InetSocketAddress(pool.broker.host, pool.broker.port);
+        try {
+            selector.connect(id, address, Selectable.USE_DEFAULT_BUFFER_SIZE, Selectable.USE_DEFAULT_BUFFER_SIZE);
+        } catch (IOException e) {
+            onTrouble(pool.broker, e.toString());
+            return null;
+        }
+        Connection connection = new Connection(id, this, pool);
+        connections.add(connection);
+        connectionsById.put(id, connection);
+        time.wakeAt(time.nowNs());
+        return connection;
+    }
+
+    boolean isReady(Connection connection) {
+        KafkaChannel channel = selector.channel(connection.id);
+        return channel != null && channel.isConnected() && channel.ready();
+    }
+
+    /// Writes what the socket takes at once, which saves three system calls. The selector writes any rest.
+    void write(Connection connection, Send request) throws IOException {
+        KafkaChannel channel = selector.channel(connection.id);
+        if (channel == null) {
+            throw new IOException("the connection was closed");
+        }
+        channel.setSend(new NetworkSend(connection.id, request));
+        if (channel.ready() && !channel.maybeBeginClientReauthentication(Time.SYSTEM::nanoseconds)) {
+            channel.write();
+            channel.maybeCompleteSend();
+        }
+    }
+
+    void close(Connection connection) {
+        connections.remove(connection);
+        connectionsById.remove(connection.id);
+        selector.close(connection.id);
+    }
+
+    @Override
+    public void close() {
+        selector.close();
+        metrics.close();
+    }
+
+    private void onDisconnected(String id, ChannelState state) {
+        Connection connection = connectionsById.get(id);
+        if (connection == null) {
+            return;
+        }
+        if (state.exception() != null) {
+            refusedLogin = state.exception();
+            connection.fail(state.exception().toString());
+        } else if (state.state() == ChannelState.State.NOT_CONNECTED) {
+            connection.fail("could not connect");
+        } else {
+            connection.fail("the connection was closed");
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package dev.tidewater.kafka;
+
+import static dev.tidewater.kafka.LoopTime.MS;
+
+import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.log.Partition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+
+/// Asks leaders where partitions start and end. An answer is always to a request sent after the question was put.
+final class OffsetQueries {
+    private static final long RETRY_NS = 20 * MS;
+
+    private record Query(Route route, long bound, long notBeforeNs, CompletableFuture<Long> result) {}
+
+    private record Destination(Broker broker, long bound) {}
+
+    private final Routes routes;
+    private final LoopTime time;
+    private final List<Query> unsent = new ArrayList<>();
+
+    OffsetQueries(Routes routes, LoopTime time) {
+        this.routes = routes;
+        this.time = time;
+    }
+
+    CompletableFuture<Long> start(Route route) {
+        return ask(route, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+    }
+
+    /// The high watermark, which open transactions do not hold back.
+    CompletableFuture<Long> end(Route route) {
+        return ask(route, ListOffsetsRequest.LATEST_TIMESTAMP);
+    }
+
+    private CompletableFuture<Long> ask(Route route, long bound) {
+        unsent.add(new Query(route, bound, 0, new CompletableFuture<>()));
+        time.wakeAt(time.nowNs());
+        return unsent.getLast().result();
+    }
+
+    void step() {
+        if (unsent.isEmpty()) {
+            return;
+        }
+        Map<Destination, Map<Partition, List<Query>>> requests = new HashMap<>();
+        List<Query> queries = List.copyOf(unsent);
+        unsent.clear();
+        for (Query query : queries) {
+            Route route = query.route();
+            if (route.gap != null) {
+                query.result().completeExceptionally(new LogGapException(route.partition + ": " + route.gap));
+            } else if (route.refusal != null) {
+                query.result().completeExceptionally(new KafkaException(route.refusal));
+            } else if (route.leader != null && time.reached(query.notBeforeNs())) {
+                requests.computeIfAbsent(new Destination(route.leader, query.bound()), _ -> new HashMap<>())
+                        .computeIfAbsent(route.partition, _ -> new ArrayList<>())
+                        .add(query);
+            } else {
+                unsent.add(query);
+            }
+        }
+        requests.forEach(this::send);
+    }
+
+    private void send(Destination destination, Map<Partition, List<Query>> queries) {
+        Map<String, ListOffsetsTopic> topics = new HashMap<>();
+        queries.forEach((partition, same) -> topics.computeIfAbsent(
+                        partition.topic(), name -> new ListOffsetsTopic().setName(name))
+                .partitions()
+                .add(new ListOffsetsPartition()
+                        .setPartitionIndex(partition.index())
+                        .setCurrentLeaderEpoch(same.getFirst().route().leaderEpoch)
+                        .setTimestamp(destination.bound())));
+        ListOffsetsRequestData request = new ListOffsetsRequestData()
+                .setReplicaId(ListOffsetsRequest.CONSUMER_REPLICA_ID)
+                .setIsolationLevel(IsolationLevel.READ_UNCOMMITTED.id())
+                .setTopics(List.copyOf(topics.values()));
+        destination
+                .broker()
+                .offsets
+                .submit(new Call<>(Api.OFFSETS, request, answer -> onAnswer(queries, answer), () -> retry(queries)));
+    }
+
+    private void onAnswer(Map<Partition, List<Query>> queries, ListOffsetsResponseData answer) {
+        answer.topics()
+                .forEach(topic -> topic.partitions().forEach(result -> {
+                    Partition partition = new Partition(topic.name(), result.partitionIndex());
+                    Errors error = Errors.forCode(result.errorCode());
+                    for (Query query : queries.getOrDefault(partition, List.of())) {
+                        if (error == Errors.NONE && result.offset() >= 0) {
+                            query.result().complete(result.offset());
+                        } else if (error != Errors.NONE && !Api.isTransient(error)) {
+                            query.result()
+                                    .completeExceptionally(new KafkaException(partition + ": " + Api.describe(error)));
+                        }
+                    }
+                }));
+        retry(queries);
+    }
+
+    private void retry(Map<Partition, List<Query>> queries) {
+        queries.values().stream()
+                .flatMap(List::stream)
+                .filter(query -> !query.result().isDone())
+                .forEach(query -> {
+                    unsent.add(new Query(query.route(), query.bound(), time.nowNs() + RETRY_NS, query.result()));
+                    routes.refreshSoon();
+                });
+    }
+}

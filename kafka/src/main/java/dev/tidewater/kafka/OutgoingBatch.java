@@ -1,0 +1,122 @@
+package dev.tidewater.kafka;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.Header;
+import dev.tidewater.core.log.Slice;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+
+/// A record batch, written in place. Once sealed it never changes, so that every retry sends the same bytes.
+final class OutgoingBatch {
+    /// A batch stops growing here, below the 1 MiB that a source takes. A larger record gets a batch to itself.
+    static final int FULL_BYTES = 900_000;
+
+    /// Writers never raise their epoch. Doing so would undo a fence.
+    static final short EPOCH = 0;
+
+    final ByteWriter bytes;
+    final long openedNs;
+    private int count;
+    private boolean sealed;
+
+    OutgoingBatch(ByteWriter buffer, long openedNs) {
+        this.bytes = buffer;
+        this.openedNs = openedNs;
+        buffer.truncate(0);
+        buffer.reserve(BatchFormat.RECORDS);
+    }
+
+    /// The size of a record's key, value and headers, with their lengths.
+    static int payloadBytes(Slice key, Slice value, Header[] headers) {
+        int size = sizeOf(key.length()) + sizeOf(value.length()) + varintSize(headers.length);
+        for (Header header : headers) {
+            size += sizeOf(header.name().length) + sizeOf(header.value().length());
+        }
+        return size;
+    }
+
+    boolean hasRoomFor(int payloadBytes) {
+        return !sealed && bytes.length() + payloadBytes <= FULL_BYTES;
+    }
+
+    /// Returns how many bytes the batch grew by.
+    int append(int payloadBytes, Slice key, Slice value, Header[] headers) {
+        int body = 2 + varintSize(count) + payloadBytes;
+        int size = varintSize(body) + body;
+        int at = bytes.reserve(size);
+        byte[] out = bytes.array();
+        at = putVarint(out, at, body);
+        out[at] = 0; // Attributes.
+        out[at + 1] = 0; // Time delta.
+        at = putVarint(out, at + 2, count++);
+        at = put(out, at, key.array(), key.offset(), key.length());
+        at = put(out, at, value.array(), value.offset(), value.length());
+        at = putVarint(out, at, headers.length);
+        for (Header header : headers) {
+            Slice content = header.value();
+            at = put(out, at, header.name(), 0, header.name().length);
+            at = put(out, at, content.array(), content.offset(), content.length());
+        }
+        return size;
+    }
+
+    int count() {
+        return count;
+    }
+
+    /// Seals the batch, unless it is sealed already, and returns it.
+    ///
+    /// @param wallMs never an input's time: brokers forget a producer whose latest stamp is old, and then take a
+    ///     retry for a new batch
+    MemoryRecords seal(long producerId, int firstSequence, long wallMs) {
+        ByteBuffer batch = ByteBuffer.wrap(bytes.array(), 0, bytes.length());
+        if (!sealed) {
+            sealed = true;
+            batch.putLong(0, 0)
+                    .putInt(BatchFormat.LENGTH, bytes.length() - BatchFormat.LEADER_EPOCH)
+                    .putInt(BatchFormat.LEADER_EPOCH, -1)
+                    .put(BatchFormat.MAGIC, BatchFormat.VERSION)
+                    .putShort(BatchFormat.ATTRIBUTES, (short) 0)
+                    .putInt(BatchFormat.LAST_OFFSET_DELTA, count - 1)
+                    .putLong(BatchFormat.FIRST_TIME, wallMs)
+                    .putLong(BatchFormat.MAX_TIME, wallMs)
+                    .putLong(BatchFormat.PRODUCER_ID, producerId)
+                    .putShort(BatchFormat.PRODUCER_EPOCH, EPOCH)
+                    .putInt(BatchFormat.FIRST_SEQUENCE, firstSequence)
+                    .putInt(BatchFormat.COUNT, count);
+            batch.putInt(BatchFormat.CRC, BatchFormat.checksum(bytes.array(), 0, bytes.length()));
+        }
+        return MemoryRecords.readableRecords(batch);
+    }
+
+    private static int sizeOf(int length) {
+        return varintSize(length) + Math.max(length, 0);
+    }
+
+    private static int varintSize(int value) {
+        return (38 - Integer.numberOfLeadingZeros(zigzag(value) | 1)) / 7;
+    }
+
+    private static int zigzag(int value) {
+        return (value << 1) ^ (value >> 31);
+    }
+
+    private static int putVarint(byte[] out, int start, int value) {
+        int at = start;
+        int rest = zigzag(value);
+        for (; (rest & ~0x7f) != 0; rest >>>= 7) {
+            out[at++] = (byte) (rest | 0x80);
+        }
+        out[at] = (byte) rest;
+        return at + 1;
+    }
+
+    private static int put(byte[] out, int start, byte[] source, int offset, int length) {
+        int at = putVarint(out, start, length);
+        if (length <= 0) {
+            return at;
+        }
+        System.arraycopy(source, offset, out, at, length);
+        return at + length;
+    }
+}

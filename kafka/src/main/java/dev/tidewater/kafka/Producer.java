@@ -1,0 +1,192 @@
+package dev.tidewater.kafka;
+
+import static dev.tidewater.kafka.LoopTime.MS;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.Partition;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
+
+/// Sends appenders' batches, with all that are ready for one broker in one request.
+final class Producer {
+    private static final int FULL_REQUEST_BYTES = 2 << 20;
+    private static final int MAX_SPARE_BYTES = 6 << 20;
+    /// Less than a connection's time-out, so that a broker that waits for a follower says so itself.
+    private static final int REPLICATION_TIMEOUT_MS = 2500;
+
+    private static final short ALL_REPLICAS = -1;
+    private static final long CONFIRM_INTERVAL_NS = 5 * MS;
+
+    private final Network network;
+    private final Routes routes;
+    private final LoopTime time;
+    private final long lingerNs;
+    private final Map<Partition, KafkaAppender> byPartition = new HashMap<>();
+    private final List<KafkaAppender> appenders = new ArrayList<>();
+    private final Deque<ByteWriter> spareBuffers = new ArrayDeque<>();
+    private int spareBytes;
+    private BooleanSupplier stillOwner = () -> true;
+    private @Nullable String failure;
+
+    Producer(KafkaConfig config, Network network, Routes routes) {
+        this.network = network;
+        this.routes = routes;
+        this.time = network.time;
+        this.lingerNs = config.lingerNs();
+    }
+
+    KafkaAppender appender(Partition partition) {
+        return byPartition.computeIfAbsent(partition, _ -> {
+            appenders.add(new KafkaAppender(routes.route(partition), this, time));
+            return appenders.getLast();
+        });
+    }
+
+    void confirmConnectionsWith(BooleanSupplier check) {
+        stillOwner = check;
+    }
+
+    @Nullable
+    String failure() {
+        return failure;
+    }
+
+    long waitingSinceNs() {
+        long oldestNs = Long.MAX_VALUE;
+        for (KafkaAppender appender : appenders) {
+            oldestNs = Math.min(oldestNs, appender.waitingSinceNs());
+        }
+        return oldestNs;
+    }
+
+    void step(long producerId) {
+        // By index, because the ownership check may ask for another appender.
+        for (int i = 0; i < appenders.size(); i++) {
+            Broker broker = appenders.get(i).destination();
+            Connection connection = broker == null ? null : broker.produce.free();
+            if (broker != null && connection != null && mayAppendOver(connection)) {
+                send(broker, connection, producerId);
+            }
+        }
+    }
+
+    private boolean mayAppendOver(Connection connection) {
+        if (connection.isEstablished() && !connection.isConfirmed()) {
+            if (stillOwner.getAsBoolean()) {
+                connection.confirm();
+            } else {
+                time.wakeAt(time.nowNs() + CONFIRM_INTERVAL_NS);
+            }
+        }
+        return connection.isConfirmed();
+    }
+
+    private void send(Broker broker, Connection connection, long producerId) {
+        List<KafkaAppender> ready = new ArrayList<>();
+        for (KafkaAppender appender : appenders) {
+            if (broker.equals(appender.destination())) {
+                ready.add(appender);
+            }
+        }
+        ready.sort(Comparator.comparingLong(KafkaAppender::waitingSinceNs));
+        ProduceRequestData request =
+                new ProduceRequestData().setAcks(ALL_REPLICAS).setTimeoutMs(REPLICATION_TIMEOUT_MS);
+        int count = 0;
+        int bytes = 0;
+        while (count < ready.size() && bytes < FULL_REQUEST_BYTES) {
+            KafkaAppender appender = ready.get(count++);
+            MemoryRecords batch = appender.send(producerId);
+            add(request, appender.route, batch);
+            bytes += batch.sizeInBytes();
+        }
+        List<KafkaAppender> sent = ready.subList(0, count);
+        if (bytes < OutgoingBatch.FULL_BYTES / 2) {
+            broker.produce.rest(lingerNs);
+        }
+        if (count < ready.size()) {
+            time.wakeAt(time.nowNs());
+        }
+        connection.start(new Call<>(
+                Api.PRODUCE, request, answer -> onAnswer(sent, answer), () -> sent.forEach(KafkaAppender::onLost)));
+    }
+
+    private static void add(ProduceRequestData request, Route route, MemoryRecords batch) {
+        TopicProduceData topic = request.topicData().find(route.partition.topic(), route.topicId);
+        if (topic == null) {
+            topic = new TopicProduceData().setName(route.partition.topic()).setTopicId(route.topicId);
+            request.topicData().add(topic);
+        }
+        topic.partitionData()
+                .add(new PartitionProduceData()
+                        .setIndex(route.partition.index())
+                        .setRecords(batch));
+    }
+
+    private static void onAnswer(List<KafkaAppender> sent, ProduceResponseData answer) {
+        for (KafkaAppender appender : sent) {
+            PartitionProduceResponse result = find(answer, appender.route);
+            if (result == null) {
+                appender.onLost();
+            } else {
+                appender.onAnswer(result);
+            }
+        }
+    }
+
+    /// An answer names a topic by id or by name, depending on its version.
+    private static @Nullable PartitionProduceResponse find(ProduceResponseData answer, Route route) {
+        for (TopicProduceResponse topic : answer.responses()) {
+            if (route.topicId.equals(topic.topicId()) || route.partition.topic().equals(topic.name())) {
+                for (PartitionProduceResponse result : topic.partitionResponses()) {
+                    if (result.index() == route.partition.index()) {
+                        return result;
+                    }
+                }
+            }
+        }
+        return null;
+    }
+
+    void onRetry(Route route, Errors error) {
+        network.warn("append to " + route.partition + ": " + Api.describe(error));
+        routes.refreshSoon();
+    }
+
+    void onFailure(String reason) {
+        if (failure == null) {
+            failure = reason;
+        }
+    }
+
+    ByteWriter takeBuffer() {
+        ByteWriter buffer = spareBuffers.pollLast();
+        if (buffer == null) {
+            return new ByteWriter();
+        }
+        spareBytes -= buffer.array().length;
+        return buffer;
+    }
+
+    void returnBuffer(ByteWriter buffer) {
+        int size = buffer.array().length;
+        if (size <= 2 * OutgoingBatch.FULL_BYTES && spareBytes + size <= MAX_SPARE_BYTES) {
+            spareBytes += size;
+            spareBuffers.add(buffer);
+        }
+    }
+}

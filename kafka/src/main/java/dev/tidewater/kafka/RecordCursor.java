@@ -1,0 +1,153 @@
+package dev.tidewater.kafka;
+
+import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.Slice;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/// Walks the records of a [Run] in place, and is itself the view of the current one. It allocates nothing.
+final class RecordCursor implements LogRecord {
+    private final Slice key = new Slice();
+    private final Slice value = new Slice();
+    private final Slice header = new Slice();
+    private Run run;
+    private byte[] bytes;
+    /// Where the next varint is read.
+    private int at;
+
+    private int recordStart;
+    private int headersStart;
+    private int recordEnd;
+    private long offset;
+    private long timestampMs;
+
+    RecordCursor(Run run) {
+        this.run = run;
+        this.bytes = run.bytes;
+        this.recordEnd = run.start;
+    }
+
+    Run run() {
+        return run;
+    }
+
+    /// Goes to just before the first record of `newRun`.
+    void enter(Run newRun) {
+        run = newRun;
+        bytes = newRun.bytes;
+        recordEnd = newRun.start;
+    }
+
+    /// Goes to just before the current record of `other`.
+    void enterBefore(RecordCursor other) {
+        enter(other.run);
+        recordEnd = other.recordStart;
+    }
+
+    /// Lets go of the run's memory.
+    void release(Run empty) {
+        enter(empty);
+        key.set(bytes, 0, -1);
+        value.set(bytes, 0, -1);
+        header.set(bytes, 0, -1);
+    }
+
+    /// Goes to the run's next record, if it has one.
+    boolean next() {
+        Run current = run;
+        if (recordEnd >= current.end) {
+            return false;
+        }
+        recordStart = recordEnd;
+        at = recordStart;
+        long length = varint(current.end);
+        if (length < 1 || length > current.end - at) {
+            throw overrun();
+        }
+        int end = at + (int) length;
+        at++; // Attributes, of which none is defined.
+        long timeDelta = varint(end);
+        timestampMs = current.stampedByBroker ? current.timeMs : current.timeMs + timeDelta;
+        offset = current.baseOffset + varint(end);
+        read(key, end);
+        read(value, end);
+        headersStart = at;
+        recordEnd = end;
+        return true;
+    }
+
+    @Override
+    public long offset() {
+        return offset;
+    }
+
+    @Override
+    public long timestampMs() {
+        return timestampMs;
+    }
+
+    @Override
+    public Slice key() {
+        return key;
+    }
+
+    @Override
+    public Slice value() {
+        return value;
+    }
+
+    @Override
+    public @Nullable Slice header(byte[] name) {
+        at = headersStart;
+        int found = -1;
+        for (long count = varint(recordEnd); count > 0; count--) {
+            int nameLength = Math.max(0, skip(recordEnd));
+            if (Arrays.equals(bytes, at - nameLength, at, name, 0, name.length)) {
+                found = at;
+            }
+            skip(recordEnd);
+        }
+        if (found < 0) {
+            return null;
+        }
+        at = found;
+        read(header, recordEnd);
+        return header;
+    }
+
+    private void read(Slice slice, int limit) {
+        int length = skip(limit);
+        slice.set(bytes, at - Math.max(length, 0), length);
+    }
+
+    /// Passes a byte string, and returns its length, or -1 for null.
+    private int skip(int limit) {
+        long length = varint(limit);
+        if (length < 0) {
+            return -1;
+        }
+        if (length > limit - at) {
+            throw overrun();
+        }
+        at += (int) length;
+        return (int) length;
+    }
+
+    private long varint(int limit) {
+        long raw = 0;
+        int next = at;
+        for (int shift = 0; next < limit && shift < Long.SIZE; shift += 7) {
+            byte group = bytes[next++];
+            raw |= (group & 0x7fL) << shift;
+            if (group >= 0) {
+                at = next;
+                return (raw >>> 1) ^ -(raw & 1);
+            }
+        }
+        throw overrun();
+    }
+
+    private DamagedBatchException overrun() {
+        return new DamagedBatchException("a record overruns the batch at offset " + run.baseOffset);
+    }
+}

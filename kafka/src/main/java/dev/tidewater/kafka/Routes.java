@@ -1,0 +1,205 @@
+package dev.tidewater.kafka;
+
+import static dev.tidewater.kafka.LoopTime.MS;
+import static dev.tidewater.kafka.LoopTime.SECOND;
+
+import dev.tidewater.core.log.Partition;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/// Finds partitions' leaders, and notices when a topic stops being the one that was recorded.
+///
+/// Each request goes to the next broker in turn, whether or not the last was answered, so a frozen or cut-off broker
+/// delays nothing.
+final class Routes {
+    private static final long URGENT_INTERVAL_NS = 100 * MS;
+    private static final long USUAL_INTERVAL_NS = 5 * SECOND;
+    /// A broker may learn of a new topic late. One that none has shown for this long was deleted.
+    private static final long DELETED_AFTER_NS = 10 * SECOND;
+
+    private static final class Watched {
+        final Map<Integer, Route> routes = new HashMap<>();
+
+        @Nullable
+        TopicIdentity identity;
+
+        @Nullable
+        String gap;
+
+        long missingSinceNs;
+    }
+
+    private final Network network;
+    private final LoopTime time;
+    private final Map<String, TopicIdentity> recorded;
+    private final Map<String, Watched> topics = new HashMap<>();
+    private final List<Broker> candidates = new ArrayList<>();
+    private Map<Integer, Broker> live = Map.of();
+    private int turn = ThreadLocalRandom.current().nextInt(1 << 16);
+    private long askedNs = -URGENT_INTERVAL_NS;
+    private long dueNs;
+
+    Routes(KafkaConfig config, Network network) {
+        this.network = network;
+        this.time = network.time;
+        this.recorded = config.topics();
+        for (String address : config.bootstrap().split(",", -1)) {
+            String host = Utils.getHost(address.strip());
+            Integer port = Utils.getPort(address.strip());
+            if (host == null || port == null) {
+                throw new IllegalArgumentException("'" + address + "' is not a Kafka address: need HOST:PORT");
+            }
+            candidates.add(network.broker(host, port));
+        }
+    }
+
+    Route route(Partition partition) {
+        Watched topic = topics.computeIfAbsent(partition.topic(), _ -> new Watched());
+        return topic.routes.computeIfAbsent(partition.index(), _ -> {
+            dueNs = 0;
+            Route route = new Route(partition);
+            route.gap = topic.gap;
+            return route;
+        });
+    }
+
+    /// The brokers that the latest answer listed.
+    Collection<Broker> liveBrokers() {
+        return live.values();
+    }
+
+    void refreshSoon() {
+        dueNs = Math.min(dueNs, askedNs + URGENT_INTERVAL_NS);
+        time.wakeAt(dueNs);
+    }
+
+    /// Whether most brokers have answered a request sent after `timeNs`. Then a leader that is still in its route is
+    /// not just one that has been cut off and has yet to hear of its successor.
+    boolean confirmedSince(long timeNs) {
+        return 2
+                        * live.values().stream()
+                                .filter(broker -> broker.metadataAskedNs > timeNs)
+                                .count()
+                > live.size();
+    }
+
+    void step() {
+        if (!time.reached(dueNs)) {
+            return;
+        }
+        long nowNs = time.nowNs();
+        askedNs = nowNs;
+        // Only an answer puts the next request off for longer.
+        dueNs = nowNs + URGENT_INTERVAL_NS;
+        time.wakeAt(dueNs);
+        for (int i = 0; i < candidates.size(); i++) {
+            turn = (turn + 1) % candidates.size();
+            Broker broker = candidates.get(turn);
+            Connection connection = broker.metadata.free();
+            if (connection != null) {
+                connection.start(new Call<>(Api.METADATA, request(), answer -> apply(broker, nowNs, answer), () -> {}));
+                return;
+            }
+        }
+    }
+
+    private MetadataRequestData request() {
+        return new MetadataRequestData()
+                .setAllowAutoTopicCreation(false)
+                .setTopics(topics.keySet().stream()
+                        .map(name -> new MetadataRequestTopic().setName(name))
+                        .toList());
+    }
+
+    private void apply(Broker source, long sentNs, MetadataResponseData answer) {
+        if (answer.brokers().isEmpty()) {
+            return;
+        }
+        source.metadataAskedNs = sentNs;
+        Map<Integer, Broker> listed = new HashMap<>();
+        answer.brokers().forEach(broker -> listed.put(broker.nodeId(), network.broker(broker.host(), broker.port())));
+        live.values().stream()
+                .filter(broker -> !listed.containsValue(broker))
+                .forEach(broker -> broker.onLostLeadership(time.nowNs()));
+        listed.values().stream().filter(broker -> !candidates.contains(broker)).forEach(candidates::add);
+        live = listed;
+        for (MetadataResponseTopic described : answer.topics()) {
+            Watched topic = topics.get(described.name());
+            if (topic != null && topic.gap == null) {
+                apply(topic, described);
+            }
+        }
+        boolean complete = topics.values().stream()
+                .flatMap(topic -> topic.routes.values().stream())
+                .allMatch(route -> route.leader != null || route.gap != null);
+        if (complete) {
+            dueNs = askedNs + USUAL_INTERVAL_NS;
+        }
+    }
+
+    private void apply(Watched topic, MetadataResponseTopic described) {
+        String name = described.name();
+        Errors error = Errors.forCode(described.errorCode());
+        TopicIdentity known = topic.identity == null ? recorded.get(name) : topic.identity;
+        String refusal = error == Errors.NONE || Api.isTransient(error) ? null : name + ": " + Api.describe(error);
+        topic.routes.values().forEach(route -> route.refusal = refusal);
+        if (error != Errors.NONE) {
+            network.warn("topic " + name + ": " + Api.describe(error));
+            if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION && known != null) {
+                onMissing(topic, name);
+            }
+            return;
+        }
+        topic.missingSinceNs = 0;
+        TopicIdentity seen = new TopicIdentity(
+                described.topicId().toString(), described.partitions().size());
+        topic.identity = known == null ? seen : known;
+        String change = topic.identity.changeTo(seen);
+        if (change != null) {
+            stop(topic, "topic " + name + " " + change);
+            return;
+        }
+        for (MetadataResponsePartition partition : described.partitions()) {
+            Route route = topic.routes.get(partition.partitionIndex());
+            if (route != null && partition.leaderEpoch() >= route.leaderEpoch) {
+                Broker leader = live.get(partition.leaderId());
+                if (route.leader != null && !route.leader.equals(leader)) {
+                    route.leader.onLostLeadership(time.nowNs());
+                }
+                route.topicId = described.topicId();
+                route.leader = leader;
+                route.leaderEpoch = partition.leaderEpoch();
+            }
+        }
+        for (Route route : topic.routes.values()) {
+            if (route.partition.index() >= topic.identity.partitions()) {
+                route.gap = "topic " + name + " has only " + topic.identity.partitions() + " partitions";
+            }
+        }
+    }
+
+    private void onMissing(Watched topic, String name) {
+        if (topic.missingSinceNs == 0) {
+            topic.missingSinceNs = time.nowNs();
+        } else if (time.nowNs() - topic.missingSinceNs > DELETED_AFTER_NS && confirmedSince(topic.missingSinceNs)) {
+            stop(topic, "topic " + name + " was deleted");
+        }
+    }
+
+    private static void stop(Watched topic, String gap) {
+        topic.gap = gap;
+        topic.routes.values().forEach(route -> route.gap = gap);
+    }
+}

@@ -1,0 +1,95 @@
+package dev.tidewater.kafka;
+
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.model.Topic;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.TopicConfig;
+
+/// The settings that each of Tidewater's topics is created with, and which of them it cannot do without.
+final class TopicSettings {
+    private static final long UNLIMITED = -1;
+    private static final Duration SINK_RETENTION = Duration.ofDays(7);
+    private static final Duration PULSE_RETENTION = Duration.ofMinutes(10);
+    /// Kafka's default: 1 MiB, and the 12 bytes that precede a batch.
+    private static final int SOURCE_BATCH_BYTES = (1 << 20) + 12;
+    /// Trimming frees the disk a whole segment at a time.
+    private static final int SEGMENT_BYTES = 128 << 20;
+
+    private TopicSettings() {}
+
+    static Map<String, String> of(Topic.Use use, Durability durability, int replicas) {
+        Map<String, String> settings = required(use, durability);
+        settings.put(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, Integer.toString(minInSync(replicas)));
+        settings.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(maxBatchBytes(use)));
+        settings.put(TopicConfig.SEGMENT_BYTES_CONFIG, Integer.toString(SEGMENT_BYTES));
+        settings.put(TopicConfig.COMPRESSION_TYPE_CONFIG, "producer");
+        settings.putIfAbsent(TopicConfig.RETENTION_BYTES_CONFIG, Long.toString(UNLIMITED));
+        if (use == Topic.Use.SINK) {
+            settings.put(TopicConfig.RETENTION_MS_CONFIG, Long.toString(SINK_RETENTION.toMillis()));
+        } else if (use == Topic.Use.PULSE) {
+            settings.put(TopicConfig.RETENTION_MS_CONFIG, Long.toString(PULSE_RETENTION.toMillis()));
+            settings.put(TopicConfig.SEGMENT_MS_CONFIG, Long.toString(PULSE_RETENTION.toMillis()));
+        }
+        return settings;
+    }
+
+    /// What about `actual` would endanger the job's promises.
+    static List<String> faults(Topic.Use use, Durability durability, int replicas, Config actual) {
+        List<String> faults = new ArrayList<>();
+        required(use, durability).forEach((name, value) -> {
+            if (!value.equals(valueOf(actual, name))) {
+                faults.add(name + " is " + valueOf(actual, name) + ", and must be " + value);
+            }
+        });
+        Map.of(
+                        TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, minInSync(replicas),
+                        TopicConfig.MAX_MESSAGE_BYTES_CONFIG, maxBatchBytes(use))
+                .forEach((name, least) -> {
+                    if (!valueOf(actual, name).matches("\\d+") || Long.parseLong(valueOf(actual, name)) < least) {
+                        faults.add(name + " is " + valueOf(actual, name) + ", and must be at least " + least);
+                    }
+                });
+        faults.sort(null);
+        return faults;
+    }
+
+    private static Map<String, String> required(Topic.Use use, Durability durability) {
+        Map<String, String> settings = new HashMap<>();
+        settings.put(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, "LogAppendTime");
+        settings.put(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
+        settings.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE);
+        if (use != Topic.Use.SINK && use != Topic.Use.PULSE) {
+            // Only Tidewater knows what recovery still needs, so it does the trimming.
+            settings.put(TopicConfig.RETENTION_MS_CONFIG, Long.toString(UNLIMITED));
+            settings.put(TopicConfig.RETENTION_BYTES_CONFIG, Long.toString(UNLIMITED));
+        }
+        if (durability == Durability.SYNCED && use != Topic.Use.PULSE) {
+            settings.put(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, "1");
+        }
+        return settings;
+    }
+
+    /// An exchange record carries its cause, and a reject carries a whole exchange record and more.
+    private static int maxBatchBytes(Topic.Use use) {
+        return switch (use) {
+            case SOURCE, PULSE -> SOURCE_BATCH_BYTES;
+            case EXCHANGE -> 3 * Graph.MAX_RECORD_BYTES;
+            case SINK, LEDGER -> 4 * Graph.MAX_RECORD_BYTES;
+        };
+    }
+
+    private static int minInSync(int replicas) {
+        return Math.min(2, replicas);
+    }
+
+    private static String valueOf(Config config, String name) {
+        ConfigEntry entry = config.get(name);
+        return entry == null || entry.value() == null ? "not set" : entry.value();
+    }
+}

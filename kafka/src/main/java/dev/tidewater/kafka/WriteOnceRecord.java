@@ -1,0 +1,68 @@
+package dev.tidewater.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.Topic;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.KafkaException;
+
+/// A value that is decided once, such as a job's specification. It is the first record of a topic of its own, so
+/// processes that propose different values at the same time all learn the same one. Both methods block.
+public final class WriteOnceRecord {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private final Topics topics;
+    private final Partition partition;
+
+    public WriteOnceRecord(Topics topics, String topic) {
+        this.topics = topics;
+        this.partition = new Partition(topic, 0);
+    }
+
+    /// The value, if one is known to have been decided. Only [#propose] settles whether one has.
+    public Optional<byte[]> read() {
+        if (!topics.exists(partition.topic())) {
+            return Optional.empty();
+        }
+        try (KafkaLog log = open()) {
+            CompletableFuture<Long> end = log.endOffset(partition);
+            log.await("the end of " + partition, TIMEOUT, end::isDone);
+            return end.join() == 0 ? Optional.empty() : Optional.of(first(log));
+        }
+    }
+
+    /// Returns the decided value, which is `value` unless another came first.
+    public byte[] propose(byte[] value) {
+        topics.create(List.of(new Topic(partition.topic(), 1, Topic.Use.LEDGER)), Durability.SYNCED);
+        try (KafkaLog log = open()) {
+            Appender appender = log.appender(partition);
+            appender.append(new Slice(), Slice.of(value));
+            log.await(
+                    "an append to " + partition, TIMEOUT, () -> appender.acknowledged() == 1 || log.failure() != null);
+            if (log.failure() != null) {
+                throw new KafkaException(log.failure());
+            }
+            return first(log);
+        }
+    }
+
+    /// Nobody fences this writer, so it needs no transactional id.
+    private KafkaLog open() {
+        return KafkaLog.open(topics.config().withFencing(Fencing.MARKER));
+    }
+
+    private byte[] first(KafkaLog log) {
+        try (LogReader reader = log.read(partition, 0, Log.Isolation.REPLICATED)) {
+            log.await("the first record of " + partition, TIMEOUT, () -> reader.peek() != null);
+            return requireNonNull(reader.peek()).value().toArray();
+        }
+    }
+}

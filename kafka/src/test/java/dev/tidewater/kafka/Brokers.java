@@ -1,0 +1,51 @@
+package dev.tidewater.kafka;
+
+import dev.tidewater.broker.LocalCluster;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+
+/// A running cluster, with the clients that tests use to arrange things on it.
+final class Brokers implements AutoCloseable {
+    final LocalCluster cluster;
+    final KafkaConfig config;
+    final Topics topics;
+    final Admin admin;
+    private final Path dir;
+
+    Brokers(int count, Map<String, String> settings, Map<String, String> clientProperties) {
+        try {
+            dir = Files.createTempDirectory(Path.of("target"), "brokers");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        cluster = LocalCluster.start(dir, count, settings);
+        config = new KafkaConfig(cluster.bootstrap(), clientProperties);
+        topics = Topics.open(config);
+        admin = Admin.create(config.clientProperties());
+        topics.awaitBrokers(count);
+    }
+
+    @Override
+    public void close() {
+        admin.close(Duration.ZERO);
+        topics.close();
+        cluster.close();
+        delete(dir);
+    }
+
+    static void delete(Path tree) {
+        try (Stream<Path> files = Files.walk(tree)) {
+            files.sorted(Comparator.reverseOrder()).map(Path::toFile).forEach(File::delete);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package dev.tidewater.kafka;
+
+import java.util.Map;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.ParameterContext;
+import org.junit.jupiter.api.extension.ParameterResolver;
+
+/// Gives tests that harm no broker one cluster of three, which lasts until the last test has run.
+final class SharedBrokers implements ParameterResolver {
+    @Override
+    public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
+        return parameter.getParameter().getType() == Brokers.class;
+    }
+
+    @Override
+    public Brokers resolveParameter(ParameterContext parameter, ExtensionContext context) {
+        return context.getRoot()
+                .getStore(ExtensionContext.Namespace.GLOBAL)
+                .getOrComputeIfAbsent(Brokers.class, _ -> new Brokers(3, Map.of(), Map.of()), Brokers.class);
+    }
+}
