@@ -1,0 +1,196 @@
+package dev.tidewater.state;
+
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.state.BinState;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.StateBackend;
+import dev.tidewater.state.Scheduler.Pool;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// One writer's state. Its futures complete only inside [#doWork].
+public final class Backend implements StateBackend, AutoCloseable {
+    /// Each changed cell takes 8 bytes of heap, and as much again while it is flushed.
+    private static final int MAX_CHANGED_CELLS = 4 << 20;
+    private static final int BINS_PER_SPILL = 4096;
+
+    private final long writer;
+    private final Scheduler scheduler;
+    private final Storage storage;
+    private final Jobs jobs;
+    private final CellTable table;
+    private final Cleaner cleaner;
+    private final Warmer warmer;
+    private final ColdReads reads;
+
+    Backend(long writer, Scheduler scheduler, Storage storage) {
+        this.writer = writer;
+        this.scheduler = scheduler;
+        this.storage = storage;
+        jobs = storage.jobs;
+        table = new CellTable(storage.memory);
+        cleaner = new Cleaner(table, jobs.clock);
+        warmer = new Warmer(jobs, table, cleaner);
+        reads = new ColdReads(jobs);
+    }
+
+    @Override
+    public BinState empty(LaneId lane, int bin) {
+        return table.open(new BinFiles(lane, bin, storage.randomLong(), storage), reads);
+    }
+
+    @Override
+    public CompletableFuture<List<Restored>> restore(LaneId lane, CheckpointId from, BinSet bins, Urgency urgency) {
+        CompletableFuture<List<Restored>> result = new CompletableFuture<>();
+        jobs.start(Pool.STORE_READ, new Restore(storage, lane, from, bins, result, (files, extras) -> {
+            List<Bin> opened =
+                    files.stream().map(each -> table.open(each, reads)).toList();
+            copyAndWarm(opened.stream().filter(Bin::isWarming).toList(), urgency);
+            List<Restored> restored = IntStream.range(0, opened.size())
+                    .mapToObj(i -> new Restored(files.get(i).bin, opened.get(i), extras.get(i)))
+                    .toList();
+            jobs.post(() -> {
+                if (!result.complete(restored)) {
+                    opened.forEach(Bin::close);
+                }
+            });
+        }));
+        return result;
+    }
+
+    /// The bins that were restored along with it share its files, and are hurried too.
+    @Override
+    public void hurry(BinState state) {
+        Copier.Copy copy = ((Bin) state).files.copy;
+        if (copy != null) {
+            copy.hurry();
+        }
+    }
+
+    /// It fails with [DamagedCheckpointException] if one of the bins is damaged. A checkpoint that fails is no bin's
+    /// base.
+    @Override
+    public CompletableFuture<Void> checkpoint(LaneId lane, CheckpointId id, List<Capture> bins) {
+        if (id.writer() != writer) {
+            throw new IllegalArgumentException("writer " + writer + " cannot write " + id);
+        }
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        List<Capture> captures = List.copyOf(bins);
+        List<Flusher.Frozen> frozen = new ArrayList<>();
+        for (Capture capture : captures) {
+            ((Bin) capture.state()).freezeInto(frozen);
+        }
+        flush(frozen, () -> {
+            List<Upload.Snapshot> snapshots = new ArrayList<>();
+            for (Capture capture : captures) {
+                BinFiles files = ((Bin) capture.state()).files;
+                snapshots.add(new Upload.Snapshot(files, files.heldTree(), capture.extra()));
+            }
+            new Upload(storage, lane, id, snapshots, done).start();
+        });
+        return done;
+    }
+
+    /// Zero or less lifts the limit.
+    @Override
+    public void setCopyRate(long bytesPerSecond) {
+        storage.copier.pacer.setRate(bytesPerSecond);
+    }
+
+    @Override
+    public boolean doWork() {
+        if (jobs.isClosed()) {
+            return false;
+        }
+        boolean worked = jobs.takeResults();
+        worked |= spill();
+        worked |= cleaner.doWork();
+        worked |= warmer.doWork();
+        return worked;
+    }
+
+    /// Pinned cells do not count, since only more input releases them.
+    @Override
+    public boolean isFull() {
+        long limit = table.limit();
+        return (table.memory.used() > limit && table.pages.bytes() - table.pinnedBytes > limit / 4)
+                || table.changedCells > 2L * MAX_CHANGED_CELLS;
+    }
+
+    @Override
+    public @Nullable String trouble() {
+        return jobs.trouble();
+    }
+
+    /// Stops all work, checkpoints included, and frees the memory. The writer's files stay in the cache for a while.
+    @Override
+    public void close() {
+        if (!jobs.isClosed()) {
+            jobs.close();
+            table.disownBins();
+            scheduler.schedule(
+                    Pool.FLUSH,
+                    0,
+                    () -> storage.flusher.whenStopped(() -> {
+                        storage.close();
+                        table.close();
+                    }));
+        }
+    }
+
+    private void copyAndWarm(List<Bin> bins, Urgency urgency) {
+        if (bins.isEmpty()) {
+            return;
+        }
+        Copier.Copy copy =
+                storage.copier.plan(bins.stream().map(bin -> bin.files).toList(), urgency == Urgency.NOW, () -> {
+                    for (Bin bin : bins) {
+                        if (bin.damage() == null) {
+                            bin.files.copy = null;
+                            warmer.warm(bin);
+                            storage.merger.consider(bin.files);
+                        }
+                    }
+                    jobs.wake();
+                });
+        bins.forEach(bin -> bin.files.copy = copy);
+        copy.start();
+    }
+
+    /// Writes changed cells out when memory is getting short, so that the cleaner can evict them.
+    private boolean spill() {
+        long limit = table.limit();
+        long used = table.memory.used();
+        boolean due = (used > limit - limit / 4 && table.changedBytes > limit / 5 * 2)
+                || (used > limit && table.changedBytes > limit / 16)
+                || table.changedCells > MAX_CHANGED_CELLS;
+        if (!due || table.flushesStarted - table.flushesDone > 1) {
+            return false;
+        }
+        List<Flusher.Frozen> frozen = new ArrayList<>();
+        for (int i = 0; i < BINS_PER_SPILL && !table.changedBins.isEmpty(); i++) {
+            Bin bin = table.changedBins.removeFirst();
+            if (bin.onUnlisted()) {
+                bin.freezeInto(frozen);
+            }
+        }
+        flush(frozen, () -> {});
+        return true;
+    }
+
+    private void flush(List<Flusher.Frozen> frozen, Runnable then) {
+        long number = ++table.flushesStarted;
+        storage.flusher.flush(frozen, table.pages.addresses(), () -> {
+            long bytes = frozen.stream().mapToLong(each -> each.changes().bytes).sum();
+            jobs.post(() -> {
+                table.flushesDone = number;
+                table.frozenBytes -= bytes;
+            });
+            then.run();
+        });
+    }
+}

@@ -1,0 +1,131 @@
+package dev.tidewater.state;
+
+import dev.tidewater.core.log.Slice;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/// One writer's cells in memory, and the totals that decide when to spill and evict. Event thread only.
+///
+/// A cell is *changed* while its epoch is its bin's, *frozen* from the end of that epoch until a flush has put it in
+/// a file, and *clean* afterwards. A flush reads frozen cells from another thread, so their keys and values must
+/// stay as and where they are; the others are overwritten in place.
+final class CellTable {
+    final Memory.Account memory;
+    final Pages pages;
+    final CellIndex index;
+
+    /// The bins that may have changed cells, oldest first.
+    final Deque<Bin> changedBins = new ArrayDeque<>();
+    long changedBytes;
+    long changedCells;
+    long frozenBytes;
+    long pinnedBytes;
+    /// Memory that has become useless since the cleaner's last sweep began.
+    long staleBytes;
+    long flushesStarted;
+    long flushesDone;
+
+    /// Restores add bins from other threads. Numbers are never reused, since a closed bin's cells linger.
+    private final Map<Integer, Bin> bins = new ConcurrentHashMap<>();
+    private final AtomicInteger lastNumber = new AtomicInteger();
+
+    CellTable(Memory.Account memory) {
+        this.memory = memory;
+        pages = new Pages(memory);
+        index = new CellIndex(memory, pages);
+    }
+
+    Bin open(BinFiles files, ColdReads reads) {
+        Bin bin = new Bin(lastNumber.incrementAndGet(), files, this, reads);
+        bins.put(bin.number, bin);
+        return bin;
+    }
+
+    /// Null once the bin is closed.
+    @Nullable
+    Bin bin(int number) {
+        return bins.get(number);
+    }
+
+    void forget(Bin bin) {
+        bins.remove(bin.number);
+        staleBytes += bin.memoryBytes;
+    }
+
+    void disownBins() {
+        bins.values().forEach(Bin::disown);
+    }
+
+    long limit() {
+        return Math.min(memory.limit(), Pages.MAX_BYTES);
+    }
+
+    /// Adds a clean cell in place of `old`, which may be 0, and returns its reference.
+    int add(Bin bin, int hash, Slice key, Slice value, int old) {
+        int size = Cell.size(key.length(), value.length());
+        int reference = pages.allocate(size);
+        long cell = pages.address(reference);
+        Cell.create(cell, hash, bin.number, key);
+        Cell.setValue(cell, value);
+        bin.memoryBytes += size;
+        if (old == 0) {
+            index.add(hash, reference);
+        } else {
+            index.replace(hash, old, reference);
+            staleBytes += kill(bin, pages.address(old));
+        }
+        return reference;
+    }
+
+    /// Takes a cell out of the index, and returns its size.
+    int drop(@Nullable Bin bin, int reference) {
+        long cell = pages.address(reference);
+        index.remove(Cell.hashOf(cell), reference);
+        return kill(bin, cell);
+    }
+
+    /// Copies a cell to the open page, and leaves the old bytes for any flush that is reading them.
+    void move(Bin bin, int reference) {
+        long cell = pages.address(reference);
+        int size = Cell.size(cell);
+        int moved = pages.allocate(size);
+        MemorySegment.copy(Memory.ALL, cell, Memory.ALL, pages.address(moved), size);
+        index.replace(Cell.hashOf(cell), reference, moved);
+        bin.onMoved(cell, moved);
+    }
+
+    void pin(long cell, int nowMs) {
+        Cell.setFlags(cell, Cell.PINNED);
+        Cell.setNote(cell, nowMs);
+        pinnedBytes += Cell.size(cell);
+    }
+
+    /// Replaces a cell's flags, which ends any pin.
+    void mark(long cell, int flags) {
+        if ((Cell.flags(cell) & Cell.PINNED) != 0) {
+            pinnedBytes -= Cell.size(cell);
+        }
+        Cell.setFlags(cell, flags);
+    }
+
+    /// Frees all memory. No flush may be running.
+    void close() {
+        index.close();
+        pages.close();
+        memory.close();
+    }
+
+    private int kill(@Nullable Bin bin, long cell) {
+        int size = Cell.size(cell);
+        mark(cell, Cell.DEAD);
+        if (bin != null) {
+            bin.memoryBytes -= size;
+        }
+        return size;
+    }
+}

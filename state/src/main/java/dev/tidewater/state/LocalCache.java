@@ -1,0 +1,278 @@
+package dev.tidewater.state;
+
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.state.Scheduler.Pool;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// The runs on this process's disk, by id, shared by all its writers. Thread-safe.
+///
+/// A file that nobody claims is deleted at once, unless a restore might still want it. Such *spare* files stay for
+/// a few minutes, never take more room than the claimed ones once did, and are the first to go when a write fails.
+final class LocalCache {
+    static final long SPARE_MS = 300_000;
+    /// Shared files younger than this are not compacted, since merges soon empty most of them anyway.
+    static final long COMPACT_AFTER_MS = 30_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(LocalCache.class);
+    private static final Pattern NAME = Pattern.compile("[0-9a-f]{16}\\.runs");
+
+    private static final class Pack {
+        final String name;
+        final long length;
+        final List<Extent> extents = new ArrayList<>();
+        long claimedBytes;
+        /// When it was written, or last became spare.
+        long sinceMs;
+
+        Pack(String name, long length, long sinceMs) {
+            this.name = name;
+            this.length = length;
+            this.sinceMs = sinceMs;
+        }
+    }
+
+    private record Place(Pack pack, int offset) {}
+
+    /// One run's bytes on the disk.
+    static final class Extent {
+        private final long id;
+        private final int length;
+        private volatile Place place;
+        private int claims;
+
+        private Extent(PackFooter.Entry entry, Pack pack) {
+            id = entry.id();
+            length = entry.length();
+            place = new Place(pack, entry.offset());
+        }
+    }
+
+    final Disk disk;
+
+    private final Scheduler scheduler;
+    private final Clock clock;
+    private final RandomGenerator random;
+    private final Map<Long, Extent> byId = new HashMap<>();
+    private final Set<Pack> claimed = new LinkedHashSet<>();
+    private final Set<Pack> spare = new LinkedHashSet<>();
+    private long claimedBytes;
+    private long spareBytes;
+    private long peakBytes;
+
+    /// Takes stock of the files that an earlier process left. Files with other names are never touched.
+    LocalCache(Disk disk, Scheduler scheduler, Clock clock, RandomGenerator random) throws IOException {
+        this.disk = disk;
+        this.scheduler = scheduler;
+        this.clock = clock;
+        this.random = random;
+        for (Map.Entry<String, Long> file : disk.list().entrySet()) {
+            if (NAME.matcher(file.getKey()).matches()) {
+                adopt(file.getKey(), file.getValue());
+            }
+        }
+    }
+
+    synchronized PackWriter newPack() {
+        return new PackWriter(this, HexFormat.of().toHexDigits(random.nextLong()) + ".runs");
+    }
+
+    /// Claims a run if the disk seems to have it. Its bytes are not verified yet.
+    synchronized @Nullable Extent claim(RunInfo run) {
+        Extent extent = byId.get(run.id());
+        if (extent == null || extent.length != run.length()) {
+            return null;
+        }
+        claim(extent);
+        return extent;
+    }
+
+    synchronized void release(Extent extent, boolean reusable) {
+        if (--extent.claims == 0) {
+            if (!reusable) {
+                byId.remove(extent.id, extent);
+            }
+            addClaimed(extent.place.pack(), -extent.length);
+        }
+    }
+
+    /// Keeps a corrupt extent from being claimed again.
+    synchronized void condemn(Extent extent) {
+        byId.remove(extent.id, extent);
+    }
+
+    /// Returns false if the bytes cannot be read, for whatever reason: the disk is only a cache.
+    boolean read(Extent extent, int offset, byte[] into, int length) {
+        while (true) {
+            Place place = extent.place;
+            try {
+                disk.read(place.pack().name, (long) place.offset() + offset, into, length);
+                return true;
+            } catch (IOException e) {
+                if (place.equals(extent.place)) {
+                    LOG.debug("Cannot read {} on {}", place.pack().name, this, e);
+                    return false;
+                }
+            }
+        }
+    }
+
+    synchronized List<Extent> add(String name, long length, List<PackFooter.Entry> entries) {
+        Pack pack = new Pack(name, length, clock.nowMs());
+        for (PackFooter.Entry entry : entries) {
+            Extent extent = new Extent(entry, pack);
+            pack.extents.add(extent);
+            byId.put(extent.id, extent);
+            claim(extent);
+        }
+        return List.copyOf(pack.extents);
+    }
+
+    /// Points extents at their copies in a new file.
+    synchronized void move(List<Extent> moved, String name, long length, List<PackFooter.Entry> entries) {
+        Pack pack = new Pack(name, length, clock.nowMs());
+        for (int i = 0; i < moved.size(); i++) {
+            Extent extent = moved.get(i);
+            if (extent.claims > 0) {
+                Pack old = extent.place.pack();
+                extent.place = new Place(pack, entries.get(i).offset());
+                pack.extents.add(extent);
+                addClaimed(pack, extent.length);
+                addClaimed(old, -extent.length);
+            }
+        }
+        if (pack.extents.isEmpty()) {
+            delete(pack);
+        }
+    }
+
+    /// Makes what room it can, and returns the exception to throw.
+    synchronized IOException onWriteFailed(IOException cause) {
+        dropSpare(0);
+        return new IOException(this + " cannot be written: " + cause, cause);
+    }
+
+    void abandon(String name, OutputStream unfinished) {
+        try (unfinished) {
+            disk.delete(name);
+        } catch (IOException e) {
+            LOG.warn("Cannot delete {} on {}: {}", name, this, e.toString());
+        }
+    }
+
+    /// Expires spare files, and moves the claimed runs out of shared files that are mostly dead.
+    void tidy(int maxBytes) {
+        List<Extent> moved = new ArrayList<>();
+        try (PackWriter out = newPack()) {
+            for (Extent extent : stragglers(maxBytes)) {
+                byte[] bytes = new byte[extent.length];
+                // Corrupt bytes stay corrupt: their checksums are in the manifest and in memory, not in this file.
+                if (read(extent, 0, bytes, bytes.length)) {
+                    out.write(bytes);
+                    out.endRun(extent.id);
+                    moved.add(extent);
+                }
+            }
+            out.finishMove(moved);
+        } catch (IOException e) {
+            LOG.debug("Compacting has to wait", e);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "the local disk at " + disk;
+    }
+
+    private synchronized List<Extent> stragglers(int maxBytes) {
+        dropSpare(peakBytes);
+        List<Extent> found = new ArrayList<>();
+        long bytes = 0;
+        long oldMs = clock.nowMs() - COMPACT_AFTER_MS;
+        for (Pack pack : claimed) {
+            if (bytes < maxBytes && pack.sinceMs < oldMs && pack.claimedBytes < pack.length / 3) {
+                pack.extents.stream()
+                        .filter(extent -> extent.claims > 0 && isIn(pack, extent))
+                        .forEach(found::add);
+                bytes += pack.claimedBytes;
+            }
+        }
+        return found;
+    }
+
+    private void adopt(String name, long length) throws IOException {
+        List<PackFooter.Entry> entries;
+        try {
+            entries = PackFooter.read(disk, name, length);
+        } catch (IOException e) {
+            LOG.warn("Dropping {} on {}: {}", name, this, e.toString());
+            entries = List.of();
+        }
+        if (entries.isEmpty()) {
+            disk.delete(name);
+        } else {
+            add(name, length, entries).forEach(extent -> release(extent, true));
+            peakBytes = Math.max(peakBytes, spareBytes);
+        }
+    }
+
+    private void claim(Extent extent) {
+        if (extent.claims++ == 0) {
+            addClaimed(extent.place.pack(), extent.length);
+        }
+    }
+
+    private void addClaimed(Pack pack, long bytes) {
+        pack.claimedBytes += bytes;
+        if (bytes > 0 && claimed.add(pack)) {
+            claimedBytes += pack.length;
+            peakBytes = Math.max(peakBytes, claimedBytes);
+            spareBytes -= spare.remove(pack) ? pack.length : 0;
+        } else if (pack.claimedBytes == 0) {
+            claimed.remove(pack);
+            claimedBytes -= pack.length;
+            if (pack.extents.stream().anyMatch(extent -> isIn(pack, extent) && extent.equals(byId.get(extent.id)))) {
+                pack.sinceMs = clock.nowMs();
+                spare.add(pack);
+                spareBytes += pack.length;
+            } else {
+                delete(pack);
+            }
+        }
+    }
+
+    private void dropSpare(long maxBytes) {
+        long oldMs = clock.nowMs() - SPARE_MS;
+        for (Iterator<Pack> oldest = spare.iterator(); oldest.hasNext(); ) {
+            Pack pack = oldest.next();
+            if (spareBytes <= maxBytes && pack.sinceMs > oldMs) {
+                return;
+            }
+            oldest.remove();
+            spareBytes -= pack.length;
+            delete(pack);
+        }
+    }
+
+    private void delete(Pack pack) {
+        pack.extents.stream().filter(extent -> isIn(pack, extent)).forEach(extent -> byId.remove(extent.id, extent));
+        scheduler.schedule(Pool.UPKEEP, 0, () -> abandon(pack.name, OutputStream.nullOutputStream()));
+    }
+
+    private static boolean isIn(Pack pack, Extent extent) {
+        return extent.place.pack().equals(pack);
+    }
+}

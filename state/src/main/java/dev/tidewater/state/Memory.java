@@ -1,0 +1,145 @@
+package dev.tidewater.state;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/// A process's native memory, handed out in pages and counted against one budget. Thread-safe.
+///
+/// It comes straight from the C library: an `Arena` zeroes what it hands out, and closing a shared one stops every
+/// thread. Free pages are kept for reuse, so the process's size levels off at the most that it has needed.
+final class Memory {
+    static final int PAGE_BYTES = 64 << 10;
+    /// Being a constant, this lets the compiler drop the checks on each access.
+    static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+    private static final long HUGE_PAGE_BYTES = 2 << 20;
+    private static final long CHUNK_BYTES = 4 * HUGE_PAGE_BYTES;
+    private static final int MADV_HUGEPAGE = 14;
+    private static final boolean LINUX = System.getProperty("os.name", "").equals("Linux");
+    private static final ValueLayout WORD = ValueLayout.JAVA_LONG;
+    private static final MethodHandle ALLOCATE = function("aligned_alloc", FunctionDescriptor.of(WORD, WORD, WORD));
+    private static final MethodHandle FREE = function("free", FunctionDescriptor.ofVoid(WORD));
+    private static final MethodHandle ADVISE =
+            function("madvise", FunctionDescriptor.ofVoid(WORD, WORD, ValueLayout.JAVA_INT));
+
+    private final long budget;
+    private final AtomicLong used = new AtomicLong();
+    private final AtomicInteger writers = new AtomicInteger();
+    private final List<Long> chunks = new ArrayList<>();
+    private final Deque<Long> freePages = new ArrayDeque<>();
+
+    Memory(long budget) {
+        this.budget = budget;
+    }
+
+    long used() {
+        return used.get();
+    }
+
+    /// Opens one writer's share of the budget.
+    Account open() {
+        writers.incrementAndGet();
+        return new Account();
+    }
+
+    /// Returns everything to the system, unless a writer could still touch it.
+    synchronized void close() {
+        if (writers.get() == 0) {
+            chunks.forEach(Memory::free);
+            chunks.clear();
+            freePages.clear();
+        }
+    }
+
+    private synchronized long takePage() {
+        if (freePages.isEmpty()) {
+            long chunk = allocate(HUGE_PAGE_BYTES, CHUNK_BYTES);
+            chunks.add(chunk);
+            for (long at = 0; at < CHUNK_BYTES; at += PAGE_BYTES) {
+                freePages.addLast(chunk + at);
+            }
+        }
+        return freePages.removeFirst();
+    }
+
+    private synchronized void givePage(long address) {
+        freePages.addFirst(address);
+    }
+
+    private static long allocate(long alignment, long bytes) {
+        long address;
+        try {
+            address = (long) ALLOCATE.invokeExact(alignment, bytes);
+            if (LINUX && address != 0 && alignment == HUGE_PAGE_BYTES) {
+                ADVISE.invokeExact(address, bytes, MADV_HUGEPAGE);
+            }
+        } catch (Throwable e) {
+            throw new LinkageError("cannot call the C library", e);
+        }
+        if (address == 0) {
+            throw new OutOfMemoryError("the system refused " + bytes + " more bytes of memory for state");
+        }
+        return address;
+    }
+
+    private static void free(long address) {
+        try {
+            FREE.invokeExact(address);
+        } catch (Throwable e) {
+            throw new LinkageError("cannot call the C library", e);
+        }
+    }
+
+    private static MethodHandle function(String name, FunctionDescriptor signature) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+    }
+
+    /// What one writer holds.
+    final class Account {
+        private final AtomicLong own = new AtomicLong();
+
+        long used() {
+            return own.get();
+        }
+
+        /// An equal share of the budget, or whatever the other writers leave if that is more.
+        long limit() {
+            return Math.max(budget / Math.max(writers.get(), 1), budget - (used.get() - own.get()));
+        }
+
+        /// Takes a multiple of 16 bytes. It never refuses: the caller has to slow down instead.
+        long take(int bytes) {
+            charge(bytes);
+            return bytes == PAGE_BYTES ? takePage() : allocate(Cell.ALIGNMENT, bytes);
+        }
+
+        void give(long address, int bytes) {
+            charge(-bytes);
+            if (bytes == PAGE_BYTES) {
+                givePage(address);
+            } else {
+                free(address);
+            }
+        }
+
+        /// Counts memory that was allocated elsewhere.
+        void charge(long bytes) {
+            own.addAndGet(bytes);
+            used.addAndGet(bytes);
+        }
+
+        void close() {
+            writers.decrementAndGet();
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package dev.tidewater.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.DamagedCheckpointException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/// Opens bins from a checkpoint. It reads only the manifest and the bins' extras, so its time does not depend on
+/// how many cells they have.
+final class Restore implements Jobs.Job {
+    /// Takes over the opened bins, on the background thread.
+    interface Receiver {
+        void accept(List<BinFiles> bins, List<ByteBuffer> extras);
+    }
+
+    private final Storage storage;
+    private final LaneId lane;
+    private final CheckpointId from;
+    private final BinSet bins;
+    private final CompletableFuture<?> result;
+    private final Receiver receiver;
+
+    Restore(
+            Storage storage,
+            LaneId lane,
+            CheckpointId from,
+            BinSet bins,
+            CompletableFuture<?> result,
+            Receiver receiver) {
+        this.storage = storage;
+        this.lane = lane;
+        this.from = from;
+        this.bins = bins;
+        this.result = result;
+        this.receiver = receiver;
+    }
+
+    @Override
+    public long step() throws IOException {
+        if (result.isCancelled()) {
+            return Jobs.DONE;
+        }
+        int[] numbers = bins.toArray();
+        try {
+            List<Manifest.Entry> entries = from.equals(CheckpointId.ORIGIN) ? emptyEntries() : entries(numbers);
+            List<ByteBuffer> extras = readExtras(entries);
+            receiver.accept(
+                    IntStream.range(0, numbers.length)
+                            .mapToObj(i -> open(numbers[i], entries.get(i)))
+                            .toList(),
+                    extras);
+        } catch (DamagedCheckpointException e) {
+            storage.jobs.post(() -> result.completeExceptionally(e));
+        }
+        return Jobs.DONE;
+    }
+
+    private List<Manifest.Entry> emptyEntries() {
+        Manifest.Extra none = new Manifest.Inline(ByteBuffer.allocate(0));
+        return Stream.generate(() -> new Manifest.Entry(storage.randomLong(), none, List.of()))
+                .limit(bins.size())
+                .toList();
+    }
+
+    private List<Manifest.Entry> entries(int[] numbers) throws IOException {
+        Manifest manifest = storage.remote.manifest(lane, from);
+        List<Manifest.Entry> entries = new ArrayList<>();
+        for (int bin : numbers) {
+            Manifest.Entry entry = manifest.bins().get(bin);
+            if (entry == null) {
+                throw new DamagedCheckpointException(from + " of lane " + lane + " does not hold bin " + bin, null);
+            }
+            entry.places()
+                    .filter(place -> storage.remote.isDamaged(lane, place))
+                    .findFirst()
+                    .ifPresent(place -> {
+                        throw damaged(place);
+                    });
+            entries.add(entry);
+        }
+        return entries;
+    }
+
+    private List<ByteBuffer> readExtras(List<Manifest.Entry> entries) throws IOException {
+        List<Manifest.Packed> packed = entries.stream()
+                .map(Manifest.Entry::extra)
+                .filter(Manifest.Packed.class::isInstance)
+                .map(Manifest.Packed.class::cast)
+                .toList();
+        Map<Manifest.Extra, ByteBuffer> read = new HashMap<>();
+        for (List<Manifest.Packed> inFile : Spans.byFile(packed, Manifest.Packed::place)) {
+            for (Spans.Span<Manifest.Packed> span :
+                    Spans.join(inFile, Manifest.Packed::place, Manifest.Packed::length)) {
+                byte[] bytes = new byte[span.end() - span.start()];
+                boolean present = storage.remote.read(lane, span.file(), span.start(), bytes, bytes.length);
+                for (Manifest.Packed extra : span.items()) {
+                    int at = extra.place().offset() - span.start();
+                    if (!present || Checksums.of(bytes, at, extra.length()) != extra.checksum()) {
+                        throw damaged(extra.place());
+                    }
+                    read.put(extra, ByteBuffer.wrap(Arrays.copyOfRange(bytes, at, at + extra.length())));
+                }
+            }
+        }
+        return entries.stream()
+                .map(entry -> entry.extra() instanceof Manifest.Inline(ByteBuffer bytes)
+                        ? ByteBuffer.allocate(bytes.remaining())
+                                .put(bytes.duplicate())
+                                .flip()
+                        : requireNonNull(read.get(entry.extra())))
+                .toList();
+    }
+
+    private BinFiles open(int bin, Manifest.Entry entry) {
+        BinFiles files = new BinFiles(lane, bin, entry.seed(), storage);
+        if (entry.shards().stream().anyMatch(shard -> !shard.runs().isEmpty())) {
+            Map<Manifest.StoredRun, Run> runs = new HashMap<>();
+            files.update(_ -> new Tree(entry.shards().stream()
+                    .map(shard -> shard.map(stored -> runs.computeIfAbsent(stored, _ -> open(files, stored))))
+                    .toList()));
+        }
+        return files;
+    }
+
+    private Run open(BinFiles files, Manifest.StoredRun stored) {
+        Run run = new Run(stored.info(), files, storage, stored.place());
+        LocalCache.Extent cached = storage.cache.claim(stored.info());
+        if (cached != null) {
+            run.attach(cached);
+        }
+        return run;
+    }
+
+    private DamagedCheckpointException damaged(StorePlace place) {
+        return new DamagedCheckpointException(storage.remote.describeDamage(lane, place), null);
+    }
+}

@@ -1,0 +1,161 @@
+package dev.tidewater.state;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.List;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
+import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/// A store under a prefix of an S3 bucket. Credentials come from system properties, environment variables or the
+/// profile file, in that order.
+final class S3Store implements CheckpointStore {
+    private static final int RANGE_NOT_SATISFIABLE = 416;
+
+    private interface Call<T> {
+        T run() throws IOException;
+    }
+
+    /// Lends its bytes to a request without a copy.
+    private static final class Body extends ByteArrayOutputStream {
+        RequestBody toRequestBody() {
+            return RequestBody.fromContentProvider(
+                    () -> new ByteArrayInputStream(buf, 0, count), count, "application/octet-stream");
+        }
+    }
+
+    private final S3Client client;
+    private final String bucket;
+    private final String prefix;
+
+    private S3Store(S3Client client, String bucket, String prefix) {
+        this.client = client;
+        this.bucket = bucket;
+        this.prefix = prefix;
+    }
+
+    static CheckpointStore open(String url) {
+        URI uri = URI.create(url);
+        String bucket = uri.getAuthority();
+        if (bucket == null || bucket.contains("@") || bucket.contains(":")) {
+            throw new IllegalArgumentException(
+                    "an S3 store is written s3://bucket/prefix, with no credentials or port");
+        }
+        S3ClientBuilder builder = S3Client.builder()
+                .region(Region.of(System.getenv().getOrDefault("AWS_REGION", "us-east-1")))
+                .defaultsMode(DefaultsMode.STANDARD)
+                .credentialsProvider(AwsCredentialsProviderChain.of(
+                        SystemPropertyCredentialsProvider.create(),
+                        EnvironmentVariableCredentialsProvider.create(),
+                        ProfileCredentialsProvider.create()))
+                .httpClientBuilder(UrlConnectionHttpClient.builder()
+                        .connectionTimeout(Duration.ofSeconds(3))
+                        .socketTimeout(Duration.ofSeconds(15)))
+                // Callers retry for ever, and report the trouble meanwhile.
+                .overrideConfiguration(settings -> settings.retryStrategy(AwsRetryStrategy.doNotRetry()));
+        for (String parameter :
+                uri.getQuery() == null ? new String[0] : uri.getQuery().split("&", -1)) {
+            String[] pair = parameter.split("=", 2);
+            switch (pair.length == 2 ? pair[0] : "") {
+                case "endpoint" -> builder.endpointOverride(URI.create(pair[1])).forcePathStyle(true);
+                case "region" -> builder.region(Region.of(pair[1]));
+                default ->
+                    throw new IllegalArgumentException(
+                            "an S3 store takes endpoint=URL and region=NAME, not '" + pair[0] + "'");
+            }
+        }
+        String path = uri.getPath().replaceAll("^/+|/+$", "");
+        return new S3Store(builder.build(), bucket, path.isEmpty() ? "" : path + "/");
+    }
+
+    @Override
+    public void put(String folder, String name, Content content) throws IOException {
+        Body body = new Body();
+        content.writeTo(body);
+        call(() -> client.putObject(request -> request.bucket(bucket).key(key(folder, name)), body.toRequestBody()));
+    }
+
+    @Override
+    public byte[] get(String folder, String name) throws IOException {
+        return call(() -> client.getObjectAsBytes(
+                        request -> request.bucket(bucket).key(key(folder, name)))
+                .asByteArrayUnsafe());
+    }
+
+    @Override
+    public void read(String folder, String name, long offset, byte[] into, int length) throws IOException {
+        String range = "bytes=" + offset + "-" + (offset + length - 1);
+        try (var in = call(() -> client.getObject(
+                request -> request.bucket(bucket).key(key(folder, name)).range(range)))) {
+            Long offered = in.response().contentLength();
+            if (offered != null && offered < length) {
+                throw new EOFException(name + " ends before byte " + (offset + length));
+            }
+            // A connection that breaks says nothing about the file, so it must not look like a short one.
+            if (in.readNBytes(into, 0, length) < length) {
+                throw new IOException("the connection closed early");
+            }
+        } catch (SdkException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public List<String> list(String folder) throws IOException {
+        String start = key(folder, "");
+        return call(() ->
+                client.listObjectsV2Paginator(request -> request.bucket(bucket).prefix(start)).contents().stream()
+                        .map(object -> object.key().substring(start.length()))
+                        .toList());
+    }
+
+    @Override
+    public void delete(String folder, String name) throws IOException {
+        call(() -> client.deleteObject(request -> request.bucket(bucket).key(key(folder, name))));
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    @Override
+    public String toString() {
+        return "s3://" + bucket + "/" + prefix;
+    }
+
+    private String key(String folder, String name) {
+        return prefix + folder + "/" + name;
+    }
+
+    private static <T> T call(Call<T> call) throws IOException {
+        try {
+            return call.run();
+        } catch (NoSuchKeyException e) {
+            throw new NoSuchFileException(e.getMessage());
+        } catch (S3Exception e) {
+            throw e.statusCode() == RANGE_NOT_SATISFIABLE
+                    ? new EOFException(e.getMessage())
+                    : new IOException(e.getMessage(), e);
+        } catch (SdkException | UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+}

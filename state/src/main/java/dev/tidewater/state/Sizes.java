@@ -1,0 +1,14 @@
+package dev.tidewater.state;
+
+/// How large files get. Tests and simulations shrink these, to reach every case with little data.
+///
+/// @param shardBytes a shard is split when one of its runs is larger
+/// @param packBytes smaller runs share files of about this size
+public record Sizes(int shardBytes, int packBytes) {
+    public static final Sizes DEFAULT = new Sizes(16 << 20, 16 << 20);
+
+    /// Whether a run gets a file to itself, which can then be deleted the moment that the run is merged away.
+    boolean standsAlone(long runBytes) {
+        return runBytes >= packBytes / 4;
+    }
+}

@@ -1,0 +1,45 @@
+package dev.tidewater.state;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/// Groups pieces of the store's files so that neighbours are read together.
+final class Spans {
+    /// Reading this much more is cheaper than another request.
+    private static final int MAX_GAP_BYTES = 16 << 10;
+
+    /// A stretch of one file, and the pieces in it in order.
+    record Span<T>(StoreFile file, int start, int end, List<T> items) {}
+
+    private Spans() {}
+
+    /// The files come in the order of their first pieces.
+    static <T> Collection<List<T>> byFile(Collection<T> items, Function<T, StorePlace> placeOf) {
+        Map<StoreFile, List<T>> files = new LinkedHashMap<>();
+        items.forEach(item -> files.computeIfAbsent(placeOf.apply(item).file(), _ -> new ArrayList<>())
+                .add(item));
+        return files.values();
+    }
+
+    /// The pieces must all be in one file.
+    static <T> List<Span<T>> join(List<T> items, Function<T, StorePlace> placeOf, Function<T, Integer> lengthOf) {
+        List<Span<T>> spans = new ArrayList<>();
+        for (T item : items.stream()
+                .sorted(Comparator.comparingInt(each -> placeOf.apply(each).offset()))
+                .toList()) {
+            StorePlace place = placeOf.apply(item);
+            Span<T> span = spans.isEmpty() || place.offset() - spans.getLast().end() > MAX_GAP_BYTES
+                    ? new Span<>(place.file(), place.offset(), place.offset(), new ArrayList<>())
+                    : spans.removeLast();
+            span.items().add(item);
+            int end = Math.max(span.end(), place.offset() + lengthOf.apply(item));
+            spans.add(new Span<>(span.file(), span.start(), end, span.items()));
+        }
+        return spans;
+    }
+}

@@ -1,0 +1,100 @@
+package dev.tidewater.state;
+
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.state.Scheduler.Pool;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+
+/// What the writers of one process share: the memory budget, the local disk, the store and the I/O threads.
+public final class StateHost implements AutoCloseable {
+    public static final long MIN_MEMORY_BYTES = 1 << 20;
+
+    private static final long TIDY_NS = 1_000_000_000;
+
+    private final Scheduler scheduler;
+    private final Clock clock;
+    private final Sizes sizes;
+    private final SplittableRandom random;
+    private final Memory memory;
+    private final LocalCache cache;
+    private final Remote remote;
+    private volatile boolean closed;
+
+    /// Builds a host from its parts, for tests and simulations. With a scheduler that runs one task at a time, all
+    /// that it does follows from `seed`, which must differ between hosts, and between restarts of one.
+    public StateHost(
+            Disk disk,
+            CheckpointStore store,
+            long memoryBytes,
+            Scheduler scheduler,
+            Clock clock,
+            Sizes sizes,
+            long seed)
+            throws IOException {
+        if (memoryBytes < MIN_MEMORY_BYTES) {
+            throw new IllegalArgumentException(
+                    "state needs at least " + MIN_MEMORY_BYTES + " bytes of memory, not " + memoryBytes);
+        }
+        this.scheduler = scheduler;
+        this.clock = clock;
+        this.sizes = sizes;
+        random = new SplittableRandom(seed);
+        memory = new Memory(memoryBytes);
+        cache = new LocalCache(disk, scheduler, clock, random.split());
+        remote = new Remote(store, clock);
+        scheduler.schedule(Pool.UPKEEP, TIDY_NS, this::tidy);
+    }
+
+    /// Opens a host with its own threads. No other process may use `cacheDirectory`. The caller closes the store.
+    public static StateHost open(Path cacheDirectory, CheckpointStore store, long memoryBytes) throws IOException {
+        return new StateHost(
+                new DirectoryDisk(cacheDirectory),
+                store,
+                memoryBytes,
+                new ThreadScheduler(),
+                new SystemClock(),
+                Sizes.DEFAULT,
+                new SecureRandom().nextLong());
+    }
+
+    /// Starts one writer's state. `wakeup` is called from any thread when `doWork` has something to do.
+    public synchronized Backend backend(long writer, Runnable wakeup) {
+        Jobs jobs = new Jobs(scheduler, clock, wakeup);
+        return new Backend(writer, scheduler, new Storage(jobs, cache, remote, memory.open(), sizes, random.split()));
+    }
+
+    /// How much of the memory budget is in use.
+    public long memoryUsedBytes() {
+        return memory.used();
+    }
+
+    /// Close every backend first, or the memory is not returned.
+    @Override
+    public void close() throws IOException {
+        closed = true;
+        scheduler.close();
+        memory.close();
+        cache.disk.close();
+    }
+
+    private void tidy() {
+        if (!closed) {
+            cache.tidy(sizes.packBytes());
+            scheduler.schedule(Pool.UPKEEP, TIDY_NS, this::tidy);
+        }
+    }
+
+    static final class SystemClock implements Clock {
+        @Override
+        public long nowNs() {
+            return System.nanoTime();
+        }
+
+        @Override
+        public long wallMs() {
+            return System.currentTimeMillis();
+        }
+    }
+}

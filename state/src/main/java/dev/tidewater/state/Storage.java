@@ -1,0 +1,60 @@
+package dev.tidewater.state;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/// One writer's files, and the background jobs that look after them.
+final class Storage {
+    final Jobs jobs;
+    final LocalCache cache;
+    final Remote remote;
+    final Memory.Account memory;
+    final Sizes sizes;
+    final Flusher flusher;
+    final Merger merger;
+    final Copier copier;
+
+    private final RandomGenerator random;
+    private final Set<Run> runs = new LinkedHashSet<>();
+    private boolean closed;
+
+    Storage(Jobs jobs, LocalCache cache, Remote remote, Memory.Account memory, Sizes sizes, RandomGenerator random) {
+        this.jobs = jobs;
+        this.cache = cache;
+        this.remote = remote;
+        this.memory = memory;
+        this.sizes = sizes;
+        this.random = random;
+        flusher = new Flusher(this);
+        merger = new Merger(this);
+        copier = new Copier(this);
+    }
+
+    synchronized long randomLong() {
+        return random.nextLong();
+    }
+
+    /// A job that outlives the writer is stopped here, before it can claim anything.
+    synchronized void register(Run run) {
+        if (closed) {
+            throw new Jobs.ClosedException();
+        }
+        runs.add(run);
+    }
+
+    synchronized void unregister(Run run) {
+        runs.remove(run);
+    }
+
+    /// Releases every run, whoever holds it, so that abandoned jobs need not.
+    void close() {
+        List<Run> all;
+        synchronized (this) {
+            closed = true;
+            all = List.copyOf(runs);
+        }
+        all.forEach(Run::release);
+    }
+}

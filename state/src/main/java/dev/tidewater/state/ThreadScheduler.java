@@ -1,0 +1,74 @@
+package dev.tidewater.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// A pool of daemon threads for each kind of work. Idle threads end.
+final class ThreadScheduler implements Scheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(ThreadScheduler.class);
+
+    private final Map<Pool, ThreadPoolExecutor> pools = new EnumMap<>(Pool.class);
+    private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().daemon().name("state-timer").factory(), new ThreadPoolExecutor.DiscardPolicy());
+
+    ThreadScheduler() {
+        int cores = Runtime.getRuntime().availableProcessors();
+        for (Pool pool : Pool.values()) {
+            int threads = switch (pool) {
+                case DISK_READ -> Math.max(16, cores);
+                case STORE_READ -> 64;
+                case FLUSH -> Math.max(2, cores / 2);
+                case UPKEEP -> Math.max(2, cores / 4);
+                case UPLOAD, DOWNLOAD -> 8;
+            };
+            String name = "state-" + pool.name().toLowerCase(Locale.ROOT).replace('_', '-') + "-";
+            ThreadPoolExecutor executor = new ThreadPoolExecutor(
+                    threads,
+                    threads,
+                    30,
+                    TimeUnit.SECONDS,
+                    new LinkedBlockingQueue<>(),
+                    Thread.ofPlatform().daemon().name(name, 0).factory(),
+                    new ThreadPoolExecutor.DiscardPolicy());
+            executor.allowCoreThreadTimeOut(true);
+            pools.put(pool, executor);
+        }
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // Handing a task to its pool cannot fail.
+    public void schedule(Pool pool, long delayNs, Runnable task) {
+        Executor executor = requireNonNull(pools.get(pool));
+        if (delayNs <= 0) {
+            executor.execute(task);
+        } else {
+            timer.schedule(() -> executor.execute(task), delayNs, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        pools.values().forEach(ThreadPoolExecutor::shutdown);
+        long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(5);
+        try {
+            for (Map.Entry<Pool, ThreadPoolExecutor> pool : pools.entrySet()) {
+                if (!pool.getValue().awaitTermination(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+                    LOG.warn("State work of kind {} is stuck, and is left behind", pool.getKey());
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

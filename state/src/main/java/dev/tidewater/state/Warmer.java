@@ -1,0 +1,162 @@
+package dev.tidewater.state;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.state.DamagedCheckpointException;
+import dev.tidewater.state.Scheduler.Pool;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import org.jspecify.annotations.Nullable;
+
+/// Loads restored bins into memory while there is room: every shard's newest run, then its next, and so on.
+///
+/// A background job reads one batch of cells, the event thread takes them in, and only then is the next one read.
+final class Warmer extends SerialJob {
+    private static final int BATCH_BYTES = 256 << 10;
+    private static final int BATCH_CELLS = 1024;
+
+    /// How far one bin has got.
+    private static final class Progress {
+        final Bin bin;
+        final Tree tree;
+        final int levels;
+        int level;
+        int shard;
+
+        @Nullable
+        RunCursor cursor;
+
+        Progress(Bin bin) {
+            this.bin = bin;
+            tree = bin.files.heldTree();
+            levels = tree.shards().stream()
+                    .mapToInt(each -> each.runs().size())
+                    .max()
+                    .orElse(0);
+        }
+    }
+
+    private enum Outcome {
+        MORE,
+        LOADED_ALL,
+        GAVE_UP
+    }
+
+    /// One bin's cells in the batch, which end at the offset `end`.
+    private record Section(Bin bin, int end, Outcome outcome) {}
+
+    private final Jobs jobs;
+    private final CellTable table;
+    private final Cleaner cleaner;
+    private final Deque<Progress> queue = new ConcurrentLinkedDeque<>();
+    private final ByteWriter batch = new ByteWriter();
+    private final List<Section> sections = new ArrayList<>();
+    private int cells;
+    /// Whether the batch belongs to the event thread.
+    private volatile boolean ready;
+
+    Warmer(Jobs jobs, CellTable table, Cleaner cleaner) {
+        super(jobs, Pool.DISK_READ);
+        this.jobs = jobs;
+        this.table = table;
+        this.cleaner = cleaner;
+    }
+
+    void warm(Bin bin) {
+        if (bin.isWarming()) {
+            queue.addLast(new Progress(bin));
+            signal();
+        }
+    }
+
+    /// Takes in a batch on the event thread, and returns whether it did.
+    boolean doWork() {
+        if (!ready) {
+            return false;
+        }
+        boolean room = table.memory.used() < table.limit() - table.limit() / 4;
+        if (!room && cleaner.isSweeping()) {
+            return false;
+        }
+        CellReader cell = new CellReader();
+        int start = 0;
+        for (Section section : sections) {
+            Bin bin = section.bin();
+            for (cell.reset(batch.array(), start, section.end() - start); room && cell.next(); ) {
+                bin.warm(cell.hash, cell.key, cell.value);
+            }
+            if (!room || section.outcome() != Outcome.MORE) {
+                bin.endWarming(room && section.outcome() == Outcome.LOADED_ALL);
+            }
+            start = section.end();
+        }
+        batch.truncate(0);
+        sections.clear();
+        cells = 0;
+        ready = false;
+        signal();
+        return true;
+    }
+
+    @Override
+    long work() throws IOException {
+        if (ready) {
+            return Jobs.DONE;
+        }
+        for (Progress progress; !isFull() && (progress = queue.pollFirst()) != null; cells++) {
+            Outcome outcome = Outcome.MORE;
+            int level = progress.level;
+            try {
+                outcome = read(progress);
+            } catch (DamagedCheckpointException | Run.ReleasedException e) {
+                outcome = Outcome.GAVE_UP;
+            } finally {
+                sections.add(new Section(progress.bin, batch.length(), outcome));
+                if (outcome != Outcome.MORE) {
+                    progress.tree.unhold();
+                } else if (progress.level == level) {
+                    queue.addFirst(progress);
+                } else {
+                    queue.addLast(progress);
+                }
+            }
+        }
+        if (!sections.isEmpty()) {
+            ready = true;
+            jobs.wake();
+        }
+        return Jobs.DONE;
+    }
+
+    private boolean isFull() {
+        return batch.length() >= BATCH_BYTES || cells >= BATCH_CELLS;
+    }
+
+    /// Reads until the batch is full or the level is done.
+    private Outcome read(Progress progress) throws IOException {
+        if (!progress.bin.isWarming()) {
+            return Outcome.GAVE_UP;
+        }
+        for (; progress.shard < progress.tree.shards().size(); progress.shard++) {
+            Shard<Run> shard = progress.tree.shards().get(progress.shard);
+            if (progress.level < shard.runs().size()) {
+                RunCursor cursor = progress.cursor;
+                if (cursor == null) {
+                    cursor = new RunCursor(shard.runs().get(progress.level), shard.range());
+                    progress.cursor = cursor;
+                }
+                for (; !isFull() && cursor.next(); cells++) {
+                    cursor.cell.copyTo(batch);
+                }
+                if (isFull()) {
+                    return Outcome.MORE;
+                }
+                progress.cursor = null;
+            }
+        }
+        progress.shard = 0;
+        return ++progress.level < progress.levels ? Outcome.MORE : Outcome.LOADED_ALL;
+    }
+}
