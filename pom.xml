@@ -17,6 +17,8 @@
     <module>node</module>
     <module>fleet</module>
     <module>testkit</module>
+    <module>examples/payments</module>
+    <module>examples/nexmark</module>
     <module>sim</module>
     <module>tools</module>
     <module>cli</module>

@@ -3,6 +3,11 @@ package dev.tidewater.api;
 import com.google.protobuf.Message;
 import java.util.List;
 import java.util.function.Function;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.specific.SpecificData;
+import org.apache.avro.specific.SpecificRecord;
 
 /// Ready-made codecs. Each refuses input that is malformed or has bytes left over.
 public final class Codecs {
@@ -36,6 +41,23 @@ public final class Codecs {
     /// Messages of the same type as `prototype`, such as `Telemetry.getDefaultInstance()`.
     public static <T extends Message> Codec<T> protobuf(T prototype) {
         return new ProtobufCodec<>(prototype);
+    }
+
+    /// JSON, through Jackson, with properties, maps and sets in sorted order. Unknown properties are ignored, and a
+    /// missing or null one is refused if its type is primitive.
+    public static <T> Codec<T> json(Class<T> type) {
+        return new JsonCodec<>(type);
+    }
+
+    /// Avro's binary encoding of a generated class, with no header.
+    public static <T extends SpecificRecord> Codec<T> avro(Class<T> type) {
+        SpecificData model = SpecificData.getForClass(type);
+        return new AvroCodec<>(model.getSchema(type), model);
+    }
+
+    /// Avro's binary encoding of records of one schema, with no header.
+    public static Codec<GenericRecord> avro(Schema schema) {
+        return new AvroCodec<>(schema, GenericData.get());
     }
 
     /// Stores a `T` as an `S`. Its type is that of `stored`.

@@ -8,12 +8,15 @@ import java.util.List;
 final class FixedWindowing<K, V, A> implements KeyedFunction<K, V, Windowed<A>> {
     private final Windows<V> windows;
     private final Aggregate<V, A> aggregate;
-    private final MapState<Long, A> open;
+
+    /// Each total is stamped with its closing time. One that has outlived it is left from a result that was rejected,
+    /// and has no timer: values added to it would never come out.
+    private final MapState<Long, Stamped<A>> open;
 
     FixedWindowing(Windows<V> windows, Aggregate<V, A> aggregate) {
         this.windows = windows;
         this.aggregate = aggregate;
-        this.open = new MapState<>("windows-" + windows.shape(), Codecs.longs(), aggregate.codec());
+        this.open = new MapState<>("windows-" + windows.shape(), Codecs.longs(), Stamped.codec(aggregate.codec()));
     }
 
     @Override
@@ -34,18 +37,20 @@ final class FixedWindowing<K, V, A> implements KeyedFunction<K, V, Windowed<A>> 
 
     private void add(V value, long startMs, Context<K, Windowed<A>> context) {
         Long entry = startMs;
-        A total = context.get(open, entry);
-        if (total == null) {
-            context.setTimer(windows.closing.timeMs(startMs, startMs + windows.sizeMs, context.timeMs()), startMs);
-            context.put(open, entry, aggregate.first().apply(value));
+        Stamped<A> total = context.get(open, entry);
+        if (total == null || total.stamp() <= context.timeMs()) {
+            long closingMs = windows.closing.timeMs(startMs, startMs + windows.sizeMs, context.timeMs());
+            context.setTimer(closingMs, startMs);
+            context.put(open, entry, new Stamped<>(closingMs, aggregate.first().apply(value)));
         } else {
-            context.put(open, entry, aggregate.add().apply(total, value));
+            context.put(
+                    open, entry, new Stamped<>(total.stamp(), aggregate.add().apply(total.value(), value)));
         }
     }
 
     @Override
     public void onTimer(long startMs, Context<K, Windowed<A>> context) {
-        A total = requireNonNull(context.get(open, startMs));
+        A total = requireNonNull(context.get(open, startMs)).value();
         context.remove(open, startMs);
         context.emit(new Windowed<>(startMs, startMs + windows.sizeMs, context.timeMs(), total));
     }

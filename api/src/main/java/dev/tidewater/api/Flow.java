@@ -2,6 +2,7 @@ package dev.tidewater.api;
 
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,27 @@ public final class Flow {
     public <K, V> KeyedStream<K, V> bridge(String existingTopic, Codec<K> keyCodec, Codec<V> valueCodec) {
         String copy = jobName + ".bridge." + existingTopic;
         return add(id -> new Node.Source(id, copy, existingTopic, erase(keyCodec), erase(valueCodec)));
+    }
+
+    /// Brings two streams together by key, in order of time, in a stage called `name`.
+    public <K, L, R> KeyedStream<K, Either<L, R>> merge(
+            String name, Codec<K> keyCodec, Side<K, L> left, Side<K, R> right) {
+        List<Node.Feed> feeds = List.of(left.feed(Either.Left::new), right.feed(Either.Right::new));
+        Codec<Either<L, R>> either = new EitherCodec<>(left.codec, right.codec);
+        return exchange(name, feeds, keyCodec, Side.<K, Either<L, R>>withoutKey(either))
+                .map(Side.Routed::value);
+    }
+
+    /// Gives every pair of a left and a right value with one key whose times are less than `within` apart, at the
+    /// time of the later one.
+    public <K, L, R> KeyedStream<K, Joined<L, R>> join(
+            String name, Codec<K> keyCodec, Side<K, L> left, Side<K, R> right, Duration within) {
+        long withinMs = Durations.positiveMs("a join's interval", within);
+        return merge(name, keyCodec, left, right).process(name, new Joining<>(left.codec, right.codec, withinMs));
+    }
+
+    <K, V> KeyedStream<K, V> exchange(String name, List<Node.Feed> feeds, Codec<K> keyCodec, Codec<V> valueCodec) {
+        return add(id -> new Node.Exchange(id, feeds, name, erase(keyCodec), erase(valueCodec)));
     }
 
     <K, V> KeyedStream<K, V> add(IntFunction<Node> withId) {

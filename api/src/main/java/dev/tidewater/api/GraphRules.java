@@ -40,7 +40,7 @@ final class GraphRules {
                 claim(source.topic(), "source");
             }
             case Node.Exchange exchange -> {
-                checkUnique("stage", exchange.name(), new HashSet<>());
+                checkName("stage", exchange.name());
                 claim(graph.name() + ".exchange." + exchange.name(), "stage topic");
             }
             case Node.Keyed keyed -> {

@@ -1,12 +1,15 @@
 package dev.tidewater.api;
 
 import static dev.tidewater.api.Flow.erase;
+import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.graph.Node;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /// Values, each with a key and a logical time. A stream may feed any number of operators.
@@ -21,7 +24,12 @@ public final class KeyedStream<K, V> {
 
     /// Replaces each value.
     public <R> KeyedStream<K, R> map(Function<V, R> function) {
-        return transform((_, value) -> function.apply(value));
+        return mapWithKey((_, value) -> function.apply(value));
+    }
+
+    /// Replaces each value, given its key too.
+    public <R> KeyedStream<K, R> mapWithKey(BiFunction<K, V, R> function) {
+        return transform((key, value) -> requireNonNull(function.apply(key, value), "map gave null"));
     }
 
     /// Keeps the values that pass.
@@ -33,9 +41,11 @@ public final class KeyedStream<K, V> {
         return flow.add(id -> new Node.Transform(id, node, erase(function)));
     }
 
-    /// Applies a stateful function. Its state is stored under `name`.
-    public <R> KeyedStream<K, R> process(String name, KeyedFunction<K, V, R> function) {
-        return flow.add(id -> new Node.Keyed(id, node, name, erase(function)));
+    /// Applies a stateful function. Its state is stored under `name`, and lasts until it is removed or `expiring`
+    /// ends it.
+    public <R> KeyedStream<K, R> process(String name, KeyedFunction<K, V, R> function, TimeToLive... expiring) {
+        KeyedFunction<K, V, R> whole = expiring.length == 0 ? function : new Expiring<>(function, List.of(expiring));
+        return flow.add(id -> new Node.Keyed(id, node, name, erase(whole)));
     }
 
     /// Adds up each key's values by window, and gives each window's total when it closes.
@@ -43,10 +53,37 @@ public final class KeyedStream<K, V> {
         return process(name, new FixedWindowing<>(windows, aggregate));
     }
 
+    /// Adds up each key's values until none has come for `gap`, and then gives the total.
+    public <A> KeyedStream<K, Windowed<A>> sessions(String name, Duration gap, Aggregate<V, A> aggregate) {
+        return process(name, new Sessions<>(Durations.positiveMs("a session's gap", gap), aggregate));
+    }
+
+    /// Puts each key's values in order of a time of their own, by holding each until logical time is `delay` past it.
+    public Ordered<K, V> orderBy(String name, ToLongFunction<V> timeMs, Duration delay, Codec<V> codec) {
+        KeyedStream<K, Ordering.Sorted<V>> sorted =
+                process(name, new Ordering<>(timeMs, Durations.positiveMs("an ordering's delay", delay), codec));
+        return new Ordered<>(
+                sorted.transform((_, next) -> next.inOrder() ? next.value() : null),
+                sorted.transform((_, next) -> next.inOrder() ? null : next.value()));
+    }
+
+    /// Makes this one side of a [Flow#join] or [Flow#merge], under the keys that it has.
+    public Side<K, V> byKey(Codec<V> codec) {
+        return new Side<>(mapWithKey(Side.Routed::new), codec);
+    }
+
+    /// Makes this one side of a [Flow#join] or [Flow#merge], under new keys.
+    public <N> Side<N, V> by(Function<V, N> key, Codec<V> codec) {
+        return new Side<>(map(value -> new Side.Routed<>(key.apply(value), value)), codec);
+    }
+
     /// Sends each value to a new key, in a stage called `name`.
     public <N> KeyedStream<N, V> keyBy(String name, Function<V, N> key, Codec<N> keyCodec, Codec<V> valueCodec) {
-        List<Node.Feed> feeds = List.of(new Node.Feed(node, erase(key)));
-        return flow.add(id -> new Node.Exchange(id, feeds, name, erase(keyCodec), erase(valueCodec)));
+        return flow.exchange(name, List.of(feed(key)), keyCodec, valueCodec);
+    }
+
+    Node.Feed feed(Function<V, ?> key) {
+        return new Node.Feed(node, erase(key));
     }
 
     /// Writes each value to a topic, under its key.

@@ -1,5 +1,7 @@
 package dev.tidewater.api;
 
+import java.time.Duration;
+
 /// Declares a piece of per-key state. The declaration holds no data: a [Context] reads and writes that.
 public sealed interface State permits ValueState, MapState {
     /// Unique within its keyed function.
@@ -7,4 +9,9 @@ public sealed interface State permits ValueState, MapState {
 
     /// Names the stored form, from the codecs' types.
     String type();
+
+    /// For [KeyedStream#process]: removes the value, or each entry of a map, `duration` after it was last put.
+    default TimeToLive expiresAfter(Duration duration) {
+        return new TimeToLive(this, duration);
+    }
 }

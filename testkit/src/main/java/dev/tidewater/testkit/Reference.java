@@ -20,6 +20,8 @@ public final class Reference {
     private final LaterStages laterStages;
     private final LaneTimes times;
 
+    /// Starts with no state and no time.
+    ///
     /// @param lanes how many lanes each source has
     /// @param onOutput takes the records of every sink and the rejects, each key's in order
     public Reference(Graph graph, int lanes, Partitioner partitioner, Consumer<Output> onOutput) {

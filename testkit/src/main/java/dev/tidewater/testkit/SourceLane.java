@@ -24,6 +24,8 @@ public final class SourceLane {
     private long timeMs = Long.MIN_VALUE;
     private long lastOffset = -1;
 
+    /// Starts before the first record of `lane`.
+    ///
     /// @param lanes how many lanes the source has in all
     /// @param onExchange takes the records for [LaterStages], in order of time
     public SourceLane(

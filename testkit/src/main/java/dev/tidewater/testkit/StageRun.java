@@ -58,7 +58,7 @@ final class StageRun {
         try {
             step = new Step(topology, store, lane, timeMs, cause, key, Codecs.decode(codec, key.array()));
             work.accept(step);
-        } catch (Exception e) {
+        } catch (Exception | AssertionError | StackOverflowError e) {
             reject(timeMs, key.array(), value, e.toString());
             return;
         }

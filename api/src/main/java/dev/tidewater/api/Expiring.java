@@ -1,0 +1,176 @@
+package dev.tidewater.api;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.api.ExpiringCells.Cell;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// Gives some of a function's states a time to live. Each live value has one timer, which removes it, or is set again
+/// if the value has been put since.
+final class Expiring<K, I, O> implements KeyedFunction<K, I, O> {
+    private static final byte[] NO_ENTRY = {};
+
+    private final KeyedFunction<K, I, O> function;
+    private final Map<String, ExpiringCells> cellsByName = new HashMap<>();
+
+    /// For each timer, the name of the state and the entry that it watches.
+    private final Shelf<List<byte[]>> watched = new Shelf<>("tidewater.expiry", Codecs.listOf(Codecs.bytes()));
+
+    Expiring(KeyedFunction<K, I, O> function, List<TimeToLive> lives) {
+        this.function = function;
+        for (TimeToLive life : lives) {
+            String name = life.state().name();
+            if (function.states().stream().noneMatch(state -> state.name().equals(name))) {
+                throw new IllegalArgumentException("state '" + name + "' is missing from the function's states()");
+            }
+            if (cellsByName.put(name, ExpiringCells.of(life)) != null) {
+                throw new IllegalArgumentException("state '" + name + "' has two times to live");
+            }
+        }
+    }
+
+    @Override
+    public List<State> states() {
+        List<State> states = new ArrayList<>(watched.states());
+        for (State state : function.states()) {
+            ExpiringCells cells = cellsByName.get(state.name());
+            states.add(cells == null ? state : cells.stored());
+        }
+        return states;
+    }
+
+    @Override
+    public void onEvent(I value, Context<K, O> context) {
+        function.onEvent(value, new View(context));
+    }
+
+    @Override
+    public void onTimer(long tag, Context<K, O> context) {
+        if (tag >= TimeToLive.LEAST_TAG) {
+            function.onTimer(tag, new View(context));
+            return;
+        }
+        long ticket = tag - Long.MIN_VALUE;
+        List<byte[]> where = watched.get(context, ticket);
+        ExpiringCells cells = requireNonNull(cellsByName.get(Codecs.decode(Codecs.strings(), where.getFirst())));
+        Cell cell = context.get(cells.stored(), where.getLast());
+        if (cell == null || cell.ticket() != ticket) {
+            watched.remove(context, ticket);
+        } else if (cell.expiresMs() > context.timeMs()) {
+            context.setTimer(cell.expiresMs(), tag);
+        } else {
+            context.remove(cells.stored(), where.getLast());
+            watched.remove(context, ticket);
+        }
+    }
+
+    /// The context as the function sees it.
+    private final class View implements Context<K, O> {
+        private final Context<K, O> context;
+
+        View(Context<K, O> context) {
+            this.context = context;
+        }
+
+        @Override
+        public K key() {
+            return context.key();
+        }
+
+        @Override
+        public long timeMs() {
+            return context.timeMs();
+        }
+
+        @Override
+        public void emit(O value) {
+            context.emit(value);
+        }
+
+        @Override
+        public void setTimer(long timeMs, long tag) {
+            if (tag < TimeToLive.LEAST_TAG) {
+                throw new IllegalArgumentException("timer tag " + tag + " is below TimeToLive.LEAST_TAG");
+            }
+            context.setTimer(timeMs, tag);
+        }
+
+        @Override
+        public <T> @Nullable T get(ValueState<T> state) {
+            ExpiringCells cells = cellsByName.get(state.name());
+            return cells == null ? context.get(state) : read(cells, NO_ENTRY, state.codec());
+        }
+
+        @Override
+        public <M, T> @Nullable T get(MapState<M, T> state, M entry) {
+            ExpiringCells cells = cellsByName.get(state.name());
+            return cells == null
+                    ? context.get(state, entry)
+                    : read(cells, Codecs.encode(state.keyCodec(), entry), state.codec());
+        }
+
+        @Override
+        public <T> void put(ValueState<T> state, T value) {
+            ExpiringCells cells = cellsByName.get(state.name());
+            if (cells == null) {
+                context.put(state, value);
+            } else {
+                write(cells, NO_ENTRY, Codecs.encode(state.codec(), value));
+            }
+        }
+
+        @Override
+        public <M, T> void put(MapState<M, T> state, M entry, T value) {
+            ExpiringCells cells = cellsByName.get(state.name());
+            if (cells == null) {
+                context.put(state, entry, value);
+            } else {
+                write(cells, Codecs.encode(state.keyCodec(), entry), Codecs.encode(state.codec(), value));
+            }
+        }
+
+        @Override
+        public void remove(ValueState<?> state) {
+            ExpiringCells cells = cellsByName.get(state.name());
+            if (cells == null) {
+                context.remove(state);
+            } else {
+                context.remove(cells.stored(), NO_ENTRY);
+            }
+        }
+
+        @Override
+        public <M> void remove(MapState<M, ?> state, M entry) {
+            ExpiringCells cells = cellsByName.get(state.name());
+            if (cells == null) {
+                context.remove(state, entry);
+            } else {
+                context.remove(cells.stored(), Codecs.encode(state.keyCodec(), entry));
+            }
+        }
+
+        private <T> @Nullable T read(ExpiringCells cells, byte[] entry, Codec<T> codec) {
+            Cell cell = context.get(cells.stored(), entry);
+            return cell == null || cell.expiresMs() <= timeMs() ? null : Codecs.decode(codec, cell.value());
+        }
+
+        private void write(ExpiringCells cells, byte[] entry, byte[] value) {
+            long expiresMs = timeMs() + cells.lifeMs();
+            Cell before = context.get(cells.stored(), entry);
+            long ticket = before == null ? watch(cells, entry, expiresMs) : before.ticket();
+            context.put(cells.stored(), entry, new Cell(expiresMs, ticket, value));
+        }
+
+        private long watch(ExpiringCells cells, byte[] entry, long expiresMs) {
+            long ticket = watched.add(
+                    context,
+                    List.of(Codecs.encode(Codecs.strings(), cells.stored().name()), entry));
+            context.setTimer(expiresMs, Long.MIN_VALUE + ticket);
+            return ticket;
+        }
+    }
+}

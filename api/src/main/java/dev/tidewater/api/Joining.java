@@ -1,0 +1,47 @@
+package dev.tidewater.api;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/// Pairs each value with those that the other side still holds, and then holds it for the join's interval. A timer's
+/// tag is a left ticket, or the complement of a right one.
+final class Joining<K, L, R> implements KeyedFunction<K, Either<L, R>, Joined<L, R>> {
+    private final Shelf<L> lefts;
+    private final Shelf<R> rights;
+    private final long withinMs;
+
+    Joining(Codec<L> left, Codec<R> right, long withinMs) {
+        this.lefts = new Shelf<>("left", left);
+        this.rights = new Shelf<>("right", right);
+        this.withinMs = withinMs;
+    }
+
+    @Override
+    public List<State> states() {
+        return Stream.concat(lefts.states().stream(), rights.states().stream()).toList();
+    }
+
+    @Override
+    public void onEvent(Either<L, R> either, Context<K, Joined<L, R>> context) {
+        long untilMs = context.timeMs() + withinMs;
+        switch (either) {
+            case Either.Left<L, R>(L left) -> {
+                context.setTimer(untilMs, lefts.add(context, left));
+                rights.forEach(context, right -> context.emit(new Joined<>(left, right)));
+            }
+            case Either.Right<L, R>(R right) -> {
+                context.setTimer(untilMs, ~rights.add(context, right));
+                lefts.forEach(context, left -> context.emit(new Joined<>(left, right)));
+            }
+        }
+    }
+
+    @Override
+    public void onTimer(long tag, Context<K, Joined<L, R>> context) {
+        if (tag >= 0) {
+            lefts.remove(context, tag);
+        } else {
+            rights.remove(context, ~tag);
+        }
+    }
+}

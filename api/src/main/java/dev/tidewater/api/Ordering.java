@@ -1,0 +1,47 @@
+package dev.tidewater.api;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/// Holds each value until its own time plus the delay. Each has its own timer, so one that is rejected takes no
+/// other with it.
+final class Ordering<K, V> implements KeyedFunction<K, V, Ordering.Sorted<V>> {
+    /// To hold a value for years, because its sender's clock is wrong, would be to lose it.
+    private static final long MAX_EARLY_MS = Duration.ofDays(1).toMillis();
+
+    record Sorted<V>(boolean inOrder, V value) {}
+
+    private final ToLongFunction<V> ownTimeMs;
+    private final long delayMs;
+    private final Shelf<V> held;
+
+    Ordering(ToLongFunction<V> ownTimeMs, long delayMs, Codec<V> codec) {
+        this.ownTimeMs = ownTimeMs;
+        this.delayMs = delayMs;
+        this.held = new Shelf<>("held-" + delayMs + "ms", codec);
+    }
+
+    @Override
+    public List<State> states() {
+        return held.states();
+    }
+
+    @Override
+    public void onEvent(V value, Context<K, Sorted<V>> context) {
+        long ownMs = ownTimeMs.applyAsLong(value);
+        long dueMs = context.timeMs() - delayMs;
+        if (ownMs > dueMs && ownMs <= context.timeMs() + MAX_EARLY_MS) {
+            context.setTimer(ownMs + delayMs, held.add(context, value));
+        } else {
+            context.emit(new Sorted<>(ownMs == dueMs, value));
+        }
+    }
+
+    @Override
+    public void onTimer(long ticket, Context<K, Sorted<V>> context) {
+        V value = held.get(context, ticket);
+        held.remove(context, ticket);
+        context.emit(new Sorted<>(true, value));
+    }
+}

@@ -1,0 +1,133 @@
+package dev.tidewater.api.graph;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/// All about a graph that its stored state and topics depend on, as plain data that can be kept as JSON.
+public record GraphShape(int version, String job, List<Stage> stages) {
+    public static final int VERSION = 1;
+
+    /// One stage.
+    ///
+    /// @param start what the stage reads: a source, a bridge, or an exchange and the stages that feed it
+    /// @param valueType of the records in its exchange; null for a source, whose records are not the job's own
+    /// @param sinks in order, since output is counted by each sink's position
+    public record Stage(
+            String start, String keyType, @Nullable String valueType, List<String> sinks, List<Operator> operators) {}
+
+    /// One keyed function.
+    ///
+    /// @param node its place in the graph, which its timers are stored and ordered by
+    /// @param states the type of each state, by name
+    public record Operator(String name, int node, Map<String, String> states) {}
+
+    public GraphShape {
+        if (version != VERSION) {
+            throw new IllegalArgumentException("a job's description has version " + version + ": upgrade Tidewater");
+        }
+    }
+
+    public static GraphShape of(Graph graph) {
+        List<Stage> stages = new ArrayList<>();
+        for (Node node : graph.nodes()) {
+            if (node instanceof Node.Source source) {
+                stages.add(stage(graph, node, source.keyCodec().type(), null));
+            } else if (node instanceof Node.Exchange exchange) {
+                stages.add(stage(
+                        graph,
+                        node,
+                        exchange.keyCodec().type(),
+                        exchange.valueCodec().type()));
+            }
+        }
+        return new GraphShape(VERSION, graph.name(), List.copyOf(stages));
+    }
+
+    private static Stage stage(Graph graph, Node root, String keyType, @Nullable String valueType) {
+        List<String> sinks = new ArrayList<>();
+        List<Operator> operators = new ArrayList<>();
+        for (Node node : graph.nodes()) {
+            boolean inStage = graph.rootOf(node.id()).id() == root.id();
+            if (inStage && node instanceof Node.Sink sink) {
+                sinks.add(sink.topic());
+            } else if (inStage && node instanceof Node.Keyed keyed) {
+                Map<String, String> states = new TreeMap<>();
+                keyed.function().states().forEach(state -> states.put(state.name(), state.type()));
+                operators.add(new Operator(keyed.name(), keyed.id(), states));
+            }
+        }
+        String start = nameOf(root);
+        if (root instanceof Node.Exchange exchange) {
+            start += " fed by "
+                    + exchange.feeds().stream()
+                            .map(feed -> nameOf(graph.rootOf(feed.input())))
+                            .toList();
+        }
+        return new Stage(start, keyType, valueType, List.copyOf(sinks), List.copyOf(operators));
+    }
+
+    private static String nameOf(Node root) {
+        if (root instanceof Node.Source source) {
+            return source.bridgedTopic() == null ? "source " + source.topic() : "bridge " + source.bridgedTopic();
+        }
+        return "exchange " + ((Node.Exchange) root).name();
+    }
+
+    /// Says why `next` cannot take over this version's state, in a sentence for each reason. It can if there is none.
+    public List<String> obstaclesTo(GraphShape next) {
+        List<String> obstacles = new ArrayList<>();
+        compare("the job's name", job, next.job, obstacles);
+        compare("the stages", starts(), next.starts(), obstacles);
+        if (starts().equals(next.starts())) {
+            for (int index = 0; index < stages.size(); index++) {
+                compareStages(stages.get(index), next.stages.get(index), obstacles);
+            }
+        }
+        return obstacles;
+    }
+
+    private List<String> starts() {
+        return stages.stream().map(Stage::start).toList();
+    }
+
+    private static void compareStages(Stage old, Stage next, List<String> obstacles) {
+        compare("the key type of " + old.start, old.keyType, next.keyType, obstacles);
+        compare("the value type of " + old.start, old.valueType, next.valueType, obstacles);
+        compare("the sinks of " + old.start, old.sinks, next.sinks, obstacles);
+        for (Operator operator : old.operators) {
+            next.operators.stream()
+                    .filter(candidate -> candidate.name.equals(operator.name))
+                    .findFirst()
+                    .ifPresentOrElse(
+                            successor -> compareOperators(operator, successor, obstacles),
+                            () -> obstacles.add("operator '%s' is gone from %s, so its state and timers would be lost"
+                                    .formatted(operator.name, old.start)));
+        }
+    }
+
+    private static void compareOperators(Operator old, Operator next, List<String> obstacles) {
+        if (old.node != next.node) {
+            obstacles.add(
+                    "operator '%s' moved from place %d to %d, so its timers would be lost: declare new operators last"
+                            .formatted(old.name, old.node, next.node));
+        }
+        old.states.forEach((name, type) -> {
+            String state = "state '%s' of operator '%s'".formatted(name, old.name);
+            if (next.states.containsKey(name)) {
+                compare("the type of " + state, type, next.states.get(name), obstacles);
+            } else {
+                obstacles.add(state + " is gone, so what it holds would be lost");
+            }
+        });
+    }
+
+    private static void compare(String what, @Nullable Object old, @Nullable Object next, List<String> obstacles) {
+        if (!Objects.equals(old, next)) {
+            obstacles.add(what + " changed from " + old + " to " + next);
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package dev.tidewater.examples.payments;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Aggregate;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.Params;
+import dev.tidewater.api.State;
+import dev.tidewater.examples.payments.SpendingJob.Payment;
+import dev.tidewater.examples.payments.SpendingJob.Spent;
+import dev.tidewater.testkit.Emitted;
+import dev.tidewater.testkit.JobTester;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/// Runs every Java example in `docs/jobs.md`.
+class ManualTest {
+    private static final String PACKAGE = "java/dev/tidewater/examples/payments/";
+
+    record Visit(String page, long atMs) {}
+
+    static final class FirstVisits implements KeyedFunction<String, Payment, String> {
+        static final MapState<String, Long> SEEN = new MapState<>("seen", Codecs.strings(), Codecs.longs());
+
+        @Override
+        public List<State> states() {
+            return List.of(SEEN);
+        }
+
+        @Override
+        public void onEvent(Payment payment, Context<String, String> context) {
+            if (context.get(SEEN, payment.shop()) == null) {
+                context.emit(payment.shop());
+            }
+            context.put(SEEN, payment.shop(), context.timeMs());
+        }
+    }
+
+    @Test
+    void everyExampleIsTestedCode() throws IOException {
+        String code = squeeze(Files.readString(Path.of("src/main", PACKAGE, "SpendingJob.java"))
+                + Files.readString(Path.of("src/test", PACKAGE, "ManualTest.java")));
+        assertThat(Pattern.compile("(?s)```java\n(.*?)```")
+                        .matcher(Files.readString(Path.of("../../docs/jobs.md")))
+                        .results())
+                .isNotEmpty()
+                .allSatisfy(example -> assertThat(code).contains(squeeze(example.group(1))));
+    }
+
+    @Test
+    void theJarNamesItsJob() {
+        assertThat(ServiceLoader.load(Job.class)).singleElement().isInstanceOf(SpendingJob.class);
+    }
+
+    @Test
+    void spending() {
+        JobTester tester = new JobTester(SpendingJob::new, Map.of("window", "1m"));
+        tester.send("payments", "ana", new Payment("bakery", 450));
+        tester.moveState();
+        tester.send("payments", "ana", new Payment("kiosk", 120));
+        tester.advance(Duration.ofMinutes(1));
+        assertThat(tester.output("spent", Codecs.strings(), Codecs.json(Spent.class)))
+                .containsExactly(new Emitted<>("ana", new Spent(0, 570), 60_000));
+    }
+
+    @Test
+    void typedText() {
+        JobTester tester = new JobTester(SpendingJob::new);
+        tester.sendBytes("payments", "ana".getBytes(UTF_8), "{\"shop\":\"bakery\",\"cents\":450}".getBytes(UTF_8));
+        tester.sendBytes("payments", "ana".getBytes(UTF_8), "{\"shop\":\"bakery\"}".getBytes(UTF_8));
+        tester.advance(Duration.ofSeconds(10));
+        assertThat(texts(tester, "spent")).containsExactly("{\"cents\":450,\"fromMs\":0}");
+        assertThat(tester.rejects())
+                .singleElement()
+                .satisfies(reject -> assertThat(reject.reason()).contains("cents"));
+    }
+
+    @Test
+    void expiringState() {
+        JobTester tester = testerOf(flow -> {
+            flow.source("payments", Codecs.strings(), Codecs.json(Payment.class))
+                    .process("first-visits", new FirstVisits(), FirstVisits.SEEN.expiresAfter(Duration.ofDays(30)))
+                    .sink("new-shops", Codecs.strings());
+        });
+        for (int days : new int[] {29, 30, 0}) {
+            tester.send("payments", "ana", new Payment("bakery", 450));
+            tester.advance(Duration.ofDays(days));
+        }
+        assertThat(tester.output("new-shops", Codecs.strings(), Codecs.strings()))
+                .map(emitted -> Duration.ofMillis(emitted.timeMs()).toDays())
+                .containsExactly(0L, 59L);
+    }
+
+    @Test
+    void ordering() {
+        JobTester tester = testerOf(flow -> {
+            var codec = Codecs.json(Visit.class);
+            var visits = flow.source("visits", Codecs.strings(), codec)
+                    .orderBy("by-time", Visit::atMs, Duration.ofSeconds(5), codec);
+            visits.late().sink("late-visits", codec);
+            visits.inOrder()
+                    .sessions("sessions", Duration.ofMinutes(30), Aggregate.count())
+                    .map(session -> session.value() + " pages")
+                    .sink("session-lengths", Codecs.strings());
+        });
+        tester.advanceTo(10_000);
+        List.of(9_000, 8_000, 1_000).forEach(atMs -> tester.send("visits", "ana", new Visit("/", atMs)));
+        tester.advance(Duration.ofHours(1));
+        assertThat(texts(tester, "session-lengths")).containsExactly("2 pages");
+        assertThat(texts(tester, "late-visits")).containsExactly("{\"atMs\":1000,\"page\":\"/\"}");
+    }
+
+    @Test
+    void joining() {
+        JobTester tester = testerOf(flow -> {
+            var text = Codecs.strings();
+            var orders = flow.source("orders", text, text);
+            var parcels = flow.bridge("warehouse.parcels", text, text);
+            flow.join("shipping", text, orders.byKey(text), parcels.byKey(text), Duration.ofDays(2))
+                    .map(pair -> pair.left() + " left in " + pair.right())
+                    .sink("shipped", text);
+        });
+        tester.send("orders", "17", "a kettle");
+        tester.advance(Duration.ofDays(1));
+        tester.send("warehouse.parcels", "17", "box 4");
+        tester.advance(Duration.ofMillis(1));
+        assertThat(texts(tester, "shipped")).containsExactly("a kettle left in box 4");
+    }
+
+    private static List<String> texts(JobTester tester, String topic) {
+        return tester.output(topic, Codecs.strings(), Codecs.strings()).stream()
+                .map(Emitted::value)
+                .toList();
+    }
+
+    private static JobTester testerOf(Consumer<Flow> definition) {
+        return new JobTester(() -> new Job() {
+            @Override
+            public String name() {
+                return "manual";
+            }
+
+            @Override
+            public void define(Flow flow, Params params) {
+                definition.accept(flow);
+            }
+        });
+    }
+
+    private static String squeeze(String code) {
+        return code.replaceAll("\\s+", "");
+    }
+}

@@ -1,0 +1,35 @@
+package dev.tidewater.testkit;
+
+import dev.tidewater.api.graph.Graph;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/// One run of a job under test, with one lane for each source. It keeps its output.
+final class Instance {
+    final List<Output> outputs = new ArrayList<>();
+    private final Supplier<Graph> graphs;
+    private final Reference reference;
+
+    Instance(Supplier<Graph> graphs) {
+        this.graphs = graphs;
+        this.reference = new Reference(graphs.get(), 1, (_, _) -> 0, outputs::add);
+    }
+
+    /// Applies an input, and returns what it caused.
+    List<Output> accept(Lane lane, Input input) {
+        int before = outputs.size();
+        reference.accept(lane, input);
+        return List.copyOf(outputs.subList(before, outputs.size()));
+    }
+
+    /// Hands all state, as bytes, to a new instance of the job.
+    void move() {
+        Topology next = new Topology(graphs.get());
+        reference.runs().forEach(run -> run.moveTo(next));
+    }
+
+    List<Store> stores() {
+        return reference.runs().stream().map(StageRun::store).toList();
+    }
+}

@@ -1,0 +1,154 @@
+package dev.tidewater.testkit;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.Node;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/// Runs a job in a unit test, with no broker. Time starts at 0 and moves only when the test moves it.
+///
+/// Whenever output is read, a second run replays the input so far, with its state moved to a new instance of the job
+/// before every input. If the two runs differ in output or state, the read fails with an [AssertionError].
+///
+/// As on a cluster, a stage after a `keyBy`, `merge` or `join` sees a value only once time has moved past it.
+public final class JobTester {
+    private record Applied(Lane lane, Input input, List<Output> outputs) {}
+
+    private final Topology topology;
+    private final List<Lane> lanes;
+    private final Instance live;
+    private final Instance replay;
+    private final Queue<Applied> unreplayed = new ArrayDeque<>();
+    private long timeMs;
+    private long offset;
+
+    /// Starts a job with parameters.
+    ///
+    /// @param job makes a new instance each time, such as `MyJob::new`
+    public JobTester(Supplier<? extends Job> job, Map<String, String> params) {
+        Supplier<Graph> graphs = () -> Flow.graphOf(job.get(), params);
+        topology = new Topology(graphs.get());
+        lanes = new LaneTimes(topology.graph(), 1).sourceLanes();
+        live = new Instance(graphs);
+        replay = new Instance(graphs);
+    }
+
+    public JobTester(Supplier<? extends Job> job) {
+        this(job, Map.of());
+    }
+
+    /// Sends a record to a source or a bridged topic, through the job's own codecs.
+    public void send(String topic, Object key, Object value) {
+        Node.Source source = source(topic);
+        sendBytes(topic, Codecs.encode(source.keyCodec(), key), Codecs.encode(source.valueCodec(), value));
+    }
+
+    /// Sends a record as it is, which may be malformed.
+    public void sendBytes(String topic, byte @Nullable [] key, byte @Nullable [] value) {
+        apply(new Lane(topology.stageOf(source(topic).id()), 0), Input.event(offset++, timeMs, key, value));
+    }
+
+    private Node.Source source(String topic) {
+        for (Node root : topology.roots()) {
+            if (root instanceof Node.Source source
+                    && (topic.equals(source.topic()) || topic.equals(source.bridgedTopic()))) {
+                return source;
+            }
+        }
+        throw new IllegalArgumentException("the job does not read topic '" + topic + "'");
+    }
+
+    /// Moves time on, and fires the timers on the way.
+    public void advance(Duration duration) {
+        advanceTo(timeMs + duration.toMillis());
+    }
+
+    /// Moves time on to `newTimeMs`, and fires the timers on the way.
+    public void advanceTo(long newTimeMs) {
+        if (newTimeMs < timeMs) {
+            throw new IllegalArgumentException("time cannot go back from " + timeMs + " to " + newTimeMs);
+        }
+        timeMs = newTimeMs;
+        lanes.forEach(lane -> apply(lane, Input.tick(offset++, timeMs)));
+    }
+
+    private void apply(Lane lane, Input input) {
+        unreplayed.add(new Applied(lane, input, live.accept(lane, input)));
+    }
+
+    /// Hands all state and timers, as bytes, to a new instance of the job, as a move or a recovery does.
+    public void moveState() {
+        live.move();
+    }
+
+    /// Everything that a sink has been given so far.
+    public <K, V> List<Emitted<K, V>> output(String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
+        if (topology.graph().nodes().stream()
+                .noneMatch(
+                        node -> node instanceof Node.Sink sink && sink.topic().equals(topic))) {
+            throw new IllegalArgumentException("the job has no sink for topic '" + topic + "'");
+        }
+        return written(topic).stream()
+                .map(output -> new Emitted<>(
+                        Codecs.decode(keyCodec, requireNonNull(output.key())),
+                        Codecs.decode(valueCodec, requireNonNull(output.value())),
+                        output.timeMs()))
+                .toList();
+    }
+
+    /// Every input that has been rejected so far, with its reason.
+    public List<Output> rejects() {
+        return written(topology.graph().rejectsTopic());
+    }
+
+    /// How many values, map entries and timers the job holds. Use it to show that state does not pile up.
+    public int stateSize() {
+        checkReplay();
+        return live.stores().stream()
+                .mapToInt(store -> store.cells().size() + store.timers().size())
+                .sum();
+    }
+
+    private List<Output> written(String topic) {
+        checkReplay();
+        return live.outputs.stream()
+                .filter(output -> output.topic().equals(topic))
+                .toList();
+    }
+
+    private void checkReplay() {
+        // A job that reads the wall clock must see another millisecond the second time.
+        long wallMs = System.currentTimeMillis();
+        while (System.currentTimeMillis() == wallMs) {
+            Thread.onSpinWait();
+        }
+        while (!unreplayed.isEmpty()) {
+            Applied first = unreplayed.remove();
+            replay.move();
+            List<Output> again = replay.accept(first.lane(), first.input());
+            if (!again.equals(first.outputs())) {
+                throw notDeterministic("the input at time %d gave %s, but on replay %s"
+                        .formatted(first.input().timestampMs(), first.outputs(), again));
+            }
+        }
+        if (!live.stores().equals(replay.stores())) {
+            throw notDeterministic("a replay left other state or timers");
+        }
+    }
+
+    private static AssertionError notDeterministic(String evidence) {
+        return new AssertionError("The job is not deterministic: " + evidence
+                + ". Look for a field that changes, a clock, random numbers, or a codec whose bytes vary.");
+    }
+}
