@@ -11,6 +11,7 @@ public final class BrokerMain {
 
     /// The one argument is the properties file.
     public static void main(String[] args) {
+        Parent.watch();
         String[] format = {"format", "--ignore-formatted", "--cluster-id", CLUSTER_ID, "--config", args[0]};
         int status = StorageTool.execute(format, System.out);
         if (status != 0) {

@@ -1,5 +1,8 @@
 package dev.tidewater.kafka;
 
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +31,9 @@ public record KafkaConfig(
 
     /// How often a writer renews its transactional id. Must be well below `transactional.id.expiration.ms`.
     public static final String TRANSACTIONAL_ID_RENEWAL_MS = "tidewater.transactional.id.renewal.ms";
+
+    /// Other addresses at which a log reaches brokers, such as proxies: `HOST:PORT=HOST:PORT`, separated by commas.
+    public static final String ROUTES = "tidewater.routes";
 
     public KafkaConfig {
         properties = Map.copyOf(properties);
@@ -68,6 +74,17 @@ public record KafkaConfig(
     @Override
     public String toString() {
         return "Kafka at " + bootstrap;
+    }
+
+    /// Where to connect for the broker that has this address.
+    InetSocketAddress route(String host, int port) {
+        String prefix = host + ":" + port + "=";
+        return Arrays.stream(properties.getOrDefault(ROUTES, "").split("\\s*,\\s*"))
+                .filter(route -> route.startsWith(prefix))
+                .map(route -> URI.create("//" + route.substring(prefix.length())))
+                .map(proxy -> new InetSocketAddress(proxy.getHost(), proxy.getPort()))
+                .findFirst()
+                .orElseGet(() -> new InetSocketAddress(host, port));
     }
 
     long lingerNs() {

@@ -37,6 +37,7 @@ final class Network implements AutoCloseable {
     final LoopTime time;
     final String clientId;
     private final int produceConnections;
+    private final KafkaConfig config;
     private final Metrics metrics;
     private final Selector selector;
     private final List<Broker> brokers = new ArrayList<>();
@@ -50,6 +51,7 @@ final class Network implements AutoCloseable {
 
     Network(KafkaConfig config, LoopTime time) {
         this.time = time;
+        this.config = config;
         this.clientId = config.properties().getOrDefault(AdminClientConfig.CLIENT_ID_CONFIG, "tidewater");
         this.produceConnections = config.produceConnections();
         AbstractConfig client = new AbstractConfig(AdminClientConfig.configDef(), config.clientProperties(), false);
@@ -151,7 +153,7 @@ final class Network implements AutoCloseable {
     @Nullable
     Connection connect(Pool pool) {
         String id = Long.toString(connectionsOpened++);
-        InetSocketAddress address = new InetSocketAddress(pool.broker.host, pool.broker.port);
+        InetSocketAddress address = config.route(pool.broker.host, pool.broker.port);
         try {
             selector.connect(id, address, Selectable.USE_DEFAULT_BUFFER_SIZE, Selectable.USE_DEFAULT_BUFFER_SIZE);
         } catch (IOException e) {

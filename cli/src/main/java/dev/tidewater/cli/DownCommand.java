@@ -1,0 +1,17 @@
+package dev.tidewater.cli;
+
+import dev.tidewater.node.local.LocalCluster;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "down", description = "Stops a local cluster. Its data stays.")
+final class DownCommand extends Action {
+    @Mixin
+    final DirOption dir = new DirOption();
+
+    @Override
+    public void run() {
+        LocalCluster.at(dir.path, progress()::println).down();
+        say("Stopped. `tidewater up --dir " + dir.path + "` resumes.");
+    }
+}

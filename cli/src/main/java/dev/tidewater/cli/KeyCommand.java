@@ -1,0 +1,44 @@
+package dev.tidewater.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.core.coordinator.view.KeyView;
+import dev.tidewater.node.Operator;
+import java.util.HexFormat;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "key", description = "Shows one key's bin, owner and value states.")
+final class KeyCommand extends ClusterAction {
+    @Parameters(paramLabel = "KEY", description = "The key, as UTF-8 text.")
+    String key = "";
+
+    @Option(names = "--hex", description = "KEY gives the key's bytes in hexadecimal.")
+    boolean hex;
+
+    @Option(names = "--stage", paramLabel = "N", description = "Default: 0.")
+    int stage;
+
+    @Override
+    void run(Operator operator) {
+        KeyView view = operator.key(stage, hex ? parse("KEY", key, HexFormat.of()::parseHex) : key.getBytes(UTF_8));
+        show(view, () -> inWords(view));
+    }
+
+    private static String inWords(KeyView view) {
+        String place = "Stage %d, lane %d, bin %d".formatted(view.stage(), view.lane(), view.bin());
+        if (view.worker() == null) {
+            return place + ", which has no owner now.";
+        }
+        String owner = "%s, owned by %s in generation %d.".formatted(place, view.worker(), view.generation());
+        Map<String, String> values = view.values();
+        if (values == null || values.isEmpty()) {
+            return owner + (values == null ? " The owner did not answer." : " The key has no value state.");
+        }
+        Table table = new Table("STATE", "VALUE");
+        values.forEach((name, value) -> table.row(name, value.strip().replace('\n', ' ')));
+        return owner + "\n" + table;
+    }
+}

@@ -1,0 +1,86 @@
+package dev.tidewater.cli;
+
+import dev.tidewater.node.config.UserError;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.apache.kafka.common.KafkaException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/// `tidewater`. It exits with 0 on success, 1 on failure and 2 if the command line is wrong.
+@Command(
+        name = "tidewater",
+        description = "A stream processor that moves live keyed state in small planned steps.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            UpCommand.class,
+            DownCommand.class,
+            NodeCommand.class,
+            StatusCommand.class,
+            RebalanceCommand.class,
+            DrainCommand.class,
+            UndrainCommand.class,
+            MoveCommand.class,
+            PlanCommand.class,
+            AutopilotCommand.class,
+            OwnersCommand.class,
+            MovesCommand.class,
+            KeyCommand.class,
+            CreateCommand.class,
+            ForegroundCommand.Worker.class,
+            ForegroundCommand.Coordinator.class,
+            ForegroundCommand.Broker.class,
+            HelpCommand.class
+        })
+public final class Main {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Shows this help.")
+    boolean help;
+
+    public static void main(String[] args) {
+        System.exit(commandLine().execute(args));
+    }
+
+    static CommandLine commandLine() {
+        return new CommandLine(new Main())
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setUsageHelpWidth(110)
+                .setParameterExceptionHandler((error, _) -> misuse(error))
+                .setExecutionExceptionHandler((error, command, _) -> failure(error, command));
+    }
+
+    private static int misuse(ParameterException error) {
+        CommandLine command = error.getCommandLine();
+        command.getErr().println(error.getMessage());
+        UnmatchedArgumentException.printSuggestions(error, command.getErr());
+        if (command.getSubcommands().isEmpty()) {
+            command.getErr()
+                    .printf("See `%s --help`.%n", command.getCommandSpec().qualifiedName());
+        } else {
+            command.usage(command.getErr());
+        }
+        return CommandLine.ExitCode.USAGE;
+    }
+
+    private static int failure(Exception error, CommandLine command) {
+        switch (error) {
+            case UserError _, IllegalArgumentException _, IllegalStateException _ ->
+                command.getErr().println(error.getMessage());
+            case IOException _, UncheckedIOException _ ->
+                command.getErr().println(error + ". Check the path and its permissions.");
+            case KafkaException _ ->
+                command.getErr().println("Kafka failed: " + error + ". Check its address and settings.");
+            default -> error.printStackTrace(command.getErr());
+        }
+        return CommandLine.ExitCode.SOFTWARE;
+    }
+}

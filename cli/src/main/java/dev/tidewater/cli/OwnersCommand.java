@@ -1,0 +1,52 @@
+package dev.tidewater.cli;
+
+import dev.tidewater.core.ledger.History.Span;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.node.Operator;
+import dev.tidewater.node.config.Values;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "owners", description = "Shows who owns each bin, from the ledger.")
+final class OwnersCommand extends ClusterAction {
+    /// What the bins on one line have in common.
+    private record Line(int stage, int generation, String worker, String from, String to, String ending) {}
+
+    @Option(names = "--history", description = "Includes the tenures that have ended.")
+    boolean history;
+
+    @Override
+    void run(Operator operator) {
+        List<Span> spans = operator.owners(history);
+        if (json) {
+            sayJsonLines(spans);
+            return;
+        }
+        Map<Line, List<Integer>> lines = new LinkedHashMap<>();
+        for (Span span : spans) {
+            String ending = span.ending() == null ? "" : Values.word(span.ending());
+            Line line = new Line(
+                    span.stage(),
+                    span.generation(),
+                    span.worker(),
+                    Times.text(span.fromMs()),
+                    Times.text(span.toMs()),
+                    ending);
+            lines.computeIfAbsent(line, _ -> new ArrayList<>()).add(span.bin());
+        }
+        Table table = new Table("STAGE", "WORKER", "GENERATION", "FROM", "TO", "ENDED", "BINS");
+        lines.forEach((line, bins) -> table.row(
+                line.stage,
+                line.worker,
+                line.generation,
+                line.from,
+                line.to,
+                line.ending,
+                BinSet.of(bins.stream().mapToInt(Integer::intValue))));
+        say(table.toString());
+    }
+}

@@ -1,0 +1,29 @@
+package dev.tidewater.cli;
+
+import dev.tidewater.core.coordinator.Start;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/// What to do with a new plan.
+final class StartOptions {
+    @Option(names = "--dry-run", description = "Shows the plan and moves nothing.")
+    boolean dryRun;
+
+    @Option(names = "--save", description = "Stores the plan, for `tidewater plan apply`.")
+    boolean save;
+
+    @Option(names = "--start", paramLabel = "TIME", description = "Starts no step before then: " + Times.FORMS + ".")
+    @Nullable
+    String start;
+
+    Start start(PlanningAction command) {
+        if (save && (dryRun || command.waits || start != null)) {
+            throw command.misuse("--save only stores the plan. Give --start and --wait to `tidewater plan apply`.");
+        }
+        long atMs = start == null ? 0 : command.parse("--start", start, Times::parse);
+        if (dryRun) {
+            return Start.DRY_RUN;
+        }
+        return save ? Start.SAVE : Start.at(atMs);
+    }
+}

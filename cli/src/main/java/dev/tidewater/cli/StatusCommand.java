@@ -1,0 +1,58 @@
+package dev.tidewater.cli;
+
+import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
+import dev.tidewater.node.Operator;
+import dev.tidewater.node.config.Values;
+import java.util.Locale;
+import java.util.StringJoiner;
+import picocli.CommandLine.Command;
+
+@Command(name = "status", description = "Shows the workers, their load, pending moves and problems.")
+final class StatusCommand extends ClusterAction {
+    @Override
+    void run(Operator operator) {
+        StatusView status = operator.status();
+        show(status, () -> inWords(status));
+    }
+
+    static String inWords(StatusView status) {
+        StringJoiner lines = new StringJoiner("\n");
+        String state = status.running()
+                ? "is running"
+                : "is waiting for owners of %d of its %d bins".formatted(status.binsWaiting(), status.bins());
+        lines.add("Job %s %s. %s leads, and autopilot is %s."
+                .formatted(status.job(), state, status.leader(), status.autopilot() ? "on" : "off"));
+        Table workers = new Table("WORKER", "STATE", "BINS", "FOLLOWS", "SIZE", "EVENTS/S", "BUSY", "P99", "LAG");
+        for (WorkerView worker : status.workers()) {
+            workers.row(
+                    worker.name(),
+                    stateOf(worker),
+                    worker.bins(),
+                    worker.followedBins(),
+                    Values.sizeText(worker.stateBytes()),
+                    Math.round(worker.eventsPerSecond()),
+                    PlanText.percent(worker.busy()),
+                    String.format(Locale.ROOT, "%.1f ms", worker.p99Us() / 1e3),
+                    worker.lagMs() + " ms");
+        }
+        lines.add(workers.toString());
+        lines.add("Moves: %d pending, %d completed, of which %d missed their agreed time."
+                .formatted(status.movesPending(), status.handoffs(), status.handoffsFellBack()));
+        status.problems().forEach(problem -> lines.add("Problem: " + Table.plain(problem)));
+        return lines.toString();
+    }
+
+    private static String stateOf(WorkerView worker) {
+        if (!worker.alive()) {
+            return "down";
+        }
+        if (worker.leaving()) {
+            return "leaving";
+        }
+        if (worker.draining()) {
+            return worker.bins() == 0 ? "drained" : "draining";
+        }
+        return "up";
+    }
+}

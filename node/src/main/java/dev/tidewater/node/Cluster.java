@@ -1,0 +1,110 @@
+package dev.tidewater.node;
+
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.kafka.KafkaConfig;
+import dev.tidewater.kafka.Topics;
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.ConfigFile;
+import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.config.Token;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.node.http.ApiClient;
+import dev.tidewater.node.job.JobCode;
+import dev.tidewater.node.job.JobRecord;
+import dev.tidewater.node.local.Directory;
+import dev.tidewater.state.CheckpointStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// A cluster, as a command or a node sees it. Each part is fetched when it is first asked for, so what needs only
+/// Kafka works without a coordinator, and the other way round. Commands get one from [ClusterOptions].
+public final class Cluster {
+    /// What the API tells a command that knows only its address.
+    public record Description(String job, String fingerprint, String kafka, Map<String, String> params) {}
+
+    /// The job was not found in Kafka.
+    public static final class NoSuchJob extends UserError {
+        NoSuchJob(String name, KafkaConfig kafka) {
+            super("%s has no job '%s'. `tidewater create` makes it.".formatted(kafka, name));
+        }
+    }
+
+    private record Found(JobRecord job, Layout layout, KafkaConfig kafka) {}
+
+    private final Config config;
+    private @Nullable Operator operator;
+    private @Nullable Found found;
+
+    public Cluster(Config config) {
+        this.config = config;
+    }
+
+    /// The local cluster in a directory.
+    public static Cluster at(Path dir) {
+        return new Cluster(new Directory(dir).readConfig().config(ConfigFile.ALL));
+    }
+
+    public Config config() {
+        return config;
+    }
+
+    public synchronized Operator operator() {
+        if (operator == null) {
+            operator = new Operator(new ApiClient(config, Token.of(config)));
+        }
+        return operator;
+    }
+
+    /// How to reach Kafka, with the job's way of fencing.
+    public KafkaConfig kafka() {
+        return find().kafka;
+    }
+
+    public JobRecord job() {
+        return find().job;
+    }
+
+    public Layout layout() {
+        return find().layout;
+    }
+
+    public CheckpointStore openStore() throws IOException {
+        return CheckpointStore.open(job().store(config));
+    }
+
+    public Description description() {
+        return new Description(job().name(), job().fingerprint(), kafka().bootstrap(), job().params());
+    }
+
+    private synchronized Found find() {
+        if (found == null) {
+            Config complete = withDescription();
+            JobCode code = JobCode.load(complete);
+            try (Topics topics = Topics.open(complete.kafka())) {
+                String name = code.job().name();
+                JobRecord job = JobRecord.read(topics, name).orElseThrow(() -> new NoSuchJob(name, complete.kafka()));
+                found = new Found(job, job.layout(code, complete), job.bind(complete.kafka()));
+            }
+        }
+        return found;
+    }
+
+    /// Asks the API for what the settings leave out.
+    private Config withDescription() {
+        if (config.find(Setting.KAFKA).isPresent() || config.find(Setting.API).isEmpty()) {
+            return config;
+        }
+        Description told = operator().describe();
+        Map<String, String> missing = new HashMap<>(Map.of(Setting.KAFKA.name(), told.kafka));
+        if (config.find(Setting.JOB).isEmpty()) {
+            if (!told.fingerprint.equals(JobCode.BUILT_IN)) {
+                throw new UserError("This needs the code of the job '%s'. Add --set job=FILE.jar.".formatted(told.job));
+            }
+            missing.put(Setting.JOB.name(), told.job);
+        }
+        return config.with(missing);
+    }
+}

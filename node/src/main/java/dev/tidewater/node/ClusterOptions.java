@@ -1,0 +1,66 @@
+package dev.tidewater.node;
+
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.ConfigFile;
+import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.node.local.Directory;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/// The options by which a command finds its cluster. Commands take it as a picocli mixin.
+public final class ClusterOptions {
+    @Option(
+            names = "--dir",
+            paramLabel = "D",
+            defaultValue = "${env:TIDEWATER_DIR}",
+            description = "The directory of a local cluster. Default: $TIDEWATER_DIR.")
+    private @Nullable Path dir;
+
+    @Option(names = "--config", paramLabel = "FILE", description = "A cluster's configuration file, instead of --dir.")
+    private @Nullable Path file;
+
+    @Option(names = "--api", paramLabel = "URL[,URL]", description = "The coordinators' addresses, instead of --dir.")
+    private @Nullable String api;
+
+    @Option(
+            names = "--token-file",
+            paramLabel = "FILE",
+            description = "The token that goes with --api. Default: the text of $TIDEWATER_TOKEN.")
+    private @Nullable Path tokenFile;
+
+    @Option(
+            names = "--set",
+            paramLabel = "NAME=VALUE",
+            description = "Overrides a setting, such as tls-ca=ca.pem. Repeatable.")
+    private final Map<String, String> overrides = new LinkedHashMap<>();
+
+    /// Whether the command line names a cluster at all.
+    public boolean isGiven() {
+        return dir != null || file != null || api != null || overrides.containsKey(Setting.KAFKA.name());
+    }
+
+    public Cluster open() {
+        if (!isGiven()) {
+            throw new UserError("Say which cluster: --dir D, --config FILE, or --api URL with --token-file FILE.");
+        }
+        Map<String, String> given = new LinkedHashMap<>(overrides);
+        if (api != null) {
+            given.put(Setting.API.name(), api);
+        }
+        if (tokenFile != null) {
+            given.put(Setting.TOKEN_FILE.name(), tokenFile.toAbsolutePath().toString());
+        }
+        return new Cluster(base().with(given));
+    }
+
+    private Config base() {
+        if (file != null) {
+            return ConfigFile.read(file).config(ConfigFile.ALL);
+        }
+        return dir == null ? Config.empty() : new Directory(dir).readConfig().config(ConfigFile.ALL);
+    }
+}

@@ -1,0 +1,137 @@
+package dev.tidewater.node;
+
+import dev.tidewater.broker.LocalBroker;
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.ConfigFile;
+import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.node.config.Values;
+import dev.tidewater.node.worker.MemoryPlan;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/// Which node to run, and the command line that runs it. Settings stay in the file, where other users cannot see them.
+///
+/// @param overrides settings that the operator typed, which do go on the command line
+public record Launch(Role role, String name, Path configFile, Map<String, String> overrides) {
+    private static final long LEAST_ZGC_HEAP = 256 << 20;
+
+    static Launch parse(String[] args) {
+        Map<String, String> overrides = new LinkedHashMap<>();
+        for (String pair : List.of(args).subList(3, args.length)) {
+            String[] sides = pair.split("=", 2);
+            overrides.put(sides[0], sides[1]);
+        }
+        return new Launch(Values.oneOf(Role.class).apply(args[0]), args[1], Path.of(args[2]), overrides);
+    }
+
+    Config config() {
+        return ConfigFile.read(configFile).config(name).with(overrides);
+    }
+
+    Path data(Config config) {
+        return config.resolve(config.find(Setting.DATA).orElse(name));
+    }
+
+    public List<String> command(List<String> extraFlags) {
+        Config config = config();
+        List<String> given = config.find(Setting.JAVA_OPTIONS)
+                .map(text -> List.of(text.split("\\s+")))
+                .orElse(List.of());
+        List<String> command = new ArrayList<>(role == Role.BROKER ? broker(config) : node(config));
+        if (given.stream().anyMatch(Launch::choosesCollector)) {
+            command.removeIf(Launch::choosesCollector);
+        }
+        // Of two flags for one thing the later counts.
+        command.addAll(command.indexOf("-cp"), given);
+        command.addAll(1, extraFlags);
+        return command;
+    }
+
+    private static boolean choosesCollector(String flag) {
+        return flag.matches("-XX:\\+Use\\w+GC");
+    }
+
+    private List<String> node(Config config) {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(role == Role.WORKER ? workerFlags(MemoryPlan.of(config)) : coordinatorFlags(config));
+        command.addAll(List.of(
+                "-XX:+ExitOnOutOfMemoryError",
+                // Otherwise a pause of the JVM can wait for a write to its statistics file.
+                "-XX:+PerfDisableSharedMem",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-Dio.netty.allocator.type=unpooled",
+                "-Dsun.net.httpserver.nodelay=true",
+                "-Dsun.net.httpserver.maxReqTime=30",
+                "-Dorg.slf4j.simpleLogger.log.dev.tidewater=info"));
+        command.addAll(
+                List.of("-cp", classPath(), NodeMain.class.getName(), role.toString(), name, configFile.toString()));
+        overrides.forEach((setting, value) -> command.add(setting + "=" + value));
+        return command;
+    }
+
+    /// ZGC does not pause for as long as a millisecond, but needs spare heap to keep ahead of allocation.
+    private static List<String> workerFlags(MemoryPlan memory) {
+        List<String> flags = new ArrayList<>(List.of(
+                "-Xms" + (memory.heapBytes() >> 20) + "m",
+                "-Xmx" + (memory.heapBytes() >> 20) + "m",
+                "-XX:MaxDirectMemorySize=" + memory.totalBytes()));
+        flags.addAll(
+                memory.heapBytes() >= LEAST_ZGC_HEAP
+                        ? List.of("-XX:+UseZGC")
+                        : List.of(
+                                "-XX:+UseG1GC",
+                                "-XX:MaxGCPauseMillis=5",
+                                "-XX:ParallelGCThreads=2",
+                                "-XX:CICompilerCount=2"));
+        return flags;
+    }
+
+    /// The leader is on the path of every record that is keyed a second time, so its pauses count too.
+    private static List<String> coordinatorFlags(Config config) {
+        long heapMib = config.get(Setting.COORDINATOR_MEMORY) >> 20;
+        return List.of("-XX:+UseZGC", "-Xms64m", "-Xmx" + heapMib + "m", "-XX:SoftMaxHeapSize=" + heapMib / 4 + "m");
+    }
+
+    /// This JVM's own, in a form that holds in any working directory.
+    private static String classPath() {
+        return Pattern.compile(File.pathSeparator)
+                .splitAsStream(System.getProperty("java.class.path"))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+
+    private List<String> broker(Config config) {
+        List<InetSocketAddress> brokers = config.get(Setting.KAFKA);
+        List<InetSocketAddress> quorum = config.get(Setting.BROKER_QUORUM);
+        int id = config.get(Setting.BROKER_ID);
+        if (quorum.size() != brokers.size() || id >= brokers.size()) {
+            throw new UserError(
+                    "'kafka' and 'broker-quorum' must each list every broker, and 'broker-id' must be a place in them, from 0.");
+        }
+        List<LocalBroker.Endpoint> all = IntStream.range(0, brokers.size())
+                .mapToObj(n -> new LocalBroker.Endpoint(
+                        brokers.get(n).getHostString(),
+                        brokers.get(n).getPort(),
+                        quorum.get(n).getPort()))
+                .toList();
+        int cores =
+                config.find(Setting.BROKER_CORES).orElse(Runtime.getRuntime().availableProcessors());
+        try {
+            return new LocalBroker(id, all, data(config), cores, config.under(Setting.BROKER_PREFIX)).prepare();
+        } catch (IOException e) {
+            throw new UserError("Cannot set up " + name + ": " + e, e);
+        }
+    }
+}

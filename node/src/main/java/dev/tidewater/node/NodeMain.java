@@ -1,0 +1,108 @@
+package dev.tidewater.node;
+
+import dev.tidewater.broker.Parent;
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.Token;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.node.coordinator.CoordinatorNode;
+import dev.tidewater.node.worker.WorkerNode;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// A worker's or a coordinator's process. [Launch] makes its command line.
+public final class NodeMain {
+    /// Appears in the node's directory once it has joined the cluster.
+    public static final String READY_FILE = "ready";
+
+    private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
+    private static final Duration POLL = Duration.ofMillis(20);
+    private static final Duration FOREVER = ChronoUnit.FOREVER.getDuration();
+    private static final Duration LOCK_TIME = Duration.ofSeconds(5);
+
+    private NodeMain() {}
+
+    public static void main(String[] args) throws IOException, InterruptedException {
+        Thread.setDefaultUncaughtExceptionHandler(NodeMain::crash);
+        Parent.watch();
+        Launch launch = Launch.parse(args);
+        Config config = launch.config();
+        Token.of(config);
+        Path data = Files.createDirectories(launch.data(config));
+        try (FileChannel lock =
+                FileChannel.open(data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (!Waits.until(LOCK_TIME, POLL, () -> tryLock(lock))) {
+                throw new UserError("Another node is using " + data + ". Give this one another name or directory.");
+            }
+            Files.deleteIfExists(data.resolve(READY_FILE));
+            Thread warmUp = Thread.ofPlatform().name("warm-up").start(WarmUp::run);
+            Cluster cluster = awaitJob(config);
+            warmUp.join();
+            Waits.until(FOREVER, POLL, start(launch, cluster, data));
+            Files.writeString(data.resolve(READY_FILE), "");
+            LOG.info("{} has joined the job {}", launch.name(), cluster.job().name());
+            Thread.currentThread().join();
+        }
+    }
+
+    private static BooleanSupplier start(Launch launch, Cluster cluster, Path data) throws IOException {
+        if (launch.role() == Role.COORDINATOR) {
+            onSignal(() -> LOG.info("Stopping"));
+            return new CoordinatorNode(launch.name(), cluster)::isReady;
+        }
+        WorkerNode worker = new WorkerNode(launch.name(), cluster, data);
+        onSignal(worker::leave);
+        return worker::isReady;
+    }
+
+    /// A stop that was asked for is a success, whatever the signal.
+    private static void onSignal(Runnable lastWork) {
+        Runtime.getRuntime().addShutdownHook(Thread.ofPlatform().name("stop").unstarted(() -> {
+            lastWork.run();
+            Runtime.getRuntime().halt(0);
+        }));
+    }
+
+    private static boolean tryLock(FileChannel file) {
+        try {
+            return file.tryLock() != null;
+        } catch (IOException e) {
+            throw new UserError("Cannot lock the node's directory: " + e, e);
+        }
+    }
+
+    private static Cluster awaitJob(Config config) {
+        Cluster cluster = new Cluster(config);
+        for (boolean told = false; ; told = true) {
+            try {
+                Retries.untilKafkaAnswers(cluster::layout);
+                return cluster;
+            } catch (Cluster.NoSuchJob e) {
+                if (!told) {
+                    LOG.warn("Waiting: {}", e.getMessage());
+                }
+                Retries.pause();
+            }
+        }
+    }
+
+    /// After a broken invariant nothing in the process can be trusted, not even to hand its bins over.
+    private static void crash(Thread thread, Throwable error) {
+        try {
+            if (error instanceof UserError) {
+                LOG.error(error.getMessage());
+            } else {
+                LOG.error("Stopping, because the thread {} failed", thread.getName(), error);
+            }
+        } finally {
+            Runtime.getRuntime().halt(1);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package dev.tidewater.node;
+
+import static dev.tidewater.node.http.Request.get;
+import static dev.tidewater.node.http.Request.post;
+
+import dev.tidewater.core.coordinator.Start;
+import dev.tidewater.core.coordinator.view.KeyView;
+import dev.tidewater.core.coordinator.view.MoveView;
+import dev.tidewater.core.coordinator.view.PlanView;
+import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.ledger.History;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.plan.Plan;
+import dev.tidewater.node.http.ApiClient;
+import dev.tidewater.node.http.Request;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.Consumer;
+
+/// The HTTP API as methods. Each throws a [dev.tidewater.node.config.UserError] if it is refused or finds no leader.
+public final class Operator {
+    private static final Duration POLL = Duration.ofMillis(200);
+
+    private final ApiClient client;
+
+    Operator(ApiClient client) {
+        this.client = client;
+    }
+
+    public StatusView status() {
+        return client.call(get("/api/status"), StatusView.class);
+    }
+
+    /// The tenures that last, or with `history` all of them.
+    public List<History.Span> owners(boolean history) {
+        return List.of(client.call(get("/api/owners").with("history", history), History.Span[].class));
+    }
+
+    public List<MoveView> moves() {
+        return List.of(client.call(get("/api/moves"), MoveView[].class));
+    }
+
+    public KeyView key(int stage, byte[] key) {
+        String encoded = Base64.getEncoder().encodeToString(key);
+        return client.call(get("/api/key").with("stage", stage).with("keyBase64", encoded), KeyView.class);
+    }
+
+    public PlanView rebalance(Start start) {
+        return planning(post("/api/rebalance"), start);
+    }
+
+    public PlanView move(int stage, BinSet bins, String worker, long plannedMs, Start start) {
+        return planning(
+                post("/api/move")
+                        .with("stage", stage)
+                        .with("bins", bins)
+                        .with("worker", worker)
+                        .with("plannedMs", plannedMs),
+                start);
+    }
+
+    private PlanView planning(Request request, Start start) {
+        return client.call(
+                request.with("dryRun", start.state() == Plan.State.PREVIEW)
+                        .with("save", start.state() == Plan.State.SAVED)
+                        .with("startAtMs", start.atMs()),
+                PlanView.class);
+    }
+
+    public PlanView drain(String worker) {
+        return client.call(post("/api/drain").with("worker", worker), PlanView.class);
+    }
+
+    public PlanView previewDrain(String worker) {
+        return client.call(post("/api/drain").with("worker", worker).with("dryRun", true), PlanView.class);
+    }
+
+    public StatusView undrain(String worker) {
+        return client.call(post("/api/undrain").with("worker", worker), StatusView.class);
+    }
+
+    public StatusView autopilot(boolean on) {
+        return client.call(post("/api/autopilot").with("on", on), StatusView.class);
+    }
+
+    public List<PlanView> plans() {
+        return List.of(client.call(get("/api/plans"), PlanView[].class));
+    }
+
+    public PlanView plan(long id) {
+        return client.call(get("/api/plan").with("id", id), PlanView.class);
+    }
+
+    public PlanView apply(long id, long startAtMs) {
+        return client.call(post("/api/plan/apply").with("id", id).with("startAtMs", startAtMs), PlanView.class);
+    }
+
+    public PlanView pause(long id) {
+        return client.call(post("/api/plan/pause").with("id", id), PlanView.class);
+    }
+
+    public PlanView resume(long id) {
+        return client.call(post("/api/plan/resume").with("id", id), PlanView.class);
+    }
+
+    public PlanView cancel(long id) {
+        return client.call(post("/api/plan/cancel").with("id", id), PlanView.class);
+    }
+
+    /// Waits until no step of a stored plan is pending, and returns how it ended.
+    public PlanView await(PlanView plan, Consumer<PlanView> progress) {
+        PlanView now = plan;
+        while (now.id() != 0 && now.stepsPending() > 0) {
+            progress.accept(now);
+            Waits.sleep(POLL);
+            now = plan(plan.id());
+        }
+        return now;
+    }
+
+    /// Waits until a worker owns nothing, which may take further plans if steps roll back. Returns false if it is
+    /// undrained first.
+    public boolean awaitDrained(String worker) {
+        while (true) {
+            StatusView status = status();
+            List<StatusView.WorkerView> holding = status.workers().stream()
+                    .filter(each -> each.name().equals(worker) && each.bins() > 0)
+                    .toList();
+            if (holding.isEmpty() || !holding.getFirst().draining()) {
+                return holding.isEmpty();
+            }
+            Waits.sleep(POLL);
+        }
+    }
+
+    Cluster.Description describe() {
+        return client.call(get("/api/job"), Cluster.Description.class);
+    }
+}

@@ -1,0 +1,31 @@
+package dev.tidewater.node;
+
+import dev.tidewater.node.config.UserError;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+
+/// Polling, for commands that wait on other processes.
+public final class Waits {
+    private Waits() {}
+
+    /// Returns whether the condition came true in time.
+    public static boolean until(Duration limit, Duration interval, BooleanSupplier condition) {
+        long startNs = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            if (Duration.ofNanos(System.nanoTime() - startNs).compareTo(limit) > 0) {
+                return false;
+            }
+            sleep(interval);
+        }
+        return true;
+    }
+
+    public static void sleep(Duration time) {
+        try {
+            Thread.sleep(time);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new UserError("Interrupted.", e);
+        }
+    }
+}

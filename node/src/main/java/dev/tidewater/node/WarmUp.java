@@ -1,0 +1,79 @@
+package dev.tidewater.node;
+
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.message.CoordinatorMessage;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Json;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/// Writes and reads one of each message and ledger record. The first of a kind costs tens of milliseconds of class
+/// loading and introspection, which would otherwise stall an event loop in the middle of the first move.
+public final class WarmUp {
+    private static final List<Class<?>> FAMILIES =
+            List.of(WorkerMessage.class, CoordinatorMessage.class, LedgerRecord.class);
+    private static final Map<Class<?>, Object> PLAIN = Map.ofEntries(
+            Map.entry(long.class, 1L),
+            Map.entry(Long.class, 1L),
+            Map.entry(int.class, 1),
+            Map.entry(Integer.class, 1),
+            Map.entry(double.class, 0.5),
+            Map.entry(Float.class, 0.5f),
+            Map.entry(boolean.class, true),
+            Map.entry(String.class, "text"),
+            Map.entry(BinSet.class, BinSet.of(1, 2, 4)));
+
+    private WarmUp() {}
+
+    public static void run() {
+        for (Class<?> family : FAMILIES) {
+            samples(family).forEach(sample -> Json.read(Json.write(sample), family));
+        }
+    }
+
+    /// One instance of each member of a sealed family of records.
+    static List<Object> samples(Class<?> family) {
+        return Arrays.stream(family.getPermittedSubclasses())
+                .map(WarmUp::sample)
+                .toList();
+    }
+
+    private static Object sample(Type type) {
+        if (type instanceof ParameterizedType generic) {
+            Object first = sample(generic.getActualTypeArguments()[0]);
+            if (generic.getRawType().equals(Map.class)) {
+                return Map.of(first, sample(generic.getActualTypeArguments()[1]));
+            }
+            return generic.getRawType().equals(Set.class) ? Set.of(first) : List.of(first);
+        }
+        Class<?> raw = (Class<?>) type;
+        Object plain = PLAIN.get(raw);
+        if (plain != null) {
+            return plain;
+        }
+        return raw.isEnum() ? raw.getEnumConstants()[0] : sampleRecord(raw);
+    }
+
+    private static Object sampleRecord(Class<?> type) {
+        if (!type.isRecord()) {
+            throw new IllegalStateException("add a sample of " + type);
+        }
+        List<RecordComponent> parts = List.of(type.getRecordComponents());
+        try {
+            Constructor<?> constructor = type.getDeclaredConstructor(
+                    parts.stream().map(RecordComponent::getType).toArray(Class<?>[]::new));
+            constructor.setAccessible(true);
+            return constructor.newInstance(
+                    parts.stream().map(part -> sample(part.getGenericType())).toArray());
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("cannot make a sample of " + type, e);
+        }
+    }
+}

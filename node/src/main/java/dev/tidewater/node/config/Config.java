@@ -1,0 +1,80 @@
+package dev.tidewater.node.config;
+
+import dev.tidewater.kafka.KafkaConfig;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/// The settings as one node or command sees them. They may hold passwords, so they are never printed as a whole.
+public final class Config {
+    private final Path file;
+    private final Map<String, String> values;
+
+    Config(Path file, Map<String, String> values) {
+        this.file = file;
+        this.values = Map.copyOf(values);
+    }
+
+    /// No settings, with paths that start at the working directory.
+    public static Config empty() {
+        return new Config(Path.of("tidewater.conf").toAbsolutePath(), Map.of());
+    }
+
+    /// The value, if one was given.
+    public <T> Optional<T> find(Setting<T> setting) {
+        return Optional.ofNullable(values.get(setting.name())).map(setting::parse);
+    }
+
+    /// The value or its default.
+    public <T> T get(Setting<T> setting) {
+        return find(setting)
+                .or(setting::fallback)
+                .orElseThrow(() ->
+                        new UserError("Add '%s = ...' to %s: %s.".formatted(setting.name(), file, setting.meaning())));
+    }
+
+    /// The value as it was written.
+    public String text(Setting<?> setting) {
+        get(setting);
+        return values.getOrDefault(setting.name(), "");
+    }
+
+    /// The checkpoint store's URL, or its directory as an absolute path.
+    public String store() {
+        return locate(get(Setting.STORE));
+    }
+
+    /// Leaves a URL as it is, and makes a path absolute.
+    public String locate(String urlOrPath) {
+        return urlOrPath.contains(":/") ? urlOrPath : resolve(urlOrPath).toString();
+    }
+
+    public KafkaConfig kafka() {
+        return new KafkaConfig(text(Setting.KAFKA), under(Setting.KAFKA_PREFIX));
+    }
+
+    /// The settings whose names start with a prefix, without it.
+    public Map<String, String> under(String prefix) {
+        Map<String, String> found = new TreeMap<>();
+        values.forEach((name, value) -> {
+            if (name.startsWith(prefix)) {
+                found.put(name.substring(prefix.length()), value);
+            }
+        });
+        return found;
+    }
+
+    /// Paths in a configuration start at its folder.
+    public Path resolve(String path) {
+        return file.resolveSibling(path).normalize();
+    }
+
+    public Config with(Map<String, String> overrides) {
+        overrides.forEach(Setting::checkGiven);
+        Map<String, String> changed = new HashMap<>(values);
+        changed.putAll(overrides);
+        return new Config(file, changed);
+    }
+}

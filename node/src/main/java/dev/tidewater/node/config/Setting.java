@@ -1,0 +1,217 @@
+package dev.tidewater.node.config;
+
+import static dev.tidewater.node.config.Values.between;
+import static dev.tidewater.node.config.Values.listOf;
+
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.kafka.Durability;
+import dev.tidewater.kafka.Fencing;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// One name in the configuration, with its type and default. Every setting is declared here.
+public final class Setting<T> {
+    /// Starts the name of each parameter of the job.
+    public static final String PARAM_PREFIX = "param.";
+    /// Starts the name of each Kafka client property.
+    public static final String KAFKA_PREFIX = "kafka.";
+    /// Starts the name of each Kafka server property, for Tidewater's own brokers.
+    public static final String BROKER_PREFIX = "broker.";
+
+    public static final long LEAST_MEMORY = 256 << 20;
+
+    private static final Map<String, Setting<?>> ALL = new LinkedHashMap<>();
+
+    public static final Setting<String> JOB = text("job", null, "fleet, or the job's .jar file");
+    public static final Setting<Integer> LANES = of("lanes", between(1, 4096), "4", "partitions of each input topic");
+    public static final Setting<Integer> BINS =
+            of("bins", between(1, BinSet.MAX_BINS), "1024", "bins of each first stage");
+    public static final Setting<Integer> EXCHANGE_LANES =
+            of("exchange-lanes", between(1, 4096), null, "lanes of each later stage");
+    public static final Setting<Integer> EXCHANGE_BINS =
+            of("exchange-bins", between(1, BinSet.MAX_BINS), null, "bins of each later stage");
+    public static final Setting<Durability> DURABILITY =
+            of("durability", Values.oneOf(Durability.class), null, "synced or replicated");
+    public static final Setting<Fencing> FENCING =
+            of("fencing", Values.oneOf(Fencing.class), null, "marker or transaction");
+    public static final Setting<String> STORE =
+            text("store", null, "a directory that all nodes share, or s3://BUCKET/PREFIX");
+    public static final Setting<List<InetSocketAddress>> KAFKA =
+            of("kafka", listOf(Values::address), null, "the brokers, as HOST:PORT,HOST:PORT");
+
+    public static final Setting<String> STORE_ROUTE =
+            text("store-route", null, "this node's own way to the same store");
+    public static final Setting<String> TOKEN_FILE =
+            text("token-file", null, "the file that holds the cluster's token");
+    public static final Setting<List<InetSocketAddress>> COORDINATORS = of(
+            "coordinators",
+            listOf(Values::address),
+            null,
+            "each coordinator's host and link-port, as HOST:PORT,HOST:PORT");
+    public static final Setting<List<URI>> API =
+            of("api", listOf(Values::url), null, "each coordinator's API, as http://HOST:PORT,http://HOST:PORT");
+    public static final Setting<String> TLS_CERTIFICATE =
+            text("tls-certificate", null, "a coordinator's certificate chain, in PEM");
+    public static final Setting<String> TLS_KEY = text("tls-key", null, "its private key, in PEM");
+    public static final Setting<String> TLS_CA =
+            text("tls-ca", null, "the certificates that vouch for the coordinators, in PEM");
+    public static final Setting<String> DATA = text("data", null, "the node's own directory");
+    public static final Setting<String> JAVA_OPTIONS = text("java-options", null, "further JVM flags");
+
+    public static final Setting<Integer> THREADS = of("threads", between(1, 256), null, "a worker's event loops");
+    public static final Setting<Long> WORKER_MEMORY =
+            of("worker-memory", Setting::memory, null, "a worker's heap and cache together");
+    public static final Setting<Duration> CHECKPOINT_INTERVAL =
+            of("checkpoint-interval", Setting::interval, "5s", "the time between a lane's checkpoints");
+    public static final Setting<Duration> LEAVE_TIMEOUT =
+            of("leave-timeout", Values::duration, "10m", "how long a worker hands bins over after SIGTERM");
+
+    public static final Setting<String> LISTEN =
+            text("listen", "127.0.0.1", "the address that a coordinator listens on");
+    public static final Setting<Integer> API_PORT =
+            of("api-port", Values::port, "7001", "the port of a coordinator's API");
+    public static final Setting<Integer> LINK_PORT =
+            of("link-port", Values::port, "7030", "the port that workers connect to");
+    public static final Setting<Integer> SHARED_API_PORT =
+            of("shared-api-port", Values::port, null, "an API port that one machine's coordinators share");
+    public static final Setting<Long> COORDINATOR_MEMORY =
+            of("coordinator-memory", Setting::memory, "1g", "a coordinator's heap");
+    public static final Setting<Integer> EXPECTED_WORKERS =
+            of("expected-workers", between(1, 100_000), "1", "the workers to wait for before placing bins");
+    public static final Setting<Integer> STANDBYS =
+            of("standbys", between(0, 4), "0", "followers of each bin on other workers");
+    public static final Setting<Duration> WORKER_TIMEOUT =
+            of("worker-timeout", Setting::interval, null, "the silence after which a worker's bins are taken over");
+    public static final Setting<Long> WORKER_COPY_RATE =
+            of("worker-copy-rate", Setting::rate, null, "the most bytes a second that moves copy to one worker");
+    public static final Setting<Long> CLUSTER_COPY_RATE =
+            of("cluster-copy-rate", Setting::rate, null, "the same for all workers together");
+    public static final Setting<Duration> INPUT_RETENTION =
+            of("input-retention", Values::duration, "1d", "how long input is kept, at least");
+    public static final Setting<Duration> CLEANUP_INTERVAL =
+            of("cleanup-interval", Setting::interval, "15s", "the time between rounds of collecting and trimming");
+
+    public static final Setting<Integer> BROKER_ID =
+            of("broker-id", between(0, 9_999), null, "this broker's place in 'kafka', from 0");
+    public static final Setting<List<InetSocketAddress>> BROKER_QUORUM = of(
+            "broker-quorum", listOf(Values::address), null, "a second HOST:PORT for each broker in 'kafka', for KRaft");
+    public static final Setting<Integer> BROKER_CORES =
+            of("broker-cores", between(1, 1024), null, "the cores that size a broker's heap and threads");
+
+    private static final Set<Setting<?>> FIXED =
+            Set.of(JOB, LANES, BINS, EXCHANGE_LANES, EXCHANGE_BINS, DURABILITY, FENCING, STORE, KAFKA);
+
+    private final String name;
+    private final Function<String, T> parser;
+    private final @Nullable String usual;
+    private final String meaning;
+
+    private Setting(String name, Function<String, T> parser, @Nullable String usual, String meaning) {
+        this.name = name;
+        this.parser = parser;
+        this.usual = usual;
+        this.meaning = meaning;
+    }
+
+    private static <T> Setting<T> of(String name, Function<String, T> parser, @Nullable String usual, String meaning) {
+        Setting<T> setting = new Setting<>(name, parser, usual, meaning);
+        ALL.put(name, setting);
+        return setting;
+    }
+
+    private static Setting<String> text(String name, @Nullable String usual, String meaning) {
+        return of(name, text -> provided(text, !text.isEmpty(), meaning, text), usual, meaning);
+    }
+
+    private static long memory(String text) {
+        return provided(Values.size(text), Values.size(text) >= LEAST_MEMORY, "at least 256m", text);
+    }
+
+    private static long rate(String text) {
+        return provided(Values.size(text), Values.size(text) >= 1 << 20, "at least 1m", text);
+    }
+
+    private static Duration interval(String text) {
+        return provided(Values.duration(text), Values.duration(text).toMillis() >= 100, "at least 100ms", text);
+    }
+
+    private static <T> T provided(T value, boolean isValid, String what, String text) {
+        if (!isValid) {
+            throw Values.expected(what, text);
+        }
+        return value;
+    }
+
+    public static Set<String> names() {
+        return Set.copyOf(ALL.keySet());
+    }
+
+    /// Whether it is settled when the job is created.
+    public static boolean isFixed(String name) {
+        return name.startsWith(PARAM_PREFIX) || FIXED.stream().anyMatch(setting -> setting.name.equals(name));
+    }
+
+    /// Throws an [IllegalArgumentException] that says how to put it right, unless this is a valid line.
+    static void check(String name, String value) {
+        if (!name.matches("[\\w.-]+") || value.contains("\n") || value.contains("\r") || !value.equals(value.strip())) {
+            throw new IllegalArgumentException(
+                    "'" + name + "' must be a plain name with a value of one line, not padded with spaces");
+        }
+        Setting<?> setting = ALL.get(name);
+        if (setting != null) {
+            try {
+                setting.parse(value);
+            } catch (IllegalArgumentException e) {
+                throw new IllegalArgumentException(name + ": " + e.getMessage(), e);
+            }
+        } else if (List.of(PARAM_PREFIX, KAFKA_PREFIX, BROKER_PREFIX).stream().noneMatch(name::startsWith)) {
+            throw new IllegalArgumentException(
+                    "there is no setting '%s'; the nearest is '%s'".formatted(name, nearest(name)));
+        }
+    }
+
+    /// The same check, for a value that comes from no file.
+    static void checkGiven(String name, String value) {
+        try {
+            check(name, value);
+        } catch (IllegalArgumentException e) {
+            throw new UserError(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    /// The name with the highest share of letter pairs in common.
+    private static String nearest(String name) {
+        return ALL.keySet().stream()
+                .max(Comparator.comparingDouble(known -> IntStream.range(1, known.length())
+                                .filter(at -> name.contains(known.substring(at - 1, at + 1)))
+                                .count()
+                        / (double) (known.length() + name.length())))
+                .orElseThrow();
+    }
+
+    public String name() {
+        return name;
+    }
+
+    String meaning() {
+        return meaning;
+    }
+
+    T parse(String text) {
+        return parser.apply(text);
+    }
+
+    Optional<T> fallback() {
+        return Optional.ofNullable(usual).map(parser);
+    }
+}

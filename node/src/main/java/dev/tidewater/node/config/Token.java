@@ -1,0 +1,63 @@
+package dev.tidewater.node.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/// The secret that every API call and every connection between nodes must show.
+public final class Token {
+    private static final int RANDOM_BYTES = 32;
+
+    private final String text;
+
+    public Token(String text) {
+        if (!text.matches("[!-~]{16,512}")) {
+            throw new UserError(
+                    "A token is 16 to 512 ASCII characters with no spaces. `openssl rand -hex 32` makes one.");
+        }
+        this.text = text;
+    }
+
+    public static Token random() {
+        byte[] bytes = new byte[RANDOM_BYTES];
+        new SecureRandom().nextBytes(bytes);
+        return new Token(HexFormat.of().formatHex(bytes));
+    }
+
+    /// From the `token-file` if one is set, and otherwise from `TIDEWATER_TOKEN`.
+    public static Token of(Config config) {
+        String inEnvironment = System.getenv("TIDEWATER_TOKEN");
+        if (config.find(Setting.TOKEN_FILE).isEmpty()) {
+            if (inEnvironment == null) {
+                throw new UserError("The cluster's token is needed: set token-file, or put it in TIDEWATER_TOKEN.");
+            }
+            return new Token(inEnvironment.strip());
+        }
+        Path file = config.resolve(config.get(Setting.TOKEN_FILE));
+        try {
+            return new Token(Files.readString(file).strip());
+        } catch (IOException e) {
+            throw new UserError("Cannot read the token in " + file + ". Copy the cluster's token file there.", e);
+        }
+    }
+
+    /// Takes the same time wherever the two differ.
+    public boolean matches(@Nullable String shown) {
+        return shown != null && MessageDigest.isEqual(text.getBytes(UTF_8), shown.getBytes(UTF_8));
+    }
+
+    public String reveal() {
+        return text;
+    }
+
+    @Override
+    public String toString() {
+        return "(token)";
+    }
+}

@@ -1,0 +1,5 @@
+/// The configuration file.
+@NullMarked
+package dev.tidewater.node.config;
+
+import org.jspecify.annotations.NullMarked;

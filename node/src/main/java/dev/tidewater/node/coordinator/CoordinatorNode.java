@@ -1,0 +1,61 @@
+package dev.tidewater.node.coordinator;
+
+import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.coordinator.CoordinatorSettings;
+import dev.tidewater.core.plan.PaceLimits;
+import dev.tidewater.node.Cluster;
+import dev.tidewater.node.SystemClock;
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.config.Tls;
+import dev.tidewater.node.config.Token;
+import dev.tidewater.node.http.ApiHandler;
+import dev.tidewater.node.http.ApiServer;
+import dev.tidewater.node.link.LinkServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+
+/// A running coordinator. Its ports and threads last as long as the process, which may end at any moment.
+public final class CoordinatorNode {
+    private final CoordinatorLoop loop = new CoordinatorLoop();
+
+    public CoordinatorNode(String name, Cluster cluster) throws IOException {
+        Config config = cluster.config();
+        Token token = Token.of(config);
+        CoordinatorSettings settings = settings(config);
+        Janitor janitor = new Janitor(cluster, loop);
+        InetSocketAddress address = new InetSocketAddress(config.get(Setting.LISTEN), config.get(Setting.LINK_PORT));
+        LinkServer link =
+                new LinkServer(address, Tls.server(config), token, cluster.job().id(), loop::deliver);
+        ApiServer.start(
+                config, new ApiHandler(name, config, token, loop::leads, new Endpoints(cluster, loop).routes()));
+        Thread.ofPlatform().name("janitor").daemon().start(janitor);
+        Thread.ofPlatform()
+                .name("coordinator")
+                .start(() -> loop.run(
+                        cluster.kafka(),
+                        log -> new Coordinator(name, cluster.layout(), settings, log, link::send, new SystemClock())));
+    }
+
+    /// Whether it has read who leads.
+    public boolean isReady() {
+        return loop.knowsLeader();
+    }
+
+    private static CoordinatorSettings settings(Config config) {
+        CoordinatorSettings usual = CoordinatorSettings.DEFAULT;
+        PaceLimits pace = usual.pace();
+        return new CoordinatorSettings(
+                config.get(Setting.EXPECTED_WORKERS),
+                usual.placementWaitMs(),
+                config.get(Setting.STANDBYS),
+                config.find(Setting.WORKER_TIMEOUT).map(Duration::toMillis).orElse(usual.silenceMs()),
+                usual.leaderTimeoutMs(),
+                new PaceLimits(
+                        config.find(Setting.WORKER_COPY_RATE).orElse(pace.workerBytesPerSecond()),
+                        config.find(Setting.CLUSTER_COPY_RATE).orElse(pace.clusterBytesPerSecond()),
+                        pace.workerSteps(),
+                        pace.clusterSteps()));
+    }
+}

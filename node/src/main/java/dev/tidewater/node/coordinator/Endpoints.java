@@ -1,0 +1,176 @@
+package dev.tidewater.node.coordinator;
+
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.coordinator.RefusedException;
+import dev.tidewater.core.coordinator.Start;
+import dev.tidewater.core.ledger.History;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.node.Cluster;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.node.config.Values;
+import dev.tidewater.node.http.Reply;
+import dev.tidewater.node.http.Request;
+import dev.tidewater.node.http.Route;
+import dev.tidewater.node.http.Route.Access;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/// The HTTP API's endpoints. Arguments are parsed here, on the caller's thread, so that bad ones never reach the loop.
+final class Endpoints {
+    private final Cluster cluster;
+    private final CoordinatorLoop loop;
+
+    Endpoints(Cluster cluster, CoordinatorLoop loop) {
+        this.cluster = cluster;
+        this.loop = loop;
+    }
+
+    List<Route> routes() {
+        return List.of(
+                new Route("GET", "/healthz", Access.OPEN, Set.of(), _ -> Reply.text("ok\n")),
+                new Route("GET", "/readyz", Access.OPEN, Set.of(), _ -> readiness()),
+                new Route("GET", "/metrics", Access.LOCAL, Set.of(), _ -> metrics()),
+                get("/api/job", _ -> cluster.description()),
+                get("/api/status", _ -> loop.view(Coordinator::status)),
+                get("/api/latency", _ -> loop.view(Coordinator::latency)),
+                get("/api/owners", this::owners, "history"),
+                get("/api/moves", _ -> loop.view(Coordinator::moves)),
+                get("/api/key", this::key, "stage", "key", "keyBase64"),
+                get("/api/plans", _ -> loop.view(Coordinator::plans)),
+                get("/api/plan", onPlan((leader, id) -> CompletableFuture.completedFuture(leader.plan(id))), "id"),
+                post("/api/plan/apply", this::apply, "id", "startAtMs"),
+                post("/api/plan/pause", onPlan(Coordinator::pause), "id"),
+                post("/api/plan/resume", onPlan(Coordinator::resume), "id"),
+                post("/api/plan/cancel", onPlan(Coordinator::cancel), "id"),
+                post("/api/rebalance", this::rebalance, "dryRun", "save", "startAtMs"),
+                post("/api/move", this::move, "stage", "bins", "worker", "plannedMs", "dryRun", "save", "startAtMs"),
+                post("/api/drain", this::drain, "worker", "dryRun"),
+                post("/api/undrain", this::undrain, "worker"),
+                post("/api/autopilot", this::autopilot, "on"));
+    }
+
+    private Reply readiness() {
+        return loop.knowsLeader()
+                ? Reply.text("ok\n")
+                : Reply.failure(HTTP_UNAVAILABLE, "This coordinator has not yet read who leads.");
+    }
+
+    private Reply metrics() {
+        return Reply.text(Metrics.text(
+                loop.leads()
+                        ? loop.view(leader -> leader.isLeader() ? Optional.of(leader.status()) : Optional.empty())
+                        : Optional.empty()));
+    }
+
+    private List<History.Span> owners(Request request) {
+        boolean all = flag(request, "history");
+        return Histories.tenures(cluster.kafka(), cluster.layout()).stream()
+                .filter(span -> all || span.ending() == null)
+                .toList();
+    }
+
+    private Object key(Request request) {
+        int stage = stage(request);
+        byte[] key = request.find("keyBase64", Base64.getDecoder()::decode)
+                .orElseGet(() -> request.need("key", text -> text.getBytes(UTF_8)));
+        return loop.command(leader -> leader.lookup(stage, key));
+    }
+
+    private Object rebalance(Request request) {
+        Start start = start(request);
+        return loop.command(leader -> leader.rebalance(start));
+    }
+
+    private Object move(Request request) {
+        int stage = stage(request);
+        BinSet bins = request.need("bins", Values::bins);
+        String worker = request.need("worker", Values::name);
+        long plannedMs = time(request, "plannedMs");
+        Start start = start(request);
+        return loop.command(leader -> leader.move(stage, bins, worker, plannedMs, start));
+    }
+
+    private Object drain(Request request) {
+        String worker = request.need("worker", Values::name);
+        return flag(request, "dryRun")
+                ? loop.view(leader -> leader.previewDrain(worker))
+                : loop.command(leader -> leader.drain(worker));
+    }
+
+    private Object undrain(Request request) {
+        String worker = request.need("worker", Values::name);
+        return loop.command(leader -> leader.undrain(worker));
+    }
+
+    private Object autopilot(Request request) {
+        boolean on = request.need("on", Values::flag);
+        return loop.command(leader -> leader.autopilot(on));
+    }
+
+    private Object apply(Request request) {
+        long startAtMs = time(request, "startAtMs");
+        return onPlan((leader, id) -> leader.apply(id, startAtMs)).apply(request);
+    }
+
+    private <T> Function<Request, Object> onPlan(BiFunction<Coordinator, Long, CompletableFuture<T>> command) {
+        return request -> {
+            long id = request.need("id", Values::count);
+            return loop.command(leader -> command.apply(leader, id));
+        };
+    }
+
+    private int stage(Request request) {
+        return request.find("stage", Values.between(0, cluster.layout().stages().size() - 1))
+                .orElse(0);
+    }
+
+    private static Start start(Request request) {
+        long atMs = time(request, "startAtMs");
+        if (flag(request, "dryRun")) {
+            return Start.DRY_RUN;
+        }
+        if (flag(request, "save") && atMs != 0) {
+            throw new UserError("A saved plan gets its start time when it is applied.");
+        }
+        return flag(request, "save") ? Start.SAVE : Start.at(atMs);
+    }
+
+    private static boolean flag(Request request, String name) {
+        return request.find(name, Values::flag).orElse(false);
+    }
+
+    private static long time(Request request, String name) {
+        return request.find(name, Values::count).orElse(0L);
+    }
+
+    private static Route get(String path, Function<Request, Object> answer, String... arguments) {
+        return new Route("GET", path, Access.LEADER, Set.of(arguments), request -> reply(answer, request));
+    }
+
+    private static Route post(String path, Function<Request, Object> answer, String... arguments) {
+        return new Route("POST", path, Access.LEADER, Set.of(arguments), request -> reply(answer, request));
+    }
+
+    private static Reply reply(Function<Request, Object> answer, Request request) {
+        try {
+            return Reply.json(answer.apply(request));
+        } catch (RefusedException e) {
+            int status = switch (e.kind()) {
+                case NOT_LEADER -> HTTP_UNAVAILABLE;
+                case NOT_FOUND -> HTTP_NOT_FOUND;
+                case INVALID -> HTTP_BAD_REQUEST;
+            };
+            return Reply.failure(status, String.valueOf(e.getMessage()));
+        }
+    }
+}

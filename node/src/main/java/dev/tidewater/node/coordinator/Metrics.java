@@ -1,0 +1,78 @@
+package dev.tidewater.node.coordinator;
+
+import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/// The status in Prometheus's text format. A standby reports only that it is one, so nothing is counted twice.
+final class Metrics {
+    private final StringBuilder text = new StringBuilder();
+
+    private Metrics() {}
+
+    /// @param status empty on a standby
+    static String text(Optional<StatusView> status) {
+        Metrics metrics = new Metrics();
+        metrics.one("leader", "Whether this coordinator leads.", bit(status.isPresent()));
+        status.ifPresent(metrics::cluster);
+        return metrics.text.toString();
+    }
+
+    private void cluster(StatusView status) {
+        one("running", "Whether every bin has a living owner.", bit(status.running()));
+        one("term", "The leader's term.", status.term());
+        one("bins", "Bins of all stages.", status.bins());
+        one("bins_waiting", "Bins with no living owner.", status.binsWaiting());
+        one("moves_pending", "Steps that have neither completed nor rolled back.", status.movesPending());
+        one("handoffs_total", "Steps that have completed.", status.handoffs());
+        one("handoffs_fell_back_total", "Steps that did not cut at the agreed time.", status.handoffsFellBack());
+        one("autopilot", "Whether autopilot is on.", bit(status.autopilot()));
+        one("problems", "Problems that the status lists.", status.problems().size());
+        heading("exchange_frontier_seconds", "How far a later stage's time has got, since the epoch.");
+        status.exchanges()
+                .forEach(each -> sample("exchange_frontier_seconds", "topic", each.topic(), each.frontierMs() / 1e3));
+
+        List<WorkerView> all = status.workers();
+        each(all, "alive", "Whether it is heard.", worker -> bit(worker.alive()));
+        each(all, "draining", "Whether it is drained.", worker -> bit(worker.draining()));
+        each(all, "bins", "Bins that it owns.", WorkerView::bins);
+        each(all, "followed_bins", "Bins that it follows.", WorkerView::followedBins);
+        each(all, "state_bytes", "State of its bins.", WorkerView::stateBytes);
+        each(all, "events_per_second", "Events that it handles.", WorkerView::eventsPerSecond);
+        each(all, "busy_ratio", "Share of the time that its threads work.", WorkerView::busy);
+        each(
+                all,
+                "latency_p50_seconds",
+                "Median from log time to acknowledged output.",
+                worker -> worker.p50Us() / 1e6);
+        each(all, "latency_p99_seconds", "The same at the 99th percentile.", worker -> worker.p99Us() / 1e6);
+        each(all, "lag_seconds", "How far its slowest bin is behind.", worker -> worker.lagMs() / 1e3);
+        each(all, "copy_limit_bytes_per_second", "How fast pacing lets it copy.", WorkerView::copyBytesPerSecond);
+    }
+
+    private void one(String name, String help, Number value) {
+        heading(name, help);
+        text.append("tidewater_%s %s\n".formatted(name, value));
+    }
+
+    private void each(List<WorkerView> workers, String name, String help, Function<WorkerView, Number> value) {
+        heading("worker_" + name, help);
+        workers.forEach(worker -> sample("worker_" + name, "worker", worker.name(), value.apply(worker)));
+    }
+
+    private void heading(String name, String help) {
+        text.append("# HELP tidewater_%s %s\n".formatted(name, help));
+        text.append("# TYPE tidewater_%s %s\n".formatted(name, name.endsWith("_total") ? "counter" : "gauge"));
+    }
+
+    private void sample(String name, String label, String labelText, Number value) {
+        String escaped = labelText.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n");
+        text.append("tidewater_%s{%s=\"%s\"} %s\n".formatted(name, label, escaped, value));
+    }
+
+    private static int bit(boolean set) {
+        return set ? 1 : 0;
+    }
+}

@@ -1,0 +1,164 @@
+package dev.tidewater.node.http;
+
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.config.Tls;
+import dev.tidewater.node.config.Token;
+import dev.tidewater.node.config.UserError;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/// Calls the API, whichever coordinator leads. It first asks all of them at once for a way to the leader, so that a
+/// paused one delays nothing and a command is sent only once.
+public final class ApiClient {
+    /// Answers 200 from the leader, and so through any standby that can reach it.
+    static final String LEADER_PATH = "/api/leader";
+    /// Marks a call from a standby, which the receiver does not pass on again.
+    static final String FORWARDED = "Tidewater-Forwarded";
+
+    private static final Duration PROBE_TIME = Duration.ofSeconds(3);
+    private static final Duration CALL_TIME = Duration.ofMinutes(2);
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final Duration RETRY = Duration.ofMillis(200);
+
+    private record Probe(URI address, int status, String outcome) {}
+
+    private interface Attempt<T> {
+        T run() throws InterruptedException;
+    }
+
+    private final HttpClient http;
+    private final List<URI> addresses;
+    private final Token token;
+    private final boolean forwards;
+
+    public ApiClient(Config config, Token token) {
+        this(config, token, false);
+    }
+
+    ApiClient(Config config, Token token, boolean forwards) {
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(PROBE_TIME);
+        Tls.client(config).ifPresent(tls -> builder.sslContext(tls.context()));
+        this.addresses = config.get(Setting.API);
+        if (Tls.isOn(config)
+                && addresses.stream().anyMatch(address -> address.getScheme().equals("http"))) {
+            throw new UserError("TLS is on, so every address in 'api' must start with https://.");
+        }
+        this.http = builder.build();
+        this.token = token;
+        this.forwards = forwards;
+    }
+
+    /// Waits some seconds for a leader if there is none. A call that only reads is repeated if the leader changes.
+    ///
+    /// @throws UserError with the coordinator's reason if it refuses, and [Unavailable] if none answers
+    public Reply call(Request request) {
+        try {
+            return request.method().equals("GET")
+                    ? patiently(() -> answered(send(findLeader(), request)))
+                    : answered(send(patiently(this::findLeader), request));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new UserError("Interrupted while calling " + request.path(), e);
+        }
+    }
+
+    public <T> T call(Request request, Class<T> answer) {
+        return call(request).as(answer);
+    }
+
+    /// Passes on a call and its answer as they are.
+    Reply forward(Request request) throws InterruptedException {
+        return send(findLeader(), request);
+    }
+
+    private static Reply answered(Reply reply) {
+        if (reply.status() == HTTP_OK) {
+            return reply;
+        }
+        String error = reply.as(Reply.Failure.class).error();
+        throw reply.status() == HTTP_UNAVAILABLE ? new Unavailable(error) : new UserError(error);
+    }
+
+    private static <T> T patiently(Attempt<T> attempt) throws InterruptedException {
+        long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
+        while (true) {
+            try {
+                return attempt.run();
+            } catch (Unavailable e) {
+                if (System.nanoTime() - deadlineNs > 0) {
+                    throw e;
+                }
+                Thread.sleep(RETRY);
+            }
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Each outcome goes to the queue.
+    private URI findLeader() throws InterruptedException {
+        BlockingQueue<Probe> probes = new LinkedBlockingQueue<>();
+        for (URI address : addresses) {
+            http.sendAsync(build(address, Request.get(LEADER_PATH), PROBE_TIME), HttpResponse.BodyHandlers.discarding())
+                    .whenComplete((response, failure) -> probes.add(
+                            response == null
+                                    ? new Probe(address, 0, describe(failure))
+                                    : new Probe(address, response.statusCode(), "knows no leader")));
+        }
+        StringJoiner outcomes = new StringJoiner("; ");
+        for (int answered = 0; answered < addresses.size(); answered++) {
+            Probe probe = probes.take();
+            if (probe.status == HTTP_OK) {
+                return probe.address;
+            }
+            if (probe.status == HTTP_UNAUTHORIZED) {
+                throw new UserError(probe.address + " refused the token. Use the cluster's own token file.");
+            }
+            outcomes.add(probe.address + " " + probe.outcome);
+        }
+        throw new Unavailable("No leading coordinator answers: " + outcomes
+                + ". Check that the coordinators and Kafka are running; `tidewater up` starts a local cluster again.");
+    }
+
+    private static String describe(Throwable failure) {
+        Throwable cause = failure.getCause() == null ? failure : failure.getCause();
+        return cause instanceof ConnectException ? "accepts no connection" : "failed with " + cause;
+    }
+
+    private Reply send(URI address, Request request) throws InterruptedException {
+        try {
+            HttpResponse<String> response =
+                    http.send(build(address, request, CALL_TIME), HttpResponse.BodyHandlers.ofString());
+            return new Reply(
+                    response.statusCode(),
+                    response.headers().firstValue("Content-Type").orElse(Reply.JSON),
+                    response.body());
+        } catch (IOException e) {
+            throw new Unavailable(
+                    "%s gave no answer (%s). See `tidewater status` for whether the call took effect."
+                            .formatted(address, e),
+                    e);
+        }
+    }
+
+    private HttpRequest build(URI address, Request request, Duration timeout) {
+        HttpRequest.Builder builder = HttpRequest.newBuilder(request.at(address))
+                .method(request.method(), HttpRequest.BodyPublishers.noBody())
+                .header("Authorization", "Bearer " + token.reveal())
+                .timeout(timeout);
+        return (forwards ? builder.header(FORWARDED, "1") : builder).build();
+    }
+}

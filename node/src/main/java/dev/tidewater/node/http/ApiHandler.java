@@ -1,0 +1,124 @@
+package dev.tidewater.node.http;
+
+import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.Token;
+import dev.tidewater.node.config.UserError;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Checks a call's token and arguments, then answers it or passes it to the leader.
+public final class ApiHandler implements HttpHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(ApiHandler.class);
+    private static final String BEARER = "Bearer ";
+
+    private final List<Route> routes;
+    private final Token token;
+    private final BooleanSupplier leads;
+    private final ApiClient peers;
+
+    public ApiHandler(String name, Config config, Token token, BooleanSupplier leads, List<Route> routes) {
+        this.routes = new ArrayList<>(routes);
+        this.routes.add(new Route(
+                "GET", ApiClient.LEADER_PATH, Route.Access.LEADER, Set.of(), _ -> Reply.json(Map.of("leader", name))));
+        this.token = token;
+        this.leads = leads;
+        this.peers = new ApiClient(config, token, true);
+    }
+
+    @Override
+    public void handle(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            Reply reply = answer(exchange);
+            Headers headers = exchange.getResponseHeaders();
+            headers.set("Content-Type", reply.contentType());
+            headers.set("X-Content-Type-Options", "nosniff");
+            headers.set("Cache-Control", "no-store");
+            if (reply.status() == HTTP_UNAUTHORIZED) {
+                headers.set("WWW-Authenticate", "Bearer");
+            }
+            byte[] body = exchange.getRequestMethod().equals("HEAD")
+                    ? new byte[0]
+                    : reply.body().getBytes(UTF_8);
+            exchange.sendResponseHeaders(reply.status(), body.length == 0 ? -1 : body.length);
+            exchange.getResponseBody().write(body);
+        }
+    }
+
+    private Reply answer(HttpExchange exchange) {
+        try {
+            return route(exchange);
+        } catch (Unavailable e) {
+            return Reply.failure(HTTP_UNAVAILABLE, String.valueOf(e.getMessage()));
+        } catch (UserError | IllegalArgumentException e) {
+            return Reply.failure(HTTP_BAD_REQUEST, String.valueOf(e.getMessage()));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return Reply.failure(HTTP_UNAVAILABLE, "The coordinator is stopping.");
+        } catch (IOException | RuntimeException e) {
+            LOG.error("An API call failed", e);
+            return Reply.failure(HTTP_INTERNAL_ERROR, e + ". The coordinator's log has more.");
+        }
+    }
+
+    private Reply route(HttpExchange exchange) throws InterruptedException, IOException {
+        String path = exchange.getRequestURI().getPath();
+        List<Route> here =
+                routes.stream().filter(route -> route.path().equals(path)).toList();
+        Route route = here.stream()
+                .filter(each -> each.method().equals(exchange.getRequestMethod()))
+                .findFirst()
+                .orElse(null);
+        if ((route == null || route.access() != Route.Access.OPEN) && !showsToken(exchange.getRequestHeaders())) {
+            return Reply.failure(HTTP_UNAUTHORIZED, "Send the cluster's token as 'Authorization: Bearer TOKEN'.");
+        }
+        if (route == null) {
+            return here.isEmpty()
+                    ? Reply.failure(HTTP_NOT_FOUND, "There is no such endpoint. See docs/http-api.md.")
+                    : Reply.failure(HTTP_BAD_METHOD, "Use " + here.getFirst().method() + ".");
+        }
+        Request request = Request.parse(route.method(), exchange.getRequestURI());
+        if (!route.arguments().containsAll(request.query().keySet())) {
+            throw new UserError(path + " takes only these arguments: " + new TreeSet<>(route.arguments()));
+        }
+        if (hasArgumentsInBody(exchange)) {
+            throw new UserError("Put the arguments in the query, not in the body.");
+        }
+        if (route.access() != Route.Access.LEADER || leads.getAsBoolean()) {
+            return route.handler().apply(request);
+        }
+        if (exchange.getRequestHeaders().containsKey(ApiClient.FORWARDED)) {
+            throw new Unavailable("This coordinator does not lead. Try again.");
+        }
+        return peers.forward(request);
+    }
+
+    private static boolean hasArgumentsInBody(HttpExchange exchange) throws IOException {
+        String start = new String(exchange.getRequestBody().readNBytes(16), UTF_8).strip();
+        return !start.isEmpty() && !start.equals("{}");
+    }
+
+    private boolean showsToken(Headers headers) {
+        String header = headers.getFirst("Authorization");
+        return header != null
+                && header.regionMatches(true, 0, BEARER, 0, BEARER.length())
+                && token.matches(header.substring(BEARER.length()).strip());
+    }
+}

@@ -1,0 +1,115 @@
+package dev.tidewater.node.job;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.config.UserError;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceConfigurationError;
+import java.util.ServiceLoader;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+
+/// A loaded job.
+///
+/// @param fingerprint the same for two jars exactly if they hold the same files, whenever they were built
+public record JobCode(Job job, String fingerprint) {
+    /// The fingerprint of a job that comes with Tidewater.
+    public static final String BUILT_IN = "built-in";
+
+    public static JobCode load(Config config) {
+        String job = config.get(Setting.JOB);
+        return isJar(job) ? fromJar(config.resolve(job)) : builtIn(job);
+    }
+
+    public static boolean isJar(String job) {
+        return job.endsWith(".jar");
+    }
+
+    /// Equal for two loads of the same code.
+    public String identity() {
+        return job.name() + " (" + fingerprint + ")";
+    }
+
+    public Graph graph(Map<String, String> params) {
+        try {
+            return Flow.graphOf(job, params);
+        } catch (IllegalArgumentException e) {
+            throw new UserError("The job '%s' cannot be set up: %s".formatted(job.name(), e.getMessage()), e);
+        }
+    }
+
+    private static JobCode builtIn(String name) {
+        List<Job> jobs = ServiceLoader.load(Job.class).stream()
+                .map(ServiceLoader.Provider::get)
+                .toList();
+        return jobs.stream()
+                .filter(job -> job.name().equals(name))
+                .findFirst()
+                .map(job -> new JobCode(job, BUILT_IN))
+                .orElseThrow(() -> new UserError("There is no job '%s'. Name a .jar file, or one of %s."
+                        .formatted(name, jobs.stream().map(Job::name).toList())));
+    }
+
+    private static JobCode fromJar(Path jar) {
+        try {
+            String fingerprint = fingerprint(jar);
+            ClassLoader loader = new URLClassLoader(new URL[] {jar.toUri().toURL()}, Job.class.getClassLoader());
+            List<Job> jobs = ServiceLoader.load(Job.class, loader).stream()
+                    .filter(provider -> loader.equals(provider.type().getClassLoader()))
+                    .map(ServiceLoader.Provider::get)
+                    .toList();
+            if (jobs.size() != 1) {
+                throw new UserError("%s has %d jobs of its own. Name exactly one class in its META-INF/services/%s."
+                        .formatted(jar, jobs.size(), Job.class.getName()));
+            }
+            return new JobCode(jobs.getFirst(), fingerprint);
+        } catch (IOException | ServiceConfigurationError | LinkageError e) {
+            throw new UserError("Cannot load a job from %s: %s".formatted(jar, e), e);
+        }
+    }
+
+    /// Leaves out what build tools write about the build itself.
+    private static String fingerprint(Path jar) throws IOException {
+        MessageDigest digest = sha256();
+        try (ZipFile zip = new ZipFile(jar.toFile())) {
+            for (ZipEntry entry :
+                    zip.stream().sorted(Comparator.comparing(ZipEntry::getName)).toList()) {
+                String name = entry.getName();
+                if (!entry.isDirectory()
+                        && !name.equals("META-INF/MANIFEST.MF")
+                        && !name.startsWith("META-INF/maven/")) {
+                    digest.update((name + "\0" + entry.getSize() + "\0").getBytes(UTF_8));
+                    try (InputStream in = new DigestInputStream(zip.getInputStream(entry), digest)) {
+                        in.transferTo(OutputStream.nullOutputStream());
+                    }
+                }
+            }
+        }
+        return "sha256:" + HexFormat.of().formatHex(digest.digest());
+    }
+
+    private static MessageDigest sha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError(e);
+        }
+    }
+}

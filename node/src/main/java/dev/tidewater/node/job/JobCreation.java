@@ -1,0 +1,135 @@
+package dev.tidewater.node.job;
+
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.Node;
+import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.kafka.Durability;
+import dev.tidewater.kafka.FenceSelfTest;
+import dev.tidewater.kafka.Fencing;
+import dev.tidewater.kafka.KafkaConfig;
+import dev.tidewater.kafka.Topics;
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.config.Token;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.node.config.Values;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/// Creates a job in Kafka. The record comes last, so a creation that was cut short is simply run again.
+public final class JobCreation {
+    private static final int LANES_PER_EXCHANGE_LANE = 8;
+    private static final int MOST_EXCHANGE_LANES = 32;
+    private static final int BINS_PER_EXCHANGE_BIN = 16;
+
+    private JobCreation() {}
+
+    /// Refuses settings from which no job can be made, without Kafka.
+    public static void check(Config config) {
+        JobCode.load(config).graph(config.under(Setting.PARAM_PREFIX));
+        spec(config, Map.of());
+        config.store();
+    }
+
+    /// Creates the job unless it exists. Either way it checks the settings and the topics, and tests the fence.
+    public static JobRecord ensure(Config config, Consumer<String> progress) {
+        JobCode code = JobCode.load(config);
+        String name = code.job().name();
+        JobRecord job;
+        try (Topics topics = Topics.open(config.kafka())) {
+            progress.accept("Waiting for Kafka at " + config.text(Setting.KAFKA));
+            topics.awaitBrokers(
+                    config.find(Setting.BROKER_QUORUM).map(List::size).orElse(1));
+            Optional<JobRecord> existing = JobRecord.read(topics, name);
+            if (existing.isEmpty()) {
+                job = draft(config, code, topics, progress).propose(topics);
+                job.layout(code, config);
+                StoreClaim.claim(job.store(config), job.id());
+                return job;
+            }
+            job = existing.get();
+        }
+        Layout layout = job.layout(code, config);
+        progress.accept("Checking the topics and the fence");
+        KafkaConfig kafka = job.bind(config.kafka());
+        try (Topics topics = Topics.open(kafka)) {
+            topics.check(layout, job.durability());
+        } catch (LogGapException e) {
+            throw new UserError(
+                    "The job cannot go on, because " + e.getMessage() + ". Run it anew under another name.", e);
+        }
+        FenceSelfTest.run(kafka, name);
+        StoreClaim.claim(job.store(config), job.id());
+        return job;
+    }
+
+    private static JobRecord draft(Config config, JobCode code, Topics topics, Consumer<String> progress) {
+        Map<String, String> params = config.under(Setting.PARAM_PREFIX);
+        Graph graph = code.graph(params);
+        String store = config.store();
+        Layout layout = new Layout(graph, spec(config, bridgedStarts(graph, topics)));
+        String ledger = layout.clusterLedger().topic();
+        if (topics.exists(ledger) && topics.endOffsets(ledger).stream().anyMatch(end -> end > 0)) {
+            throw new UserError(
+                    ("The topic %s is in use, but the record in %s.job is missing. Try again; if that topic was"
+                                    + " deleted, delete the job's other topics too, or use another name.")
+                            .formatted(ledger, graph.name()));
+        }
+        StoreClaim.checkFree(store);
+        progress.accept("Testing the fence");
+        Optional<Fencing> asked = config.find(Setting.FENCING);
+        asked.ifPresent(way -> FenceSelfTest.run(config.kafka().withFencing(way), graph.name()));
+        Fencing fencing = asked.orElseGet(() -> FenceSelfTest.choose(config.kafka(), graph.name()));
+        Durability durability = config.find(Setting.DURABILITY).orElseGet(topics::defaultDurability);
+        progress.accept(
+                "Creating the topics of %s: %s, %s".formatted(graph.name(), layout.spec(), Values.word(durability)));
+        return new JobRecord(
+                JobRecord.VERSION,
+                UUID.randomUUID().toString(),
+                graph.name(),
+                code.fingerprint(),
+                params,
+                layout.spec(),
+                durability,
+                fencing,
+                topics.create(layout, durability),
+                store);
+    }
+
+    private static Map<String, List<Long>> bridgedStarts(Graph graph, Topics topics) {
+        Map<String, List<Long>> starts = new TreeMap<>();
+        for (Node node : graph.nodes()) {
+            if (node instanceof Node.Source source && source.bridgedTopic() != null) {
+                try {
+                    starts.put(source.bridgedTopic(), topics.startOffsets(source.bridgedTopic()));
+                } catch (LogGapException e) {
+                    throw new UserError(
+                            "The job reads an existing topic, but " + e.getMessage() + ". Create it first.", e);
+                }
+            }
+        }
+        return starts;
+    }
+
+    /// Every writer sends to every exchange lane, and Kafka's cost follows requests, so those lanes are few.
+    private static JobSpec spec(Config config, Map<String, List<Long>> starts) {
+        int lanes = config.get(Setting.LANES);
+        int bins = config.get(Setting.BINS);
+        int exchangeLanes = config.find(Setting.EXCHANGE_LANES)
+                .orElse(Math.clamp(lanes / LANES_PER_EXCHANGE_LANE, 1, MOST_EXCHANGE_LANES));
+        int exchangeBins =
+                config.find(Setting.EXCHANGE_BINS).orElse(Math.max(exchangeLanes, bins / BINS_PER_EXCHANGE_BIN));
+        try {
+            return new JobSpec(
+                    lanes, bins, exchangeLanes, exchangeBins, Token.random().reveal(), starts);
+        } catch (IllegalArgumentException e) {
+            throw new UserError(String.valueOf(e.getMessage()), e);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package dev.tidewater.node.job;
+
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.Json;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.kafka.Durability;
+import dev.tidewater.kafka.Fencing;
+import dev.tidewater.kafka.KafkaConfig;
+import dev.tidewater.kafka.TopicIdentity;
+import dev.tidewater.kafka.Topics;
+import dev.tidewater.kafka.WriteOnceRecord;
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.node.config.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+
+/// All that is settled when a job is created: the first record of the topic `NAME.job`. Replay gives the same output
+/// only with the same code and parameters, so a node that differs from the record does not start.
+///
+/// @param id tells this job from any other of the same name
+/// @param fingerprint see [JobCode]
+public record JobRecord(
+        int version,
+        String id,
+        String name,
+        String fingerprint,
+        Map<String, String> params,
+        JobSpec spec,
+        Durability durability,
+        Fencing fencing,
+        Map<String, TopicIdentity> topics,
+        String store) {
+    static final int VERSION = 1;
+
+    private record Versioned(int version) {}
+
+    public static Optional<JobRecord> read(Topics topics, String name) {
+        return slot(topics, name).read().map(JobRecord::decode);
+    }
+
+    /// Returns the record that counts, which is this one unless another came first.
+    JobRecord propose(Topics kafka) {
+        return decode(slot(kafka, name).propose(Json.write(this)));
+    }
+
+    private static WriteOnceRecord slot(Topics topics, String name) {
+        return new WriteOnceRecord(topics, name + ".job");
+    }
+
+    static JobRecord decode(byte[] json) {
+        int version = Json.read(json, Versioned.class).version();
+        if (version != VERSION) {
+            throw new UserError("The job's record has format %d, and this Tidewater reads only %d. Use a newer one."
+                    .formatted(version, VERSION));
+        }
+        return Json.read(json, JobRecord.class);
+    }
+
+    /// The connection, with the job's way of fencing and its topics.
+    public KafkaConfig bind(KafkaConfig connection) {
+        return connection.withFencing(fencing).withTopics(topics);
+    }
+
+    /// The URL by which a node with these settings reaches the store.
+    public String store(Config config) {
+        return config.find(Setting.STORE_ROUTE).map(config::locate).orElse(store);
+    }
+
+    /// The job's stages, once the code and the settings are found to agree with the record.
+    public Layout layout(JobCode code, Config config) {
+        List<String> differences = differences(code, config);
+        if (!differences.isEmpty()) {
+            throw new UserError(
+                    ("The job '%s' was created otherwise: %s. Its state and output rest on how it was created,"
+                                    + " so go back to that, or run the change as a new job under another name.")
+                            .formatted(name, String.join("; ", differences)));
+        }
+        return new Layout(code.graph(params), spec);
+    }
+
+    private List<String> differences(JobCode code, Config config) {
+        List<String> found = new ArrayList<>();
+        if (!code.fingerprint().equals(fingerprint)) {
+            found.add("its code was %s, and is now %s".formatted(fingerprint, code.fingerprint()));
+        }
+        config.under(Setting.PARAM_PREFIX).forEach((param, value) -> {
+            if (!value.equals(params.get(param))) {
+                found.add("its parameter %s was %s, and is now %s"
+                        .formatted(param, params.getOrDefault(param, "not given"), value));
+            }
+        });
+        BiConsumer<Setting<?>, Object> compare = (setting, recorded) -> config.find(setting)
+                .filter(given -> !given.equals(recorded))
+                .ifPresent(_ -> found.add("%s was %s, and is now %s"
+                        .formatted(
+                                setting.name(),
+                                recorded instanceof Enum<?> constant ? Values.word(constant) : recorded,
+                                config.text(setting))));
+        compare.accept(Setting.LANES, spec.lanes());
+        compare.accept(Setting.BINS, spec.bins());
+        compare.accept(Setting.EXCHANGE_LANES, spec.exchangeLanes());
+        compare.accept(Setting.EXCHANGE_BINS, spec.exchangeBins());
+        compare.accept(Setting.DURABILITY, durability);
+        compare.accept(Setting.FENCING, fencing);
+        if (config.find(Setting.STORE).isPresent()
+                && config.find(Setting.STORE_ROUTE).isEmpty()
+                && !config.store().equals(store)) {
+            found.add("its store was %s, and is now %s (set store-route if that is the same store)"
+                    .formatted(store, config.store()));
+        }
+        return found;
+    }
+}

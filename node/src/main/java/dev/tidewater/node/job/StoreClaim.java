@@ -1,0 +1,49 @@
+package dev.tidewater.node.job;
+
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.state.CheckpointStore;
+import java.io.IOException;
+import java.util.List;
+
+/// An empty file in the store, named by the job's id. Two jobs in one store would collect each other's checkpoints.
+final class StoreClaim {
+    private static final String FOLDER = "job";
+    private static final String PROBE = "probe";
+
+    private StoreClaim() {}
+
+    /// Sees that the store can be written, and that no job has it, before its URL is recorded for good.
+    static void checkFree(String url) {
+        try (CheckpointStore store = CheckpointStore.open(url)) {
+            demandOnly(store, url, PROBE);
+            store.put(FOLDER, PROBE, _ -> {});
+            store.delete(FOLDER, PROBE);
+        } catch (IOException | IllegalArgumentException e) {
+            throw unusable(url, e);
+        }
+    }
+
+    static void claim(String url, String job) {
+        try (CheckpointStore store = CheckpointStore.open(url)) {
+            if (!demandOnly(store, url, job).contains(job)) {
+                store.put(FOLDER, job, _ -> {});
+            }
+        } catch (IOException e) {
+            throw unusable(url, e);
+        }
+    }
+
+    private static List<String> demandOnly(CheckpointStore store, String url, String job) throws IOException {
+        List<String> claims = store.list(FOLDER);
+        if (!List.of(job, PROBE).containsAll(claims)) {
+            throw new UserError(
+                    "The store " + url + " belongs to another job. Give each job a directory or prefix of its own.");
+        }
+        return claims;
+    }
+
+    private static UserError unusable(String url, Exception cause) {
+        return new UserError(
+                "Cannot use the store %s: %s. Check its address and permissions.".formatted(url, cause), cause);
+    }
+}

@@ -1,0 +1,125 @@
+package dev.tidewater.node.link;
+
+import dev.tidewater.core.message.CoordinatorMessage;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Json;
+import dev.tidewater.node.config.Token;
+import dev.tidewater.node.config.UserError;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// A coordinator's end of every writer's connection. One thread reads and parses for all of them.
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a connection to close.
+public final class LinkServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LinkServer.class);
+
+    private final EventLoopGroup thread = Frames.thread();
+    private final Map<Long, Channel> writers = new ConcurrentHashMap<>();
+    private final Token token;
+    private final String job;
+    private final Consumer<WorkerMessage> inbox;
+    private final Channel listener;
+
+    /// @param inbox is called on the link's thread, and must not block
+    public LinkServer(
+            InetSocketAddress address,
+            Optional<? extends SslContext> tls,
+            Token token,
+            String job,
+            Consumer<WorkerMessage> inbox) {
+        this.token = token;
+        this.job = job;
+        this.inbox = inbox;
+        ChannelFuture bound = new ServerBootstrap()
+                .group(thread)
+                .channel(NioServerSocketChannel.class)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
+                        new Connection().attachTo(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        listener = bound.channel();
+        if (!bound.isSuccess()) {
+            close();
+            throw new UserError(
+                    "Cannot listen on %s (%s). Change 'listen' or 'link-port'.".formatted(address, bound.cause()));
+        }
+    }
+
+    public int port() {
+        return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    /// Never blocks. The message is dropped if the writer is away or not reading.
+    public void send(long writer, CoordinatorMessage message) {
+        Frames.send(writers.get(writer), Frames.encode(message));
+    }
+
+    @Override
+    public void close() {
+        thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private final class Connection extends Frames {
+        private @Nullable Long writer;
+
+        @Override
+        boolean isTrusted() {
+            return writer != null;
+        }
+
+        @Override
+        void onFrame(Channel channel, byte[] json) {
+            if (writer != null) {
+                inbox.accept(Json.read(json, WorkerMessage.class));
+                return;
+            }
+            Hello hello = Json.read(json, Hello.class);
+            String fault = faultOf(hello);
+            if (fault != null) {
+                LOG.warn("Refused a link from {}: {}", channel.remoteAddress(), fault);
+                channel.close();
+                return;
+            }
+            writer = hello.writer();
+            writers.put(writer, channel);
+            Frames.send(channel, new byte[Integer.BYTES]);
+        }
+
+        private @Nullable String faultOf(Hello hello) {
+            if (!token.matches(hello.token())) {
+                return "its token is wrong";
+            }
+            if (hello.version() != Hello.VERSION) {
+                return "it speaks version " + hello.version() + ", not " + Hello.VERSION;
+            }
+            return job.equals(hello.job()) ? null : "it runs another job, or uses another Kafka cluster";
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            if (writer != null) {
+                writers.remove(writer, context.channel());
+            }
+        }
+    }
+}

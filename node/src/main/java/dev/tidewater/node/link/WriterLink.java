@@ -1,0 +1,147 @@
+package dev.tidewater.node.link;
+
+import dev.tidewater.core.message.CoordinatorMessage;
+import dev.tidewater.core.message.CoordinatorMessage.Directions;
+import dev.tidewater.core.message.Link;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Json;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// One writer's connection to each coordinator, made again whenever it breaks.
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a connection to close.
+public final class WriterLink implements Link, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(WriterLink.class);
+    private static final int INBOX_MESSAGES = 1024;
+    private static final long RETRY_MS = 100;
+    private static final long REFUSED_RETRY_MS = 500;
+
+    /// Who sent the newest directions of the highest term, and when.
+    private record Leader(Peer peer, long term, long heardNs) {}
+
+    private final Queue<CoordinatorMessage> inbox = new ArrayBlockingQueue<>(INBOX_MESSAGES);
+    private final LinkClient client;
+    private final Hello hello;
+    private final Runnable wakeup;
+    private final List<Peer> peers;
+    private volatile @Nullable Leader leader;
+    private volatile boolean closed;
+
+    WriterLink(LinkClient client, List<InetSocketAddress> coordinators, Hello hello, Runnable wakeup) {
+        this.client = client;
+        this.hello = hello;
+        this.wakeup = wakeup;
+        this.peers = coordinators.stream().map(Peer::new).toList();
+        peers.forEach(peer -> client.later(0, peer::connect));
+    }
+
+    @Override
+    public void sendToAll(WorkerMessage message) {
+        byte[] frame = Frames.encode(message);
+        peers.forEach(peer -> Frames.send(peer.open, frame));
+    }
+
+    @Override
+    public void sendToLeader(WorkerMessage message) {
+        Leader known = leader;
+        if (known != null) {
+            Frames.send(known.peer.open, Frames.encode(message));
+        }
+    }
+
+    @Override
+    public @Nullable CoordinatorMessage poll() {
+        return inbox.poll();
+    }
+
+    /// Whether a leader is connected, and has sent directions within `period`.
+    public boolean hearsLeader(Duration period) {
+        Leader known = leader;
+        return known != null && known.peer.open != null && System.nanoTime() - known.heardNs < period.toNanos();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        for (Peer peer : peers) {
+            Channel channel = peer.open;
+            if (channel != null) {
+                channel.close();
+            }
+        }
+    }
+
+    private final class Peer {
+        private final InetSocketAddress address;
+        private volatile @Nullable Channel open;
+
+        Peer(InetSocketAddress address) {
+            this.address = address;
+        }
+
+        void connect() {
+            if (!closed) {
+                client.connect(address, new Connection()).addListener(attempt -> {
+                    if (!attempt.isSuccess()) {
+                        retry(RETRY_MS);
+                    }
+                });
+            }
+        }
+
+        /// The delay varies, so that a thousand writers do not all return in the same millisecond.
+        private void retry(long delayMs) {
+            client.later(ThreadLocalRandom.current().nextLong(delayMs, 2 * delayMs), this::connect);
+        }
+
+        private final class Connection extends Frames {
+            @Override
+            boolean isTrusted() {
+                return true;
+            }
+
+            @Override
+            public void channelActive(ChannelHandlerContext context) {
+                Frames.send(context.channel(), Frames.encode(hello));
+                open = context.channel();
+                if (closed) {
+                    context.close();
+                }
+            }
+
+            @Override
+            void onFrame(Channel channel, byte[] json) {
+                CoordinatorMessage message = Json.read(json, CoordinatorMessage.class);
+                Leader known = leader;
+                if (message instanceof Directions directions && (known == null || directions.term() >= known.term)) {
+                    leader = new Leader(Peer.this, directions.term(), System.nanoTime());
+                }
+                // The newest directions replace the older ones, so those are the ones to lose.
+                while (!inbox.offer(message)) {
+                    inbox.poll();
+                }
+                wakeup.run();
+            }
+
+            @Override
+            public void channelInactive(ChannelHandlerContext context) {
+                open = null;
+                if (!wasAnswered() && !closed) {
+                    LOG.warn(
+                            "The coordinator at {} did not accept the link. Compare the token, job and TLS settings with its own.",
+                            address);
+                }
+                retry(wasAnswered() ? RETRY_MS : REFUSED_RETRY_MS);
+            }
+        }
+    }
+}

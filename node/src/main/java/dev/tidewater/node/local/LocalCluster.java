@@ -1,0 +1,147 @@
+package dev.tidewater.node.local;
+
+import static dev.tidewater.node.config.ConfigFile.ALL;
+
+import dev.tidewater.node.Cluster;
+import dev.tidewater.node.Role;
+import dev.tidewater.node.Waits;
+import dev.tidewater.node.config.ConfigFile;
+import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.config.UserError;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/// Controls a cluster whose nodes are processes on this machine. Commands, tools and tests all go through it.
+public final class LocalCluster {
+    private static final Duration POLL = Duration.ofMillis(50);
+    private static final Duration JOIN_TIME = Duration.ofSeconds(20);
+
+    private final Directory directory;
+    private final Processes processes;
+    private final Consumer<String> progress;
+
+    private LocalCluster(Path dir, boolean detached, Consumer<String> progress) {
+        this.directory = new Directory(dir);
+        this.processes = new Processes(directory, detached, progress);
+        this.progress = progress;
+    }
+
+    /// A cluster whose nodes outlive this process.
+    public static LocalCluster at(Path dir, Consumer<String> progress) {
+        return new LocalCluster(dir, true, progress);
+    }
+
+    /// A cluster whose nodes end with this process, even if it is killed. Call [#destroy] when done.
+    public static LocalCluster attached(Path dir, Consumer<String> progress) {
+        return new LocalCluster(dir, false, progress);
+    }
+
+    public Path dir() {
+        return directory.root();
+    }
+
+    public Cluster cluster() {
+        return new Cluster(directory.readConfig().config(ALL));
+    }
+
+    /// Creates or resumes the cluster, and returns once every bin has an owner.
+    public synchronized Cluster up(Blueprint wanted) {
+        directory.locked(() -> new Startup(directory, processes, progress).run(wanted));
+        return cluster();
+    }
+
+    /// Stops every node without moving any bin.
+    public synchronized void down() {
+        if (nodes().isEmpty()) {
+            directory.readConfig();
+        }
+        directory.locked(
+                () -> processes.stop(nodes().stream().map(Directory.Node::name).toList()));
+    }
+
+    /// Kills every node, and starts none again. The files stay. Any thread may call it at any time.
+    public void destroy() {
+        processes.close();
+        processes.killAll();
+    }
+
+    /// The nodes that have ever been started.
+    public List<Directory.Node> nodes() {
+        return directory.nodes();
+    }
+
+    public boolean isRunning(String node) {
+        return processes.isRunning(node);
+    }
+
+    /// Starts a node that is down, or a new worker, and gives it some time to join. It may be waiting for others.
+    public void start(String node) {
+        NodeProcess process = launch(node);
+        ConfigFile file = directory.readConfig();
+        boolean joined = Waits.until(JOIN_TIME, POLL, () -> processes.isReady(file, node) || !process.isAlive());
+        process.demandAlive();
+        progress.accept("%s is %s, as process %d."
+                .formatted(node, joined ? "running" : "waiting for other nodes", process.pid()));
+    }
+
+    /// The same, without the wait.
+    public void startInBackground(String node) {
+        launch(node);
+    }
+
+    private synchronized NodeProcess launch(String node) {
+        directory.readConfig();
+        directory.locked(() -> {
+            ConfigFile file = directory.readConfig();
+            Optional<Role> role = LocalConfig.roleOf(node);
+            if (role.isEmpty() || (!file.nodes().contains(node) && role.get() != Role.WORKER)) {
+                throw new UserError(
+                        "There is no node '%s'. Name one of %s, or a new worker-N.".formatted(node, file.nodes()));
+            }
+            if (!isRunning(node)) {
+                file = file.withSection(node);
+                file.write();
+                processes.start(file, node);
+            }
+        });
+        return process(node);
+    }
+
+    /// Sends SIGTERM, and waits until the node has ended.
+    public void stop(String node) {
+        Duration patience =
+                directory.readConfig().config(node).get(Setting.LEAVE_TIMEOUT).plusSeconds(10);
+        Processes.terminate(List.of(process(node)), patience);
+        progress.accept(node + " has stopped.");
+    }
+
+    /// Sends SIGKILL, and waits until the node has ended.
+    public void kill(String node) {
+        Processes.kill(List.of(process(node)));
+    }
+
+    public void pause(String node) {
+        process(node).signal("STOP");
+    }
+
+    public void resume(String node) {
+        process(node).signal("CONT");
+    }
+
+    /// Changes a setting for one node, or with [ConfigFile#ALL] for all, from its next start. Setting a node's
+    /// `coordinators`, `kafka.tidewater.routes` or `store-route` puts a proxy in its way.
+    public synchronized void configure(String node, Setting<?> setting, String value) {
+        directory.locked(
+                () -> directory.readConfig().with(node, setting.name(), value).write());
+    }
+
+    private NodeProcess process(String node) {
+        return processes
+                .find(node)
+                .orElseThrow(() -> new UserError(
+                        "There is no node '%s' in %s. See `tidewater node list`.".formatted(node, dir())));
+    }
+}

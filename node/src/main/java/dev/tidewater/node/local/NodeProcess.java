@@ -1,0 +1,119 @@
+package dev.tidewater.node.local;
+
+import dev.tidewater.node.Waits;
+import dev.tidewater.node.config.UserError;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/// A node's process. A pid is recycled once its process ends, so it counts only while its command line carries the
+/// node's folder: nothing else is ever signalled.
+final class NodeProcess {
+    private static final Duration POLL = Duration.ofMillis(20);
+    private static final Duration EXEC_TIME = Duration.ofSeconds(30);
+    private static final int LOG_TAIL_LINES = 6;
+
+    private final Path data;
+    private final long pid;
+
+    NodeProcess(Path data, long pid) {
+        this.data = data;
+        this.pid = pid;
+    }
+
+    /// @param detached in a session of its own, where it outlives the terminal
+    static NodeProcess start(Path data, List<String> java, boolean detached) {
+        List<String> command = new ArrayList<>(java);
+        command.add(1, marker(data));
+        if (detached) {
+            command.addFirst("setsid");
+        }
+        try {
+            Files.createDirectories(data);
+            Process process = new ProcessBuilder(command)
+                    .directory(data.toFile())
+                    .redirectInput(Path.of("/dev/null").toFile())
+                    .redirectErrorStream(true)
+                    .redirectOutput(ProcessBuilder.Redirect.appendTo(log(data).toFile()))
+                    .start();
+            NodeProcess started = new NodeProcess(data, process.pid());
+            Waits.until(EXEC_TIME, POLL, () -> !process.isAlive() || started.isJava());
+            return started;
+        } catch (IOException e) {
+            throw new UserError("Cannot start " + data.getFileName() + ": " + e.getMessage(), e);
+        }
+    }
+
+    static Path log(Path data) {
+        return data.resolveSibling("logs").resolve(data.getFileName() + ".log");
+    }
+
+    private static String marker(Path data) {
+        return "-Dtidewater.node=" + data;
+    }
+
+    long pid() {
+        return pid;
+    }
+
+    boolean isAlive() {
+        return handle().isPresent();
+    }
+
+    /// Whether `setsid` has given way to the JVM. The command line is empty for a moment as it does.
+    private boolean isJava() {
+        return handle().flatMap(handle -> handle.info().command())
+                .filter(path -> path.endsWith("java"))
+                .isPresent();
+    }
+
+    private Optional<ProcessHandle> handle() {
+        return ProcessHandle.of(pid)
+                .filter(handle -> handle.info().commandLine().orElse("").contains(marker(data) + " "));
+    }
+
+    /// Sends a signal such as `STOP`, if the process is there.
+    void signal(String name) {
+        if (isAlive()) {
+            try {
+                new ProcessBuilder("sh", "-c", "kill -s \"$0\" \"$1\"", name, Long.toString(pid))
+                        .start()
+                        .onExit()
+                        .join();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    void terminate() {
+        handle().ifPresent(ProcessHandle::destroy);
+    }
+
+    void kill() {
+        handle().ifPresent(ProcessHandle::destroyForcibly);
+    }
+
+    void demandAlive() {
+        if (!isAlive()) {
+            throw new UserError(
+                    "%s has stopped. The end of %s:\n%s".formatted(data.getFileName(), log(data), lastWords()));
+        }
+    }
+
+    /// The last lines that the node wrote, without stack frames.
+    private String lastWords() {
+        try (Stream<String> lines = Files.lines(log(data))) {
+            List<String> said = lines.filter(line -> !line.startsWith("\t")).toList();
+            return String.join("\n", said.subList(Math.max(0, said.size() - LOG_TAIL_LINES), said.size()));
+        } catch (IOException | UncheckedIOException e) {
+            return "(" + e + ")";
+        }
+    }
+}

@@ -1,0 +1,192 @@
+package dev.tidewater.node.local;
+
+import static dev.tidewater.node.config.ConfigFile.ALL;
+
+import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.node.Cluster;
+import dev.tidewater.node.Operator;
+import dev.tidewater.node.Role;
+import dev.tidewater.node.Waits;
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.ConfigFile;
+import dev.tidewater.node.config.PrivateFiles;
+import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.config.Token;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.node.http.Unavailable;
+import dev.tidewater.node.job.JobCode;
+import dev.tidewater.node.job.JobCreation;
+import dev.tidewater.node.worker.MemoryPlan;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+
+/// One run of `up`. If it fails or is interrupted, it stops the nodes that it started, and no others.
+final class Startup {
+    private static final Duration POLL = Duration.ofMillis(100);
+    private static final Duration LIMIT = Duration.ofMinutes(5);
+
+    private final Directory directory;
+    private final Processes processes;
+    private final Consumer<String> progress;
+    private final Map<String, NodeProcess> started = new ConcurrentHashMap<>();
+    /// Whether the directory holds nothing yet that anyone could miss.
+    private volatile boolean disposable;
+    private volatile String waitingFor = "Kafka";
+
+    Startup(Directory directory, Processes processes, Consumer<String> progress) {
+        this.directory = directory;
+        this.processes = processes;
+        this.progress = progress;
+    }
+
+    void run(Blueprint wanted) {
+        ConfigFile file = directory.holdsCluster() ? resume(wanted) : found(wanted);
+        Thread onInterrupt = new Thread(() -> {
+            processes.close();
+            undo();
+        });
+        Runtime.getRuntime().addShutdownHook(onInterrupt);
+        try {
+            start(file, Role.BROKER);
+            Config asked = file.config(ALL).with(wanted.settings());
+            watching(() -> JobCreation.ensure(asked, progress));
+            disposable = false;
+            start(file, Role.COORDINATOR);
+            start(file, Role.WORKER);
+            awaitOwners(file);
+        } catch (RuntimeException e) {
+            undo();
+            throw e;
+        } finally {
+            ShutdownHooks.remove(onInterrupt);
+        }
+    }
+
+    private ConfigFile resume(Blueprint wanted) {
+        ConfigFile file = LocalConfig.resumed(directory.readConfig(), wanted);
+        MemoryPlan.of(file.config(ALL));
+        file.write();
+        return file;
+    }
+
+    private ConfigFile found(Blueprint wanted) {
+        ConfigFile file = LocalConfig.fresh(directory, wanted);
+        Config config = file.config(ALL);
+        JobCreation.check(config);
+        MemoryPlan.of(config);
+        if (file.nodes().stream().map(directory::data).anyMatch(Files::exists)) {
+            throw new UserError("%s has a cluster's data but no %s. Restore that file, or use a new --dir."
+                    .formatted(directory.root(), directory.configFile().getFileName()));
+        }
+        if (!Ports.isFree(config.get(Setting.SHARED_API_PORT))) {
+            throw new UserError(
+                    "Port %d is in use. Choose another --base-port.".formatted(config.get(Setting.SHARED_API_PORT)));
+        }
+        if (JobCode.isJar(config.get(Setting.JOB))) {
+            keep(config.resolve(config.get(Setting.JOB)));
+            file = file.with(ALL, Setting.JOB.name(), Directory.JOB_JAR);
+        }
+        Path token = directory.root().resolve(Directory.TOKEN);
+        if (!Files.exists(token)) {
+            PrivateFiles.replace(token, Token.random().reveal() + "\n");
+        }
+        file.write();
+        disposable = true;
+        return file;
+    }
+
+    /// The cluster runs its own copy, so that the author's next build cannot change the code under it.
+    private void keep(Path jar) {
+        try {
+            Files.copy(jar, directory.root().resolve(Directory.JOB_JAR), StandardCopyOption.REPLACE_EXISTING);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void start(ConfigFile file, Role role) {
+        List<String> down = LocalConfig.nodes(file, role).stream()
+                .filter(node -> !processes.isRunning(node))
+                .toList();
+        if (!down.isEmpty()) {
+            progress.accept("Starting " + (down.size() == 1 ? down.getFirst() : down.size() + " " + role + "s"));
+        }
+        down.forEach(node -> started.put(node, processes.start(file, node)));
+    }
+
+    private void awaitOwners(ConfigFile file) {
+        Operator operator = new Cluster(file.config(ALL)).operator();
+        waitingFor = "a leading coordinator";
+        watching(() -> Waits.until(LIMIT.plus(LIMIT), POLL, () -> isRunning(operator, file)));
+    }
+
+    private boolean isRunning(Operator operator, ConfigFile file) {
+        List<String> workers = LocalConfig.nodes(file, Role.WORKER);
+        try {
+            StatusView status = operator.status();
+            List<String> alive = status.workers().stream()
+                    .filter(StatusView.WorkerView::alive)
+                    .map(StatusView.WorkerView::name)
+                    .toList();
+            waitingFor = "%d of %d workers, and for owners of %d bins %s"
+                    .formatted(
+                            workers.stream()
+                                    .filter(worker -> !alive.contains(worker))
+                                    .count(),
+                            workers.size(),
+                            status.binsWaiting(),
+                            status.problems());
+            return status.running()
+                    && alive.containsAll(workers)
+                    && started.keySet().stream().allMatch(node -> processes.isReady(file, node));
+        } catch (Unavailable e) {
+            return false;
+        }
+    }
+
+    /// Runs a step that waits on the nodes, and gives up on it as soon as one of them ends.
+    private void watching(Runnable step) {
+        ExecutorService thread =
+                Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
+        CompletableFuture<Void> done = CompletableFuture.runAsync(step, thread);
+        try {
+            if (!Waits.until(LIMIT, POLL, () -> done.isDone() || !allAlive())) {
+                throw new UserError("Gave up waiting for %s. The logs are in %s."
+                        .formatted(waitingFor, directory.root().resolve("logs")));
+            }
+            started.values().forEach(NodeProcess::demandAlive);
+            done.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        } finally {
+            thread.shutdownNow();
+        }
+    }
+
+    private boolean allAlive() {
+        return started.values().stream().allMatch(NodeProcess::isAlive);
+    }
+
+    private synchronized void undo() {
+        if (disposable) {
+            Processes.kill(started.values());
+            started.keySet().forEach(node -> Directory.delete(directory.data(node)));
+            Directory.delete(directory.listingFile());
+            Directory.delete(directory.configFile());
+        } else {
+            processes.stop(started.keySet());
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package dev.tidewater.node.worker;
+
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.worker.Worker;
+import dev.tidewater.core.worker.WorkerSettings;
+import dev.tidewater.kafka.KafkaConfig;
+import dev.tidewater.kafka.KafkaLog;
+import dev.tidewater.node.Retries;
+import dev.tidewater.node.SystemClock;
+import dev.tidewater.node.link.LinkClient;
+import dev.tidewater.node.link.WriterLink;
+import dev.tidewater.state.Backend;
+import dev.tidewater.state.StateHost;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// One of a worker's threads. It drives a writer until that retires, and then another with a fresh producer id.
+final class EventLoop implements Runnable {
+    private static final Logger LOG = LoggerFactory.getLogger(EventLoop.class);
+    private static final Duration LEADER_SILENCE = Duration.ofSeconds(4);
+    /// A writer that retires sooner is not replaced at once, so that a lasting fault cannot flood the ledger.
+    private static final Duration SHORT_LIFE = Duration.ofSeconds(1);
+
+    /// What all of a worker's threads use.
+    record Shared(
+            String name,
+            Layout layout,
+            WorkerSettings settings,
+            KafkaConfig kafka,
+            StateHost state,
+            LinkClient links) {}
+
+    private final Shared shared;
+    private final int thread;
+    private volatile @Nullable WriterLink link;
+    private volatile boolean leaving;
+    private volatile boolean vacated;
+
+    EventLoop(Shared shared, int thread) {
+        this.shared = shared;
+        this.thread = thread;
+    }
+
+    @Override
+    public void run() {
+        while (!leaving) {
+            long startNs = System.nanoTime();
+            runWriter();
+            if (System.nanoTime() - startNs < SHORT_LIFE.toNanos()) {
+                Retries.pause();
+            }
+        }
+        vacated = true;
+    }
+
+    private void runWriter() {
+        try (KafkaLog log = Retries.untilKafkaAnswers(() -> KafkaLog.open(shared.kafka))) {
+            Writer writer = new Writer(log.producerId(), shared.name, thread);
+            try (WriterLink opened = shared.links.open(writer.id(), log::wakeup);
+                    Backend state = shared.state.backend(writer.id(), log::wakeup);
+                    Worker worker =
+                            new Worker(writer, shared.layout, shared.settings, log, state, opened, new SystemClock())) {
+                LOG.info("Writer {} has started", writer);
+                link = opened;
+                drive(worker, log);
+                link = null;
+                LOG.warn("Writer {} has retired: {}", writer, worker.retired());
+            }
+        }
+    }
+
+    private void drive(Worker worker, KafkaLog log) {
+        while (worker.retired() == null) {
+            boolean worked = worker.doWork();
+            if (leaving) {
+                worker.leave();
+                vacated = !worker.holdsBins();
+            }
+            log.poll(worked ? 0 : worker.idleNs());
+        }
+    }
+
+    void leave() {
+        leaving = true;
+    }
+
+    /// Whether it has been told to leave, and holds no bins.
+    boolean hasVacated() {
+        return vacated;
+    }
+
+    boolean hearsLeader() {
+        WriterLink current = link;
+        return current != null && current.hearsLeader(LEADER_SILENCE);
+    }
+}

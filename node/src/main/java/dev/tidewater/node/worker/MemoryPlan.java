@@ -1,0 +1,39 @@
+package dev.tidewater.node.worker;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.config.UserError;
+import java.lang.management.ManagementFactory;
+
+/// How a worker's memory is divided between the heap, the state cache and the JVM itself.
+public record MemoryPlan(int threads, long totalBytes, long heapBytes, long cacheBytes) {
+    private static final long MIB = 1 << 20;
+    private static final long JVM_BYTES = 100 * MIB;
+    private static final long LEAST_HEAP_PER_THREAD = 48 * MIB;
+    private static final long MOST_HEAP_PER_THREAD = 512 * MIB;
+
+    public static MemoryPlan of(Config config) {
+        long total =
+                config.find(Setting.WORKER_MEMORY).orElseGet(() -> Math.max(Setting.LEAST_MEMORY, machineBytes() / 2));
+        int most = (int) (total / 3 / LEAST_HEAP_PER_THREAD);
+        int threads = config.find(Setting.THREADS)
+                .orElse(Math.min(most, Runtime.getRuntime().availableProcessors()));
+        if (threads > most) {
+            throw new UserError("%d threads need a worker-memory of at least %dm. Raise it, or use at most %d."
+                    .formatted(threads, threads * 3L * LEAST_HEAP_PER_THREAD / MIB, most));
+        }
+        long heap = Math.min(total / 3, (threads + 1) * MOST_HEAP_PER_THREAD);
+        return new MemoryPlan(threads, total, heap, total - heap - JVM_BYTES);
+    }
+
+    /// The machine's memory, or its container's.
+    public static long machineBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    }
+
+    /// What one writer may keep of the output of the bins that it follows.
+    long heldBytes() {
+        return Math.min(heapBytes / threads / 6, 128 * MIB);
+    }
+}

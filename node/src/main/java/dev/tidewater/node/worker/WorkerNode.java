@@ -1,0 +1,69 @@
+package dev.tidewater.node.worker;
+
+import dev.tidewater.core.worker.WorkerSettings;
+import dev.tidewater.node.Cluster;
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.config.Tls;
+import dev.tidewater.node.config.Token;
+import dev.tidewater.node.link.LinkClient;
+import dev.tidewater.state.StateHost;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/// A running worker. Its threads last as long as the process.
+public final class WorkerNode {
+    private final String name;
+    private final Cluster cluster;
+    private final List<EventLoop> loops;
+
+    /// @param data holds its cache
+    public WorkerNode(String name, Cluster cluster, Path data) throws IOException {
+        this.name = name;
+        this.cluster = cluster;
+        Config config = cluster.config();
+        MemoryPlan memory = MemoryPlan.of(config);
+        config.get(Setting.API);
+        EventLoop.Shared shared = new EventLoop.Shared(
+                name,
+                cluster.layout(),
+                settings(config, memory),
+                cluster.kafka(),
+                StateHost.open(data.resolve("cache"), cluster.openStore(), memory.cacheBytes()),
+                new LinkClient(
+                        config.get(Setting.COORDINATORS),
+                        Tls.client(config),
+                        Token.of(config),
+                        cluster.job().id()));
+        loops = IntStream.range(0, memory.threads())
+                .mapToObj(thread -> new EventLoop(shared, thread))
+                .toList();
+        for (int thread = 0; thread < loops.size(); thread++) {
+            Thread.ofPlatform().name("writer-" + thread).start(loops.get(thread));
+        }
+    }
+
+    private static WorkerSettings settings(Config config, MemoryPlan memory) {
+        WorkerSettings usual = WorkerSettings.DEFAULT;
+        return new WorkerSettings(
+                usual.heartbeatMs(),
+                config.get(Setting.CHECKPOINT_INTERVAL).toMillis(),
+                memory.heldBytes(),
+                usual.backlogBytes(),
+                usual.agendaBytes(),
+                usual.handoffBoundMs(),
+                usual.sliceItems());
+    }
+
+    /// Whether the leader knows all of its writers.
+    public boolean isReady() {
+        return loops.stream().allMatch(EventLoop::hearsLeader);
+    }
+
+    /// Hands its bins over if it can, and returns when the process may end.
+    public void leave() {
+        new Departure(name, loops, cluster).run(cluster.config().get(Setting.LEAVE_TIMEOUT));
+    }
+}
