@@ -1,0 +1,174 @@
+package dev.tidewater.core.coordinator;
+
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.plan.Autopilot;
+import dev.tidewater.core.plan.Plan;
+import dev.tidewater.core.plan.Planner;
+import dev.tidewater.core.plan.Slot;
+import dev.tidewater.core.plan.Step;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/// Makes the plans that nobody has to ask for: it empties drained and leaving workers of whatever is still on them,
+/// takes bins from writers on which they are stuck, and runs the autopilot.
+final class Caretaker {
+    /// For how long bins must be stuck before they are first moved. It grows fourfold with each try in the same lane,
+    /// so that bins that fail everywhere come to rest.
+    private static final long STUCK_MS = 10_000;
+
+    private static final long FORGIVE_MS = 6 * 3_600_000;
+    private static final long REPLAN_MS = 1_000;
+
+    private record Reliefs(int count, long lastMs) {}
+
+    private final ClusterLedger ledger;
+    private final Roster roster;
+    private final Loads loads;
+    private final Survey survey;
+    private final Plans plans;
+    private final Clock clock;
+    private final Autopilot autopilot;
+    private final Every autopilotChecks = new Every(2_000);
+    private final Map<LaneId, Reliefs> reliefs = new HashMap<>();
+    private final Map<String, Long> emptiedMs = new HashMap<>();
+
+    Caretaker(ClusterLedger ledger, Roster roster, Loads loads, Survey survey, Plans plans, Clock clock) {
+        this.ledger = ledger;
+        this.roster = roster;
+        this.loads = loads;
+        this.survey = survey;
+        this.plans = plans;
+        this.clock = clock;
+        this.autopilot = new Autopilot(clock.nowMs());
+    }
+
+    /// Makes at most one plan, since each must see the one before.
+    void review() {
+        if (!ledger.hasUnreadPlan() && !emptyWorkers() && !relieveStuckBins() && autopilotChecks.isDue(clock.nowMs())) {
+            steer();
+        }
+    }
+
+    private boolean emptyWorkers() {
+        long nowMs = clock.nowMs();
+        emptiedMs.values().removeIf(timeMs -> nowMs - timeMs >= REPLAN_MS);
+        List<Member> emptying = roster.latest().stream()
+                .filter(member -> roster.isEmptying(member)
+                        && roster.isAlive(member)
+                        && !emptiedMs.containsKey(member.worker())
+                        && member.count(Holding::newest) > 0)
+                .toList();
+        if (emptying.isEmpty()) {
+            return false;
+        }
+        Map<Slot, List<Step>> promised = survey.promised().collect(Collectors.groupingBy(Step::from));
+        Optional<Member> first = emptying.stream()
+                .filter(member -> hasUnplannedBins(member, promised.getOrDefault(member.slot(), List.of())))
+                .findFirst();
+        if (first.isEmpty()) {
+            return false;
+        }
+        String worker = first.get().worker();
+        emptiedMs.put(worker, nowMs);
+        List<Member> takers = survey.takers(worker);
+        if (takers.isEmpty()) {
+            return false;
+        }
+        Survey.Evacuees all =
+                (owner, lane) -> owner.worker().equals(worker) ? lane.ledger().all() : BinSet.EMPTY;
+        Plan.Kind kind = roster.drained().contains(worker) ? Plan.Kind.DRAIN : Plan.Kind.LEAVE;
+        plans.start(kind, worker, survey.take(takers, all, true).planner().evacuate());
+        return true;
+    }
+
+    private static boolean hasUnplannedBins(Member member, List<Step> steps) {
+        return member.holdings().entrySet().stream()
+                .anyMatch(held -> !steps.stream()
+                        .filter(step -> step.lane().equals(held.getKey()))
+                        .map(Step::bins)
+                        .reduce(held.getValue().newest(), BinSet::minus)
+                        .isEmpty());
+    }
+
+    private boolean relieveStuckBins() {
+        for (Member member : roster.latest()) {
+            Map<LaneId, BinSet> stuck = member.troubles().isEmpty() ? Map.of() : stuckBins(member);
+            List<Member> takers = stuck.isEmpty() ? List.of() : survey.takers(member.worker());
+            if (!takers.isEmpty()) {
+                stuck.keySet()
+                        .forEach(lane ->
+                                reliefs.put(lane, new Reliefs(reliefs(lane).count() + 1, clock.nowMs())));
+                Survey.Evacuees those = (owner, lane) ->
+                        owner.id() == member.id() ? stuck.getOrDefault(lane.id(), BinSet.EMPTY) : BinSet.EMPTY;
+                plans.start(
+                        Plan.Kind.RELIEF,
+                        member.worker(),
+                        survey.take(takers, those, true).planner().evacuate());
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Map<LaneId, BinSet> stuckBins(Member member) {
+        Map<LaneId, BinSet> stuck = new TreeMap<>();
+        long nowMs = clock.nowMs();
+        member.troubles().forEach((lane, trouble) -> {
+            Reliefs earlier = reliefs(lane);
+            BinSet bins = trouble.bins().intersect(member.holding(lane).newest());
+            // Other threads of a failing worker get their turn straight after the first.
+            boolean sameSpell = nowMs - earlier.lastMs() < REPLAN_MS && trouble.sinceMs() < earlier.lastMs();
+            boolean rested = nowMs - earlier.lastMs() > STUCK_MS << (2 * Math.min(earlier.count(), 4));
+            if (roster.isAlive(member)
+                    && nowMs - trouble.sinceMs() > STUCK_MS
+                    && (rested || sameSpell)
+                    && !unplanned(lane, bins).isEmpty()) {
+                stuck.put(lane, bins);
+            }
+        });
+        return stuck;
+    }
+
+    private BinSet unplanned(LaneId lane, BinSet bins) {
+        return survey.promised()
+                .filter(step -> step.lane().equals(lane))
+                .map(Step::bins)
+                .reduce(bins, BinSet::minus);
+    }
+
+    private Reliefs reliefs(LaneId lane) {
+        Reliefs earlier = reliefs.get(lane);
+        return earlier == null || clock.nowMs() - earlier.lastMs() > FORGIVE_MS
+                ? new Reliefs(0, Member.NEVER)
+                : earlier;
+    }
+
+    private void steer() {
+        long nowMs = clock.nowMs();
+        if (!ledger.state().autopilot()) {
+            return;
+        }
+        List<Member> takers = survey.takers("");
+        if (takers.isEmpty() || isOwnPlanRunning()) {
+            autopilot.rest(nowMs);
+            return;
+        }
+        Planner planner = survey.take(takers, Survey.Evacuees.NONE, true).planner();
+        boolean urgent = takers.stream()
+                .anyMatch(taker -> loads.isLagging(taker) || taker.holdings().isEmpty());
+        if (autopilot.observe(planner.imbalance(), urgent, nowMs)) {
+            plans.start(Plan.Kind.AUTOPILOT, "", planner.rebalance());
+        }
+    }
+
+    private boolean isOwnPlanRunning() {
+        return ledger.state().plans().stream()
+                .anyMatch(plan -> plan.plan().kind() == Plan.Kind.AUTOPILOT && plan.pendingSteps() > 0);
+    }
+}

@@ -1,0 +1,110 @@
+package dev.tidewater.core.coordinator;
+
+import dev.tidewater.core.ledger.LedgerCodec;
+import dev.tidewater.core.ledger.LedgerCursor;
+import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.model.Layout;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/// Reads and writes the cluster's ledger, and tells the leader when each of its decisions has been read back.
+final class ClusterLedger {
+    private record Unread(ClusterRecord.Decided record, Runnable onValid, Consumer<RefusedException> onLost) {}
+
+    private final ClusterState state = new ClusterState();
+    private final LedgerCursor<ClusterRecord> cursor;
+    private final Appender appender;
+    /// In the order of appending, which is also the order in which they come back.
+    private final Deque<Unread> unread = new ArrayDeque<>();
+
+    ClusterLedger(Log log, Layout layout) {
+        appender = log.appender(layout.clusterLedger());
+        cursor = new LedgerCursor<>(log, layout.clusterLedger(), ClusterRecord.class, new LedgerCursor.Summaries<>() {
+            @Override
+            public boolean isSummary(ClusterRecord record) {
+                return record instanceof ClusterRecord.Summary;
+            }
+
+            @Override
+            public long load(ClusterRecord record) {
+                ClusterRecord.Summary summary = (ClusterRecord.Summary) record;
+                state.load(summary.snapshot());
+                return summary.foldsTo();
+            }
+        });
+    }
+
+    ClusterState state() {
+        return state;
+    }
+
+    boolean hasCaughtUp() {
+        return cursor.hasCaughtUp();
+    }
+
+    /// Applies the next record and returns it, or returns null if none has arrived.
+    @Nullable
+    ClusterRecord next() {
+        LedgerCursor.Read<ClusterRecord> read = cursor.next();
+        if (read == null) {
+            return null;
+        }
+        if (state.apply(read.record())) {
+            if (read.record() instanceof ClusterRecord.Claim) {
+                abandon();
+            } else if (!unread.isEmpty()) {
+                unread.removeFirst().onValid().run();
+            }
+        }
+        return read.record();
+    }
+
+    void claim(ClusterRecord.Claim claim) {
+        LedgerCodec.append(appender, claim);
+    }
+
+    /// For the leader only.
+    void decide(ClusterRecord.Decision decision) {
+        append(decision, () -> {}, _ -> {});
+    }
+
+    /// For the leader only. The answer is made once the decision has been read back as valid.
+    <T> CompletableFuture<T> decide(ClusterRecord.Decision decision, Supplier<T> answer) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        append(decision, () -> future.complete(answer.get()), future::completeExceptionally);
+        return future;
+    }
+
+    private void append(ClusterRecord.Decision decision, Runnable onValid, Consumer<RefusedException> onLost) {
+        ClusterRecord.Decided record = new ClusterRecord.Decided(state.leader().term(), decision);
+        LedgerCodec.append(appender, record);
+        unread.addLast(new Unread(record, onValid, onLost));
+    }
+
+    /// Whether a plan has been appended that [#state] does not show yet.
+    boolean hasUnreadPlan() {
+        return unread.stream().anyMatch(each -> each.record().decision() instanceof ClusterRecord.Planned);
+    }
+
+    /// Gives up on the decisions that have not been read back.
+    void abandon() {
+        while (!unread.isEmpty()) {
+            unread.removeFirst()
+                    .onLost()
+                    .accept(new RefusedException(
+                            RefusedException.Kind.NOT_LEADER,
+                            "the coordinator stopped leading before the command was confirmed; check, and try again"));
+        }
+    }
+
+    void maybeSummarize() {
+        if (cursor.isSummaryDue()) {
+            LedgerCodec.append(appender, new ClusterRecord.Summary(cursor.summarize(), state.snapshot()));
+        }
+    }
+}

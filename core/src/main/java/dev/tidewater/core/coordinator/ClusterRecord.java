@@ -1,0 +1,33 @@
+package dev.tidewater.core.coordinator;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidewater.core.plan.Plan;
+
+/// A record of the cluster's ledger.
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+sealed interface ClusterRecord {
+    /// The first claim to a term wins it.
+    ///
+    /// @param producer tells a coordinator from an earlier one of the same name
+    record Claim(long term, String name, long producer) implements ClusterRecord {}
+
+    /// Counts only while `term` is the newest.
+    record Decided(long term, Decision decision) implements ClusterRecord {}
+
+    /// What the records before `foldsTo` add up to. It is true whoever writes it, and changes nothing.
+    record Summary(long foldsTo, ClusterState.Snapshot snapshot) implements ClusterRecord {}
+
+    /// Something that a later leader has to carry on with.
+    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+    sealed interface Decision {}
+
+    record Drained(String worker, boolean drained) implements Decision {}
+
+    record AutopilotSwitched(boolean on) implements Decision {}
+
+    record Planned(long id, Plan plan, Plan.State state, long startAtMs) implements Decision {}
+
+    record PlanChanged(long id, Plan.State state, long startAtMs) implements Decision {}
+
+    record StepEnded(long plan, int step, StoredPlan.Outcome outcome) implements Decision {}
+}

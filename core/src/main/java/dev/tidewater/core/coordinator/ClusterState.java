@@ -1,0 +1,149 @@
+package dev.tidewater.core.coordinator;
+
+import dev.tidewater.core.plan.Plan;
+import dev.tidewater.core.plan.Step;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/// What a prefix of the cluster's ledger adds up to: who leads, and what operators have asked for.
+final class ClusterState {
+    /// Plans that are over are forgotten, oldest first, beyond either limit. That bounds the size of a summary.
+    private static final int KEPT_PLANS = 256;
+
+    private static final int KEPT_STEPS = 10_000;
+
+    /// The whole state, as a summary holds it.
+    record Snapshot(
+            ClusterRecord.Claim leader,
+            List<String> drained,
+            boolean autopilot,
+            List<StoredPlan> plans,
+            long lastPlan,
+            long handoffs,
+            long fellBack) {}
+
+    private final SortedSet<String> drained = new TreeSet<>();
+    private final SortedMap<Long, StoredPlan> plans = new TreeMap<>();
+    private ClusterRecord.Claim leader = new ClusterRecord.Claim(0, "", -1);
+    private boolean autopilot;
+    private long lastPlan;
+    private long handoffs;
+    private long fellBack;
+
+    /// Takes in the next record, and returns whether it counted.
+    boolean apply(ClusterRecord record) {
+        switch (record) {
+            case ClusterRecord.Claim claim when claim.term() > leader.term() -> leader = claim;
+            case ClusterRecord.Decided decided when decided.term() == leader.term() -> decide(decided.decision());
+            case ClusterRecord.Claim _, ClusterRecord.Decided _, ClusterRecord.Summary _ -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void decide(ClusterRecord.Decision decision) {
+        switch (decision) {
+            case ClusterRecord.Drained(String worker, boolean on) when on -> drained.add(worker);
+            case ClusterRecord.Drained undrained -> drained.remove(undrained.worker());
+            case ClusterRecord.AutopilotSwitched(boolean on) -> autopilot = on;
+            case ClusterRecord.Planned(long id, Plan plan, Plan.State state, long startAtMs) -> {
+                forgetOldPlans();
+                plans.put(id, new StoredPlan(id, plan, state, startAtMs, new TreeMap<>()));
+                lastPlan = id;
+            }
+            case ClusterRecord.PlanChanged(long id, Plan.State state, long startAtMs) ->
+                plans.computeIfPresent(
+                        id,
+                        (_, plan) -> plan.pendingSteps() == 0 || plan.state() == Plan.State.CANCELLED
+                                ? plan
+                                : plan.with(state, startAtMs));
+            case ClusterRecord.StepEnded ended -> onStepEnded(ended);
+        }
+    }
+
+    private void onStepEnded(ClusterRecord.StepEnded ended) {
+        StoredPlan plan = plans.get(ended.plan());
+        if (plan == null || plan.outcomes().putIfAbsent(ended.step(), ended.outcome()) != null) {
+            return;
+        }
+        handoffs += ended.outcome().state() == Step.State.COMPLETED ? 1 : 0;
+        fellBack += ended.outcome().fellBack() ? 1 : 0;
+        if (plan.pendingSteps() == 0 && plan.state() != Plan.State.CANCELLED) {
+            plans.put(plan.id(), plan.with(Plan.State.FINISHED, plan.startAtMs()));
+        }
+    }
+
+    private void forgetOldPlans() {
+        int count = 0;
+        int steps = 0;
+        for (StoredPlan plan : List.copyOf(plans.values()).reversed()) {
+            if (plan.pendingSteps() == 0) {
+                steps += plan.outcomes().size();
+                if (++count > KEPT_PLANS || steps > KEPT_STEPS) {
+                    plans.remove(plan.id());
+                }
+            }
+        }
+    }
+
+    /// Of term 0 if nobody has ever led.
+    ClusterRecord.Claim leader() {
+        return leader;
+    }
+
+    SortedSet<String> drained() {
+        return Collections.unmodifiableSortedSet(drained);
+    }
+
+    boolean autopilot() {
+        return autopilot;
+    }
+
+    /// Oldest first.
+    Collection<StoredPlan> plans() {
+        return Collections.unmodifiableCollection(plans.values());
+    }
+
+    StoredPlan plan(long id) {
+        StoredPlan plan = plans.get(id);
+        if (plan == null) {
+            throw new RefusedException(RefusedException.Kind.NOT_FOUND, "there is no plan " + id + "; list the plans");
+        }
+        return plan;
+    }
+
+    long lastPlan() {
+        return lastPlan;
+    }
+
+    long handoffs() {
+        return handoffs;
+    }
+
+    long fellBack() {
+        return fellBack;
+    }
+
+    /// Shares its plans with this state, so it has to be written at once.
+    Snapshot snapshot() {
+        return new Snapshot(
+                leader, List.copyOf(drained), autopilot, List.copyOf(plans.values()), lastPlan, handoffs, fellBack);
+    }
+
+    /// Jumps from the initial state to a summary's.
+    void load(Snapshot snapshot) {
+        leader = snapshot.leader();
+        drained.addAll(snapshot.drained());
+        autopilot = snapshot.autopilot();
+        snapshot.plans().forEach(plan -> plans.put(plan.id(), plan));
+        lastPlan = snapshot.lastPlan();
+        handoffs = snapshot.handoffs();
+        fellBack = snapshot.fellBack();
+    }
+}

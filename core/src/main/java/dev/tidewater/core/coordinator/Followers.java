@@ -1,0 +1,92 @@
+package dev.tidewater.core.coordinator;
+
+import dev.tidewater.core.model.BinSet;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/// Brings one settled lane's followers in line: those that moves need stay, each bin gets its standbys, and all
+/// others are dropped. Rolling a step back is therefore only forgetting it, which a new leader cannot get wrong.
+final class Followers {
+    private final Lane lane;
+    private final Roster roster;
+    /// At index `n`, the bins that have at least `n` standbys.
+    private final BinSet[] covered;
+    /// The bins that each worker owns or stands by for.
+    private final Map<String, BinSet> held = new HashMap<>();
+
+    private Followers(Lane lane, Roster roster, int standbys) {
+        this.lane = lane;
+        this.roster = roster;
+        this.covered = new BinSet[standbys + 1];
+        Arrays.fill(covered, BinSet.EMPTY);
+        covered[0] = lane.ledger().all();
+    }
+
+    /// @param moving the bins that each writer follows for moves, by its id
+    static void adjust(Lane lane, Roster roster, int standbys, Map<Long, BinSet> moving) {
+        Followers followers = new Followers(lane, roster, standbys);
+        List<Member> holders =
+                lane.holders().stream().filter(holder -> !holder.isDoomed()).toList();
+        for (Member holder : holders) {
+            BinSet bins = holder.holding(lane.id()).tenured().union(moving.getOrDefault(holder.id(), BinSet.EMPTY));
+            followers.held.merge(holder.worker(), bins, BinSet::union);
+        }
+        holders.forEach(holder -> followers.keepOrDrop(holder, moving.getOrDefault(holder.id(), BinSet.EMPTY)));
+        if (!followers.lacking(lane.ledger().all()).isEmpty()) {
+            List<Member> takers = roster.takers();
+            holders.forEach(
+                    owner -> followers.addStandbys(owner.holding(lane.id()).newest(), takers));
+        }
+    }
+
+    private void keepOrDrop(Member follower, BinSet moving) {
+        BinSet spare = follower.holding(lane.id()).followed().minus(moving);
+        if (spare.isEmpty()) {
+            return;
+        }
+        BinSet kept = roster.isEmptying(follower) ? BinSet.EMPTY : useful(spare, follower);
+        count(kept, follower);
+        if (!kept.equals(spare)) {
+            lane.unfollow(spare.minus(kept), follower);
+        }
+    }
+
+    private void addStandbys(BinSet bins, List<Member> takers) {
+        while (!lacking(bins).isEmpty()) {
+            int size = bins.size();
+            Member best = null;
+            int bestRank = Integer.MAX_VALUE;
+            for (Member taker : takers) {
+                int rank = taker.count(Holding::pinned) + (taker.holdings().containsKey(lane.id()) ? 0 : size / 2);
+                if (rank < bestRank && !useful(bins, taker).isEmpty()) {
+                    best = taker;
+                    bestRank = rank;
+                }
+            }
+            if (best == null) {
+                return;
+            }
+            BinSet added = useful(bins, best);
+            lane.follow(added, best);
+            count(added, best);
+        }
+    }
+
+    private BinSet lacking(BinSet bins) {
+        return bins.minus(covered[covered.length - 1]);
+    }
+
+    /// Those of the bins for which the writer would be a standby that is still wanted.
+    private BinSet useful(BinSet bins, Member member) {
+        return lacking(bins).minus(held.getOrDefault(member.worker(), BinSet.EMPTY));
+    }
+
+    private void count(BinSet bins, Member standby) {
+        held.merge(standby.worker(), bins, BinSet::union);
+        for (int n = covered.length - 1; n > 0; n--) {
+            covered[n] = covered[n].union(covered[n - 1].intersect(bins));
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package dev.tidewater.core.coordinator;
+
+import dev.tidewater.core.model.BinSet;
+
+/// What one writer holds in one lane.
+///
+/// @param pinned the bins that it follows or has a tenure in
+/// @param tenured those in which it has a tenure that has not ended
+/// @param head those in which its tenure is the oldest, so that it alone may send
+/// @param newest those that will end up with it
+record Holding(BinSet pinned, BinSet tenured, BinSet head, BinSet newest) {
+    static final Holding NONE = new Holding(BinSet.EMPTY, BinSet.EMPTY, BinSet.EMPTY, BinSet.EMPTY);
+
+    Holding withPins(BinSet bins) {
+        return new Holding(pinned.union(bins), tenured, head, newest);
+    }
+
+    Holding withTenure(BinSet bins, boolean isHead, boolean isNewest) {
+        return new Holding(
+                pinned, tenured.union(bins), isHead ? head.union(bins) : head, isNewest ? newest.union(bins) : newest);
+    }
+
+    /// The bins that it only follows.
+    BinSet followed() {
+        return pinned.minus(tenured);
+    }
+}

@@ -1,0 +1,197 @@
+package dev.tidewater.core.coordinator;
+
+import dev.tidewater.core.ledger.BinStatus;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.LedgerCodec;
+import dev.tidewater.core.ledger.LedgerReader;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.LedgerRecord.Assign;
+import dev.tidewater.core.ledger.LedgerRecord.Evicted;
+import dev.tidewater.core.ledger.LedgerRecord.Fenced;
+import dev.tidewater.core.ledger.LedgerRecord.Follow;
+import dev.tidewater.core.ledger.LedgerRecord.Published;
+import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/// A leader's hold on one lane's ledger: who has what there, and which decisions are still on their way.
+///
+/// Decisions are made only while it is settled, so each is made on a ledger that shows all earlier ones.
+final class Lane {
+    private final LaneId id;
+    private final long term;
+    private final LedgerReader reader;
+    private final Appender appender;
+    private final Roster roster;
+    /// Told when the lanes that a writer has to read may have changed.
+    private final Consumer<Member> redirect;
+
+    private final Deque<LedgerRecord> unread = new ArrayDeque<>();
+    private final SortedMap<Long, Member> holders = new TreeMap<>();
+    private BinSet ownerless = BinSet.EMPTY;
+    private boolean claimed;
+    private boolean open;
+    private boolean stale;
+    private int generation;
+
+    Lane(LaneId id, long term, LedgerReader reader, Appender appender, Roster roster, Consumer<Member> redirect) {
+        this.id = id;
+        this.term = term;
+        this.reader = reader;
+        this.appender = appender;
+        this.roster = roster;
+        this.redirect = redirect;
+    }
+
+    LaneId id() {
+        return id;
+    }
+
+    LaneLedger ledger() {
+        return reader.ledger();
+    }
+
+    /// Whether the leader's term has been read back, so that the holdings are known.
+    boolean isOpen() {
+        return open;
+    }
+
+    boolean isSettled() {
+        return open && !stale && unread.isEmpty() && ledger().term() == term;
+    }
+
+    /// The writers with a pin or a tenure, by id.
+    Collection<Member> holders() {
+        return holders.values();
+    }
+
+    /// The bins that were never assigned, or whose newest tenure has been fenced.
+    BinSet ownerless() {
+        return ownerless;
+    }
+
+    boolean hasStarted(BinSet bins) {
+        return bins.stream().allMatch(bin -> ledger().cut(bin) != null);
+    }
+
+    void onEntry(LedgerReader.Entry entry) {
+        LedgerRecord record = entry.record();
+        if (record.equals(unread.peekFirst())) {
+            unread.removeFirst();
+            stale = true;
+        }
+        stale |= entry.verdict().valid() && !(record instanceof Published || record instanceof LedgerRecord.Summary);
+        if (record instanceof Evicted eviction && entry.verdict().valid()) {
+            Member member = roster.find(eviction.writer());
+            if (member != null) {
+                onEvicted(member, eviction.reason());
+            }
+        }
+    }
+
+    /// Makes an eviction that this ledger shows, whoever wrote it, count in all lanes.
+    void checkEviction(Member member) {
+        if (ledger().isEvicted(member.id())) {
+            onEvicted(member, "it is evicted from lane " + id);
+        }
+    }
+
+    private void onEvicted(Member member, String reason) {
+        roster.doom(member, reason);
+        member.markEvicted();
+        redirect.accept(member);
+    }
+
+    /// Claims the lane, or takes in what has been read. Returns whether it has just settled on a new state.
+    boolean refresh() {
+        if (!claimed && reader.hasCaughtUp()) {
+            claimed = true;
+            decide(new LedgerRecord.Term(term));
+        }
+        if (open && reader.isSummaryDue()) {
+            LedgerCodec.append(appender, reader.summary());
+        }
+        if (!claimed || !stale || !unread.isEmpty()) {
+            return false;
+        }
+        stale = false;
+        index();
+        (open ? holders() : roster.members()).forEach(this::checkEviction);
+        open = true;
+        return true;
+    }
+
+    private void index() {
+        SortedMap<Long, Holding> holdings = new TreeMap<>();
+        ownerless = BinSet.EMPTY;
+        for (LaneLedger.Group group : ledger().groups()) {
+            BinStatus status = group.status();
+            for (Tenure tenure : status.tenures()) {
+                long writer = roster.member(tenure.writer()).id();
+                holdings.put(
+                        writer,
+                        holdings.getOrDefault(writer, Holding.NONE)
+                                .withTenure(
+                                        group.bins(), tenure.equals(status.head()), tenure.equals(status.newest())));
+            }
+            for (long writer : status.pins().keySet()) {
+                holdings.put(writer, holdings.getOrDefault(writer, Holding.NONE).withPins(group.bins()));
+            }
+            if (status.newest() == null) {
+                ownerless = ownerless.union(group.bins());
+            }
+        }
+        for (Member former : List.copyOf(holders())) {
+            if (!holdings.containsKey(former.id())) {
+                holders.remove(former.id());
+                former.holdings().remove(id);
+                redirect.accept(former);
+            }
+        }
+        holdings.forEach((writer, holding) -> hold(roster.member(Member.nameless(writer)), holding));
+    }
+
+    private void hold(Member member, Holding holding) {
+        holders.put(member.id(), member);
+        if (member.holdings().put(id, holding) == null) {
+            redirect.accept(member);
+        }
+    }
+
+    void follow(BinSet bins, Member member) {
+        decide(new Follow(term, bins, member.writer()));
+        hold(member, member.holding(id).withPins(bins));
+    }
+
+    void unfollow(BinSet bins, Member member) {
+        decide(new Unfollow(term, bins, member.id()));
+    }
+
+    void assign(BinSet bins, Member member, long plannedMs) {
+        generation = Math.max(generation, ledger().generation()) + 1;
+        decide(new Assign(term, bins, new Tenure(generation, member.writer(), plannedMs)));
+        hold(member, member.holding(id).withPins(bins).withTenure(bins, false, true));
+    }
+
+    void evict(Member member, String reason) {
+        decide(new Evicted(term, member.id(), reason));
+    }
+
+    void fenced(long writer, List<Long> offsets) {
+        decide(new Fenced(writer, offsets));
+    }
+
+    private void decide(LedgerRecord record) {
+        LedgerCodec.append(appender, record);
+        unread.addLast(record);
+    }
+}

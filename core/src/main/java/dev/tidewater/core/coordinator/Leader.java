@@ -1,0 +1,328 @@
+package dev.tidewater.core.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.coordinator.view.LatencySample;
+import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.ledger.LedgerReader;
+import dev.tidewater.core.ledger.LedgerRecord.Released;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.message.CoordinatorMessage.Directions;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.message.WorkerMessage.Frontiers;
+import dev.tidewater.core.message.WorkerMessage.Heartbeat;
+import dev.tidewater.core.message.WorkerMessage.KeyState;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.plan.Pacer;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/// One term of leadership. It holds the parts that decide, and runs each when it has something to do.
+///
+/// All that it knows comes from the ledgers and from the writers' messages, so dropping it loses nothing.
+final class Leader {
+    static final long SWEEP_MS = 50;
+    /// For how long one lane's ledger may keep the leader from acting on the others.
+    private static final long OPENING_MS = 3_000;
+    /// The least time between two passes over the steps.
+    private static final long MOVES_MS = 2;
+
+    /// What a coordinator has whether or not it leads.
+    record Base(
+            Layout layout,
+            CoordinatorSettings settings,
+            Log log,
+            Outbox outbox,
+            Clock clock,
+            ClusterLedger ledger,
+            SortedMap<LaneId, LedgerReader> readers,
+            Roster roster,
+            Fencer.Recent fences) {}
+
+    private final Base base;
+    private final Roster roster;
+    private final Clock clock;
+    private final long term;
+    private final long startMs;
+    private final SortedMap<LaneId, Lane> lanes = new TreeMap<>();
+    private final Director director;
+    private final Muster muster;
+    private final FailureDetector detector;
+    private final Placer placer;
+    private final Fencer fencer;
+    private final Aggregator aggregator;
+    private final Loads loads;
+    private final Vitals vitals;
+    private final Pacer pacer;
+    private final Mover mover;
+    private final PlanViews planViews;
+    private final Plans plans;
+    private final Caretaker caretaker;
+    private final StatusViews statusViews;
+    private final Lookups lookups;
+    private final Every sweeps = new Every(SWEEP_MS);
+    private final Every seconds = new Every(1_000);
+    private final Every movePasses = new Every(MOVES_MS);
+    private final Every schedulings = new Every(5 * MOVES_MS);
+    /// The lanes whose terms have not been read back, those with new records, and those to look at for orphans and
+    /// for followers once they are settled.
+    private final SortedSet<LaneId> unopened = new TreeSet<>();
+
+    private final SortedSet<LaneId> toRefresh = new TreeSet<>();
+    private final SortedSet<LaneId> toPlace = new TreeSet<>();
+    private final SortedSet<LaneId> toFollow = new TreeSet<>();
+    private boolean movesDue;
+    private boolean scheduleDue;
+
+    Leader(Base base) {
+        this.base = base;
+        roster = base.roster();
+        clock = base.clock();
+        Layout layout = base.layout();
+        ClusterLedger ledger = base.ledger();
+        term = ledger.state().leader().term();
+        startMs = clock.nowMs();
+        director = new Director(base.outbox(), clock);
+        base.readers()
+                .forEach((id, reader) -> lanes.put(
+                        id,
+                        new Lane(id, term, reader, base.log().appender(layout.ledger(id)), roster, director::review)));
+        unopened.addAll(lanes.keySet());
+        roster.drained().addAll(ledger.state().drained());
+        roster.responsive().forEach(director::review);
+        muster = new Muster(base.settings(), roster, clock);
+        detector = new FailureDetector(base.settings(), roster, base.log(), clock);
+        placer = new Placer(layout, roster, muster);
+        fencer = new Fencer(layout, base.log(), clock, base.fences());
+        aggregator = new Aggregator(layout, base.log(), clock);
+        loads = new Loads(layout, clock);
+        vitals = new Vitals(roster, loads, clock);
+        pacer = new Pacer(base.settings().pace());
+        mover = new Mover(ledger, this::lane, roster, loads, pacer, clock);
+        planViews = new PlanViews(layout, mover, pacer);
+        Survey survey = new Survey(lanes.values(), ledger.state(), roster, loads, mover, clock);
+        plans = new Plans(layout, ledger, roster, survey, planViews, clock);
+        caretaker = new Caretaker(ledger, roster, loads, survey, plans, clock);
+        statusViews = new StatusViews(layout, lanes.values(), ledger.state(), roster, loads, mover);
+        lookups = new Lookups(term, layout, this::lane, base.outbox(), clock);
+        mover.syncPlans();
+    }
+
+    long term() {
+        return term;
+    }
+
+    private Lane lane(LaneId id) {
+        return requireNonNull(lanes.get(id));
+    }
+
+    void onHeartbeat(Member member, boolean isNew) {
+        if (isNew) {
+            lanes.values().forEach(lane -> lane.checkEviction(member));
+        }
+        director.review(member);
+        movesDue |= !member.heartbeat().followed().isEmpty() && mover.isCopying();
+    }
+
+    void onReport(WorkerMessage message) {
+        switch (message) {
+            case Frontiers report -> aggregator.onReport(report);
+            case WorkerMessage.Load load -> loads.onLoad(load);
+            case KeyState state -> lookups.onAnswer(state);
+            case Heartbeat _ -> throw new AssertionError("heartbeats go through the roster");
+        }
+    }
+
+    void onEntry(LaneId lane, LedgerReader.Entry entry) {
+        lane(lane).onEntry(entry);
+        toRefresh.add(lane);
+        if (entry.record() instanceof Released released) {
+            mover.onReleased(lane, entry.verdict().bins(), released.agreedMs());
+        }
+    }
+
+    void onDecision(ClusterRecord.Decision decision) {
+        if (decision instanceof ClusterRecord.Planned || decision instanceof ClusterRecord.PlanChanged) {
+            mover.syncPlans();
+            scheduleDue = true;
+        }
+    }
+
+    boolean doWork() {
+        boolean worked = aggregator.doWork();
+        worked |= refreshLanes();
+        worked |= fencer.doWork();
+        base.ledger().maybeSummarize();
+        long nowMs = clock.nowMs();
+        if (!unopened.isEmpty() && nowMs - startMs < OPENING_MS) {
+            return worked;
+        }
+        if (seconds.isDue(nowMs)) {
+            everySecond();
+        }
+        if (sweeps.isDue(nowMs)) {
+            sweep();
+        }
+        if (muster.isComplete()) {
+            worked |= placeOrphans();
+            worked |= runMoves(nowMs);
+            worked |= adjustFollowers();
+        }
+        return director.flush(this::directions) || worked;
+    }
+
+    private boolean refreshLanes() {
+        boolean worked = false;
+        toRefresh.addAll(unopened);
+        while (!toRefresh.isEmpty()) {
+            Lane lane = lane(toRefresh.removeFirst());
+            if (lane.refresh()) {
+                unopened.remove(lane.id());
+                fencer.onSettled(lane);
+                toPlace.add(lane.id());
+                toFollow.add(lane.id());
+                movesDue = true;
+                worked = true;
+            }
+        }
+        return worked;
+    }
+
+    private void everySecond() {
+        loads.calibrate(roster);
+        int movingSteps = mover.takeStirred();
+        pacer.adjust(vitals.sample(movingSteps), movingSteps > 0);
+        aggregator.scaleTo(roster.responsive().size());
+        director.forgetOld();
+        mover.syncPlans();
+        if (base.settings().standbys() > 0) {
+            toFollow.addAll(lanes.keySet());
+        }
+    }
+
+    private void sweep() {
+        muster.update();
+        lookups.expire();
+        fencer.repeatNext();
+        if (muster.isComplete()) {
+            detector.sweep();
+            caretaker.review();
+            toPlace.addAll(lanes.keySet());
+            scheduleDue = true;
+        }
+    }
+
+    private boolean placeOrphans() {
+        for (Member doomed; (doomed = roster.pollDoomed()) != null; ) {
+            toPlace.addAll(doomed.holdings().keySet());
+            if (!doomed.holdings().isEmpty()) {
+                vitals.onEviction();
+            }
+        }
+        if (toPlace.isEmpty()) {
+            return false;
+        }
+        List<Lane> needy = takeSettled(toPlace).filter(Placer::isNeeded).toList();
+        if (!needy.isEmpty()) {
+            placer.place(needy);
+        }
+        return needy.stream().anyMatch(lane -> !lane.isSettled());
+    }
+
+    /// Empties the set. A lane that is not settled comes back to it when it settles.
+    private Stream<Lane> takeSettled(SortedSet<LaneId> ids) {
+        List<Lane> taken = ids.stream().map(this::lane).toList();
+        ids.clear();
+        return taken.stream().filter(Lane::isSettled);
+    }
+
+    private boolean runMoves(long nowMs) {
+        if (scheduleDue && schedulings.isDue(nowMs)) {
+            scheduleDue = false;
+            mover.schedule();
+            movesDue = true;
+        }
+        if (!movesDue || !movePasses.isDue(nowMs)) {
+            return false;
+        }
+        movesDue = false;
+        List<Lane> ended = mover.advance(detector.isLogHealthy());
+        ended.forEach(lane -> toFollow.add(lane.id()));
+        scheduleDue |= !ended.isEmpty();
+        return !ended.isEmpty();
+    }
+
+    /// Waits for the steps to be scheduled, or a new leader would drop the followers of those under way.
+    private boolean adjustFollowers() {
+        if (toFollow.isEmpty() || scheduleDue || movesDue) {
+            return false;
+        }
+        List<Lane> settled = takeSettled(toFollow).toList();
+        settled.forEach(lane -> Followers.adjust(lane, roster, base.settings().standbys(), mover.following(lane.id())));
+        return settled.stream().anyMatch(lane -> !lane.isSettled());
+    }
+
+    /// A lane whose ledger has not been read may name anyone.
+    private Directions directions(Member member) {
+        SortedSet<LaneId> read = new TreeSet<>(member.holdings().keySet());
+        read.addAll(unopened);
+        boolean evicted = member.isEvicted() || (member.isDoomed() && read.isEmpty());
+        return new Directions(
+                term, List.copyOf(read), evicted, mover.writerBytesPerSecond(member), aggregator.intervalMs());
+    }
+
+    long idleMs() {
+        return Math.min(aggregator.idleMs(), muster.isComplete() && (movesDue || scheduleDue) ? MOVES_MS : SWEEP_MS);
+    }
+
+    /// Refuses while plans would be made from a partial picture.
+    Plans planning() {
+        String waitingFor = unopened.isEmpty() ? muster.waitingFor() : "the ledgers to be read";
+        if (waitingFor != null) {
+            throw new RefusedException(
+                    RefusedException.Kind.NOT_LEADER, "the leader waits for " + waitingFor + "; try again shortly");
+        }
+        return plans;
+    }
+
+    Plans plans() {
+        return plans;
+    }
+
+    PlanViews planViews() {
+        return planViews;
+    }
+
+    Lookups lookups() {
+        return lookups;
+    }
+
+    List<LatencySample> latency() {
+        return vitals.samples();
+    }
+
+    StatusView status() {
+        List<StatusView.ExchangeView> exchanges = aggregator.exchanges().stream()
+                .map(each -> new StatusView.ExchangeView(
+                        each.stage().index(), each.stage().topic(), each.frontierMs()))
+                .toList();
+        Stream<String> problems = Stream.of(
+                        Stream.ofNullable(muster.waitingFor()).map(what -> "the leader waits for " + what),
+                        fencer.problems(),
+                        aggregator.exchanges().stream().flatMap(each -> each.problem(clock.wallMs()).stream()))
+                .flatMap(Function.identity());
+        return statusViews.status(exchanges, problems);
+    }
+
+    void close() {
+        lookups.close();
+        roster.forgetTerm();
+    }
+}

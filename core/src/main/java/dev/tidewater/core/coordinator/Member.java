@@ -1,0 +1,176 @@
+package dev.tidewater.core.coordinator;
+
+import dev.tidewater.core.message.WorkerMessage.Followed;
+import dev.tidewater.core.message.WorkerMessage.Heartbeat;
+import dev.tidewater.core.message.WorkerMessage.Problem;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.plan.Slot;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// A writer that a coordinator has heard of, from the writer itself or from a ledger.
+final class Member {
+    /// Long before any coordinator started.
+    static final long NEVER = Long.MIN_VALUE / 2;
+
+    /// Bins of one lane that have been in the writer's problems without a break.
+    record Trouble(BinSet bins, long sinceMs, String text) {}
+
+    private Heartbeat heartbeat;
+    private long firstHeardMs = NEVER;
+    private long lastHeardMs = NEVER;
+    private SortedMap<LaneId, Trouble> troubles = new TreeMap<>();
+
+    /// From the lanes' ledgers, and from decisions on their way there. Like all below, it is known only to a leader.
+    private final SortedMap<LaneId, Holding> holdings = new TreeMap<>();
+
+    private @Nullable String doom;
+    private boolean evicted;
+    private long shunnedUntilMs;
+
+    Member(Writer writer) {
+        heartbeat = new Heartbeat(writer, false, 0, List.of(), List.of());
+    }
+
+    /// A pin names only the writer's id.
+    static Writer nameless(long id) {
+        return new Writer(id, "", 0);
+    }
+
+    Writer writer() {
+        return heartbeat.writer();
+    }
+
+    long id() {
+        return writer().id();
+    }
+
+    String worker() {
+        return writer().worker();
+    }
+
+    Slot slot() {
+        return Slot.of(writer());
+    }
+
+    void name(Writer writer) {
+        heartbeat = new Heartbeat(writer, false, 0, List.of(), List.of());
+    }
+
+    Heartbeat heartbeat() {
+        return heartbeat;
+    }
+
+    long firstHeardMs() {
+        return firstHeardMs;
+    }
+
+    long lastHeardMs() {
+        return lastHeardMs;
+    }
+
+    void onHeartbeat(Heartbeat latest, long nowMs) {
+        heartbeat = latest;
+        firstHeardMs = firstHeardMs == NEVER ? nowMs : firstHeardMs;
+        lastHeardMs = nowMs;
+        if (troubles.isEmpty() && latest.problems().isEmpty()) {
+            return;
+        }
+        SortedMap<LaneId, Trouble> current = new TreeMap<>();
+        for (Problem problem : latest.problems()) {
+            if (problem.lane() != null && !problem.bins().isEmpty()) {
+                Trouble earlier = troubles.get(problem.lane());
+                current.merge(
+                        problem.lane(),
+                        new Trouble(problem.bins(), earlier == null ? nowMs : earlier.sinceMs(), problem.text()),
+                        (a, b) -> new Trouble(a.bins().union(b.bins()), a.sinceMs(), a.text()));
+            }
+        }
+        troubles = current;
+    }
+
+    SortedMap<LaneId, Trouble> troubles() {
+        return troubles;
+    }
+
+    /// The trouble that concerns some of these bins, if any.
+    @Nullable
+    Trouble trouble(LaneId lane, BinSet bins) {
+        Trouble trouble = troubles.get(lane);
+        return trouble == null || trouble.bins().intersect(bins).isEmpty() ? null : trouble;
+    }
+
+    Followed followed(LaneId lane) {
+        return heartbeat.followed().stream()
+                .filter(followed -> followed.lane().equals(lane))
+                .findFirst()
+                .orElse(new Followed(lane, BinSet.EMPTY, 0));
+    }
+
+    SortedMap<LaneId, Holding> holdings() {
+        return holdings;
+    }
+
+    Holding holding(LaneId lane) {
+        return holdings.getOrDefault(lane, Holding.NONE);
+    }
+
+    int count(Function<Holding, BinSet> which) {
+        return holdings.values().stream().map(which).mapToInt(BinSet::size).sum();
+    }
+
+    /// How many of a stage's bins will end up with it.
+    int ownedIn(int stage) {
+        return holdings.subMap(new LaneId(stage, 0), new LaneId(stage + 1, 0)).values().stream()
+                .mapToInt(holding -> holding.newest().size())
+                .sum();
+    }
+
+    /// Why it is being evicted, or null. It gets no more bins from then on.
+    @Nullable
+    String doom() {
+        return doom;
+    }
+
+    boolean isDoomed() {
+        return doom != null;
+    }
+
+    void setDoom(String reason) {
+        doom = reason;
+    }
+
+    /// Whether some ledger shows its eviction.
+    boolean isEvicted() {
+        return evicted;
+    }
+
+    void markEvicted() {
+        evicted = true;
+    }
+
+    /// Keeps plans from choosing it for a while, after it failed to take bins.
+    void shunUntil(long timeMs) {
+        shunnedUntilMs = timeMs;
+    }
+
+    boolean isShunned(long nowMs) {
+        return nowMs < shunnedUntilMs;
+    }
+
+    void forgetTerm() {
+        holdings.clear();
+        doom = null;
+        evicted = false;
+    }
+
+    @Override
+    public String toString() {
+        return writer().toString();
+    }
+}

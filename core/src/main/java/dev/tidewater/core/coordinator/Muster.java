@@ -1,0 +1,71 @@
+package dev.tidewater.core.coordinator;
+
+import dev.tidewater.core.model.Clock;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// Holds back evictions and placement while the job is not running, until the expected workers have come. Without
+/// it, the first worker to start would get every bin, and a coordinator that hears nobody would evict everybody.
+final class Muster {
+    /// For how long no new writer must have appeared, since a worker's threads come one by one.
+    private static final long SETTLE_MS = 1_000;
+    /// For how long after a cold start bins are placed as for one.
+    private static final long COLD_MS = 3_000;
+
+    private final CoordinatorSettings settings;
+    private final Roster roster;
+    private final Clock clock;
+    private @Nullable String waitingFor = "the ledgers to be read";
+    private long coldStartMs = Member.NEVER;
+
+    Muster(CoordinatorSettings settings, Roster roster, Clock clock) {
+        this.settings = settings;
+        this.roster = roster;
+        this.clock = clock;
+    }
+
+    boolean isComplete() {
+        return waitingFor == null;
+    }
+
+    @Nullable
+    String waitingFor() {
+        return waitingFor;
+    }
+
+    /// Whether the job is just starting, with no owner left from before.
+    boolean isCold() {
+        return clock.nowMs() - coldStartMs < COLD_MS;
+    }
+
+    void update() {
+        if (roster.isDeaf()) {
+            waitingFor = "workers: none is heard";
+        } else if (waitingFor != null) {
+            waitingFor = lacking();
+        }
+    }
+
+    private @Nullable String lacking() {
+        List<Member> owners = roster.members().stream()
+                .filter(member -> member.count(Holding::tenured) > 0)
+                .toList();
+        if (owners.stream().anyMatch(roster::isResponsive)) {
+            return null;
+        }
+        long nowMs = clock.nowMs();
+        long expected = Math.max(settings.expectedWorkers(), workers(owners));
+        long present = workers(roster.responsive());
+        if ((present < expected || nowMs - roster.lastArrivalMs() < SETTLE_MS)
+                && nowMs - roster.hearingSinceMs() < settings.placementWaitMs()) {
+            return "workers to start: %d of %d are here".formatted(present, Math.max(present, expected));
+        }
+        coldStartMs = nowMs;
+        owners.forEach(owner -> roster.doom(owner, "it was not there when the job resumed"));
+        return null;
+    }
+
+    static long workers(List<Member> members) {
+        return members.stream().map(Member::worker).distinct().count();
+    }
+}

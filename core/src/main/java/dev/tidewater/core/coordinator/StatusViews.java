@@ -1,0 +1,150 @@
+package dev.tidewater.core.coordinator;
+
+import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.message.WorkerMessage.Problem;
+import dev.tidewater.core.model.Layout;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/// Shows the cluster's status.
+final class StatusViews {
+    private static final long AHEAD_MS = 2_000;
+    private static final int MAX_PROBLEMS = 100;
+
+    private final Layout layout;
+    private final Collection<Lane> lanes;
+    private final ClusterState state;
+    private final Roster roster;
+    private final Loads loads;
+    private final Mover mover;
+
+    StatusViews(Layout layout, Collection<Lane> lanes, ClusterState state, Roster roster, Loads loads, Mover mover) {
+        this.layout = layout;
+        this.lanes = lanes;
+        this.state = state;
+        this.roster = roster;
+        this.loads = loads;
+        this.mover = mover;
+    }
+
+    /// @param known problems that other parts have found
+    StatusView status(List<StatusView.ExchangeView> exchanges, Stream<String> known) {
+        int bins = layout.stages().stream()
+                .mapToInt(stage -> stage.lanes() * stage.binsPerLane())
+                .sum();
+        int waiting = bins - lanes.stream().mapToInt(this::runningBins).sum();
+        SortedMap<String, List<Member>> writers = roster.members().stream()
+                .filter(member -> !member.worker().isEmpty())
+                .collect(Collectors.groupingBy(Member::worker, TreeMap::new, Collectors.toList()));
+        List<WorkerView> workers = writers.entrySet().stream()
+                .map(worker -> worker(worker.getKey(), worker.getValue()))
+                .toList();
+        List<String> problems = new ArrayList<>();
+        if (waiting > 0) {
+            problems.add("%d of %d bins have no owner that is running".formatted(waiting, bins));
+        }
+        known.forEach(problems::add);
+        lanes.forEach(lane -> addProblems(lane, problems));
+        writers.forEach((worker, own) -> addProblems(worker, own, problems));
+        if (problems.size() > MAX_PROBLEMS) {
+            int more = problems.size() - MAX_PROBLEMS;
+            problems.subList(MAX_PROBLEMS, problems.size()).clear();
+            problems.add("and " + more + " more");
+        }
+        return new StatusView(
+                layout.graph().name(),
+                state.leader().name(),
+                state.leader().term(),
+                waiting == 0,
+                bins,
+                waiting,
+                workers,
+                state.plans().stream()
+                        .filter(StoredPlan::isApplied)
+                        .mapToInt(StoredPlan::pendingSteps)
+                        .sum(),
+                state.handoffs(),
+                state.fellBack(),
+                state.autopilot(),
+                exchanges,
+                problems);
+    }
+
+    private int runningBins(Lane lane) {
+        return (int) lane.holders().stream()
+                .filter(roster::isAlive)
+                .flatMapToInt(holder -> holder.holding(lane.id()).head().stream())
+                .filter(bin -> lane.ledger().cut(bin) != null)
+                .count();
+    }
+
+    private WorkerView worker(String name, List<Member> writers) {
+        List<Member> alive = writers.stream().filter(roster::isAlive).toList();
+        List<WorkerMessage.Load> last =
+                alive.stream().flatMap(member -> loads.last(member).stream()).toList();
+        return new WorkerView(
+                name,
+                !alive.isEmpty(),
+                writers.stream().mapToInt(member -> member.count(Holding::head)).sum(),
+                writers.stream()
+                        .flatMap(member -> member.holdings().entrySet().stream())
+                        .mapToLong(held ->
+                                loads.bytes(held.getKey(), held.getValue().head()))
+                        .sum(),
+                Vitals.events(last),
+                alive.size(),
+                alive.stream()
+                        .mapToInt(member -> member.count(Holding::followed))
+                        .sum(),
+                last.stream().mapToDouble(WorkerMessage.Load::busy).average().orElse(0),
+                Vitals.highest(last, WorkerMessage.Load::p50Us),
+                Vitals.highest(last, WorkerMessage.Load::p99Us),
+                Vitals.highest(last, WorkerMessage.Load::lagMs),
+                roster.drained().contains(name),
+                alive.stream().anyMatch(member -> member.heartbeat().leaving()),
+                mover.workerBytesPerSecond(name));
+    }
+
+    private void addProblems(Lane lane, List<String> problems) {
+        if (!lane.isOpen()) {
+            problems.add("the ledger of lane " + lane.id() + " has not been read yet");
+        }
+        long aheadMs = loads.aheadMs(lane.id());
+        if (aheadMs > AHEAD_MS) {
+            problems.add(
+                    ("lane %s's time is %d s ahead of the clock, so its windows and timers wait until the clock gets"
+                                    + " there; check the brokers' clocks")
+                            .formatted(lane.id(), aheadMs / 1000));
+        }
+    }
+
+    private void addProblems(String worker, List<Member> writers, List<String> problems) {
+        List<Member> alive = writers.stream().filter(roster::isAlive).toList();
+        List<Member> responsive = alive.stream().filter(roster::isResponsive).toList();
+        if (responsive.stream().map(Member::slot).distinct().count() < responsive.size()) {
+            problems.add("more than one process seems to be named " + worker + "; give each its own name");
+        }
+        if (alive.stream().anyMatch(member -> roster.isEmptying(member) && member.count(Holding::newest) > 0)
+                && roster.takers().isEmpty()) {
+            problems.add(worker + " cannot be emptied, because no other worker could take its bins");
+        }
+        for (Member member : alive) {
+            if (member.heartbeat().logStalledMs() > AHEAD_MS) {
+                problems.add("%s has waited %d s for the log"
+                        .formatted(member.slot(), member.heartbeat().logStalledMs() / 1000));
+            }
+            for (Problem problem : member.heartbeat().problems()) {
+                String lane = problem.lane() == null ? "" : ", lane " + problem.lane();
+                String bins = problem.bins().isEmpty() ? "" : ", bins " + problem.bins();
+                problems.add(member.slot() + lane + bins + ": " + problem.text());
+            }
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package dev.tidewater.core.coordinator;
+
+import dev.tidewater.core.plan.Plan;
+import dev.tidewater.core.plan.Step;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/// A plan as the cluster's ledger has it. How far a pending step has got is in its lane's ledger alone.
+///
+/// @param outcomes of the steps that have ended, by index; [ClusterState] adds to it
+record StoredPlan(long id, Plan plan, Plan.State state, long startAtMs, SortedMap<Integer, Outcome> outcomes) {
+    /// How a step ended. The fields are those of [dev.tidewater.core.coordinator.view.MoveView].
+    record Outcome(
+            Step.State state,
+            @Nullable Long plannedMs,
+            @Nullable Long cutMs,
+            boolean fellBack,
+            @Nullable Long startedMs,
+            long endedMs,
+            String detail) {}
+
+    int pendingSteps() {
+        return plan.steps().size() - outcomes.size();
+    }
+
+    boolean isApplied() {
+        return state != Plan.State.SAVED && state != Plan.State.PREVIEW;
+    }
+
+    /// Whether its steps may start.
+    boolean isDue(long wallMs) {
+        return state == Plan.State.RUNNING && wallMs >= startAtMs;
+    }
+
+    StoredPlan with(Plan.State newState, long newStartAtMs) {
+        return new StoredPlan(id, plan, newState, newStartAtMs, outcomes);
+    }
+}

@@ -1,0 +1,118 @@
+package dev.tidewater.core.plan;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/// Sets how fast moves go, from what they do to latency. Each worker and the cluster have a share of their limits,
+/// which grows while latency stays as it was before the moves, and halves when it does not.
+///
+/// A share never falls below a floor, so moves finish even when the latency that they are to cure stays bad.
+public final class Pacer {
+    private static final double START = 0.25;
+    private static final double FLOOR = 1 / 16.0;
+    private static final double GROWTH = 1.5;
+    /// By how much p99 may exceed its usual value: this share of it, or twice its usual swing, or a millisecond.
+    private static final double ALLOWANCE = 0.25;
+
+    private static final long LAGGING_MS = 500;
+    /// How quickly the usual latency follows the measured one: slowly during moves, lest it learn their harm.
+    private static final double LEARN_AT_REST = 0.1;
+
+    private static final double LEARN_MOVING = 0.02;
+
+    /// A worker's last second, on its slowest thread.
+    ///
+    /// @param p99Us 0 if it had no events
+    public record Reading(long p99Us, long lagMs) {}
+
+    private static final class Gauge {
+        double share = START;
+        double usualUs;
+        double swingUs;
+
+        boolean isHurt(Reading reading) {
+            double allowanceUs = Math.max(Math.max(usualUs * ALLOWANCE, 2 * swingUs), 1_000);
+            return reading.lagMs() > LAGGING_MS || (usualUs > 0 && reading.p99Us() > usualUs + allowanceUs);
+        }
+
+        void learn(long p99Us, double rate) {
+            if (usualUs == 0) {
+                usualUs = p99Us;
+            } else if (p99Us > 0) {
+                // One stall must not pass for usual for minutes, nor must the slow seconds of a start.
+                double errorUs = Math.min(p99Us - usualUs, 2 * usualUs);
+                usualUs += errorUs * (errorUs < -usualUs / 2 ? 0.5 : rate);
+                swingUs = Math.min(swingUs + (Math.abs(errorUs) - swingUs) * rate, usualUs / 2);
+            }
+        }
+    }
+
+    private final PaceLimits limits;
+    private final Map<String, Gauge> gauges = new HashMap<>();
+    private double clusterShare = START;
+
+    public Pacer(PaceLimits limits) {
+        this.limits = limits;
+    }
+
+    /// To be called once a second.
+    ///
+    /// @param readings of the living workers
+    /// @param moving whether any step was under way in that second
+    public void adjust(Map<String, Reading> readings, boolean moving) {
+        gauges.keySet().retainAll(readings.keySet());
+        int hurt = 0;
+        for (Map.Entry<String, Reading> entry : readings.entrySet()) {
+            Gauge gauge = gauges.computeIfAbsent(entry.getKey(), _ -> new Gauge());
+            boolean isHurt = gauge.isHurt(entry.getValue());
+            hurt += isHurt ? 1 : 0;
+            gauge.share = next(gauge.share, isHurt, moving);
+            gauge.learn(entry.getValue().p99Us(), moving ? LEARN_MOVING : LEARN_AT_REST);
+        }
+        // Only a majority points to something shared, such as the store. One slow worker must not slow the others.
+        clusterShare = next(clusterShare, hurt * 2 > readings.size(), moving);
+    }
+
+    private static double next(double share, boolean hurt, boolean moving) {
+        return moving ? Math.clamp(hurt ? share / 2 : share * GROWTH, FLOOR, 1) : START;
+    }
+
+    private double share(String worker) {
+        Gauge gauge = gauges.get(worker);
+        return Math.min(clusterShare, gauge == null ? START : gauge.share);
+    }
+
+    /// How fast a worker may copy.
+    ///
+    /// @param copyingWorkers how many workers share the cluster's limit
+    public long bytesPerSecond(String worker, int copyingWorkers) {
+        return (long) Math.min(
+                limits.workerBytesPerSecond() * share(worker),
+                limits.clusterBytesPerSecond() * clusterShare / Math.max(1, copyingWorkers));
+    }
+
+    /// How many steps may be copying to a worker.
+    public int steps(String worker) {
+        return (int) Math.ceil(limits.workerSteps() * share(worker));
+    }
+
+    public int clusterSteps() {
+        return (int) Math.ceil(limits.clusterSteps() * clusterShare);
+    }
+
+    /// How long steps should take at the present pace: as long as the destination with the most to do.
+    public long expectedMs(List<Step> steps) {
+        long stepMs = 300;
+        Map<String, List<Step>> byWorker =
+                steps.stream().collect(Collectors.groupingBy(step -> step.to().worker()));
+        return byWorker.entrySet().stream()
+                .mapToLong(own -> own.getValue().stream().mapToLong(Step::bytes).sum()
+                                * 1000
+                                / Math.max(1, bytesPerSecond(own.getKey(), byWorker.size()))
+                        + stepMs * Math.ceilDiv(own.getValue().size(), steps(own.getKey())))
+                .max()
+                .orElse(0);
+    }
+}

@@ -1,0 +1,257 @@
+package dev.tidewater.core.plan;
+
+import dev.tidewater.core.plan.BinLoad.Freedom;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/// Decides which bins move where. It moves bins only off hosts that are well above their fair share or onto ones well
+/// below it, takes those that carry the most load for their bytes, and favours hosts that read the lane already.
+public final class Planner {
+    /// How far from its fair share a host may be and still be left alone.
+    public static final double TOLERANCE = 0.1;
+    /// What reading one more lane is worth, in fair shares.
+    private static final double NEW_LANE = 0.15;
+    /// How many partners a host tries in each pass.
+    private static final int PARTNERS = 4;
+
+    private static final int MAX_PASSES = 64;
+
+    /// The steps, and what they do to each worker that they touch.
+    public record Result(List<Step> steps, List<Plan.LoadChange> loads) {}
+
+    private final List<Host> hosts;
+    private final List<BinLoad> bins;
+    private final Scales scales;
+    private final int[] takers;
+    private final int[] hostOf;
+    /// Each bin's lane, numbered across stages.
+    private final int[] laneOf;
+
+    private final List<List<Integer>> binsOn = new ArrayList<>();
+    private final BitSet[] lanesOn;
+
+    /// @param bins ordered by lane and bin
+    public Planner(List<Host> hosts, List<BinLoad> bins) {
+        this.hosts = hosts;
+        this.bins = bins;
+        this.scales = new Scales(hosts, bins);
+        this.takers = IntStream.range(0, hosts.size())
+                .filter(host -> hosts.get(host).accepts())
+                .toArray();
+        this.hostOf = bins.stream().mapToInt(BinLoad::host).toArray();
+        this.laneOf = new int[bins.size()];
+        this.lanesOn = Stream.generate(BitSet::new).limit(hosts.size()).toArray(BitSet[]::new);
+        hosts.forEach(_ -> binsOn.add(new ArrayList<>()));
+        for (int bin = 0; bin < bins.size(); bin++) {
+            if (bin > 0) {
+                laneOf[bin] = laneOf[bin - 1]
+                        + (bins.get(bin).lane().equals(bins.get(bin - 1).lane()) ? 0 : 1);
+            }
+            binsOn.get(hostOf[bin]).add(bin);
+            lanesOn[hostOf[bin]].set(laneOf[bin]);
+        }
+    }
+
+    /// How far the worst host is from its fair share.
+    public double imbalance() {
+        return Arrays.stream(takers)
+                .mapToDouble(host -> Math.abs(scales.peak(host) - 1))
+                .max()
+                .orElse(0);
+    }
+
+    /// Moves only the bins that must move.
+    public Result evacuate() {
+        placeEvacuees();
+        return result();
+    }
+
+    /// Moves the bins that must move, and then evens out the load.
+    public Result rebalance() {
+        placeEvacuees();
+        boolean moved = true;
+        for (int pass = 0; moved && pass < MAX_PASSES; pass++) {
+            moved = false;
+            for (int host : ranked(other -> -scales.peak(other), takers.length)) {
+                moved |= shed(host, Scales.CPU);
+                moved |= shed(host, Scales.BYTES);
+            }
+            for (int host : takers) {
+                moved |= fill(host);
+            }
+        }
+        return result();
+    }
+
+    /// Moves the bins that must move to the given hosts, in equal ranges.
+    public Result moveTo(List<Integer> targets) {
+        int[] named = IntStream.range(0, bins.size()).filter(this::mustMove).toArray();
+        for (int i = 0; i < named.length; i++) {
+            hostOf[named[i]] = targets.get((int) ((long) i * targets.size() / named.length));
+        }
+        return result();
+    }
+
+    private boolean mustMove(int bin) {
+        return bins.get(bin).freedom() == Freedom.MUST_MOVE;
+    }
+
+    private Result result() {
+        return new Result(Steps.between(hosts, bins, hostOf), Steps.loads(hosts, bins, hostOf));
+    }
+
+    /// The heavy bins go first, each to the emptiest host. The rest go in runs, until a host has its share.
+    private void placeEvacuees() {
+        if (takers.length == 0) {
+            return;
+        }
+        List<Integer> evacuees = IntStream.range(0, bins.size())
+                .filter(this::mustMove)
+                .boxed()
+                .sorted(Comparator.comparingDouble(bin -> isHeavy(bin) ? -scales.weight(Scales.CPU, bin) : 0))
+                .toList();
+        int to = -1;
+        for (int bin : evacuees) {
+            if (to < 0 || isHeavy(bin) || scales.blend(to) >= 1 || !lanesOn[to].get(laneOf[bin])) {
+                int lane = laneOf[bin];
+                to = ranked(host -> rank(scales.blend(host), lanesOn[host].get(lane)), 1)[0];
+            }
+            move(bin, to);
+        }
+        binsOn.forEach(List::clear);
+        for (int bin = 0; bin < hostOf.length; bin++) {
+            binsOn.get(hostOf[bin]).add(bin);
+        }
+    }
+
+    private boolean isHeavy(int bin) {
+        return scales.weight(Scales.CPU, bin) > 2 * TOLERANCE;
+    }
+
+    /// Lower is better. Hosts with room come before all others.
+    private static double rank(double level, boolean sharesLane) {
+        return level >= 1 ? level + NEW_LANE : sharesLane ? level : level + NEW_LANE;
+    }
+
+    private boolean shed(int from, int dimension) {
+        if (scales.level(dimension, from) <= 1 + TOLERANCE) {
+            return false;
+        }
+        boolean moved = false;
+        for (boolean progress = true; progress && scales.level(dimension, from) > 1 + TOLERANCE / 2; ) {
+            progress = false;
+            for (int to : ranked(host -> rank(scales.level(dimension, host), sharesLane(from, host)), PARTNERS)) {
+                progress |= transfer(
+                        from,
+                        to,
+                        dimension,
+                        () -> scales.level(dimension, from) > 1 && scales.level(dimension, to) < 1);
+            }
+            moved |= progress;
+        }
+        return moved;
+    }
+
+    private boolean fill(int to) {
+        if (scales.peak(to) >= 1 - TOLERANCE) {
+            return false;
+        }
+        boolean moved = false;
+        for (boolean progress = true; progress && scales.peak(to) < 1 - TOLERANCE / 2; ) {
+            progress = false;
+            for (int from : ranked(host -> donorRank(host, to), PARTNERS)) {
+                progress |= transfer(from, to, Scales.CPU, () -> scales.peak(to) < 1 && hasSpare(from));
+            }
+            moved |= progress;
+        }
+        return moved;
+    }
+
+    private double donorRank(int from, int to) {
+        if (!hasSpare(from) || binsOn.get(from).size() < 2) {
+            return Double.MAX_VALUE;
+        }
+        return (sharesLane(from, to) ? 0 : NEW_LANE) - scales.blend(from);
+    }
+
+    private boolean hasSpare(int host) {
+        return scales.level(Scales.CPU, host) > 1 - TOLERANCE / 4;
+    }
+
+    private boolean sharesLane(int a, int b) {
+        return lanesOn[a].intersects(lanesOn[b]);
+    }
+
+    /// The takers with the lowest ranks, best first.
+    private int[] ranked(IntToDoubleFunction rank, int count) {
+        int[] best = new int[Math.min(count, takers.length)];
+        double[] ranks = new double[best.length];
+        int size = 0;
+        for (int host : takers) {
+            double own = rank.applyAsDouble(host);
+            if (size == best.length && own >= ranks[size - 1]) {
+                continue;
+            }
+            int at = size == best.length ? size - 1 : size++;
+            for (; at > 0 && ranks[at - 1] > own; at--) {
+                ranks[at] = ranks[at - 1];
+                best[at] = best[at - 1];
+            }
+            ranks[at] = own;
+            best[at] = host;
+        }
+        return best;
+    }
+
+    /// Moves bins for as long as it is `wanted` and helps. Returns whether any moved.
+    private boolean transfer(int from, int to, int dimension, BooleanSupplier wanted) {
+        if (from == to || !wanted.getAsBoolean()) {
+            return false;
+        }
+        List<Integer> own = binsOn.get(from);
+        // A bin that is too hot for any writer is given room, unless it shares its host with another such bin.
+        boolean keepHot = hosts.get(to).speed() <= hosts.get(from).speed()
+                && own.stream().filter(scales::isTooHot).count() == 1;
+        long[] order = own.stream()
+                .filter(bin -> bins.get(bin).freedom() != Freedom.FIXED
+                        && !(keepHot && scales.isTooHot(bin))
+                        && scales.improves(bin, from, to, TOLERANCE / 2))
+                .mapToLong(bin -> (long) cost(bin, to, dimension) << Integer.SIZE | bin)
+                .sorted()
+                .toArray();
+        for (int i = 0; i < order.length && wanted.getAsBoolean(); i++) {
+            int bin = (int) order[i];
+            if (scales.improves(bin, from, to, TOLERANCE / 2)) {
+                move(bin, to);
+                binsOn.get(to).add(bin);
+            }
+        }
+        boolean moved = own.removeIf(bin -> hostOf[bin] != from);
+        lanesOn[from].clear();
+        own.forEach(bin -> lanesOn[from].set(laneOf[bin]));
+        return moved;
+    }
+
+    /// What moving a bin costs for what it sheds, in powers of four. It is coarse so that bins of about the same cost
+    /// go in runs, lane by lane. One that the plan moves anyway costs no more bytes.
+    private int cost(int bin, int to, int dimension) {
+        double unwanted = scales.weight(dimension == Scales.CPU ? Scales.BYTES : Scales.CPU, bin);
+        int cost = Math.clamp(Math.round(Math.log(unwanted / scales.weight(dimension, bin)) / Math.log(4)), -8, 8);
+        return cost
+                + (lanesOn[to].get(laneOf[bin]) ? 0 : 2)
+                - (hostOf[bin] == bins.get(bin).host() ? 0 : 2);
+    }
+
+    private void move(int bin, int to) {
+        scales.move(bin, hostOf[bin], to);
+        hostOf[bin] = to;
+        lanesOn[to].set(laneOf[bin]);
+    }
+}
