@@ -35,6 +35,16 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <archive>
+            <manifest>
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+            </manifest>
+          </archive>
+        </configuration>
+      </plugin>
       <!-- The release: a folder under target/release, and an archive of it unless the build is quick. -->
       <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
