@@ -6,7 +6,6 @@ import java.util.function.Function;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
-import org.apache.avro.specific.SpecificData;
 import org.apache.avro.specific.SpecificRecord;
 
 /// Ready-made codecs. Each refuses input that is malformed or has bytes left over.
@@ -51,8 +50,7 @@ public final class Codecs {
 
     /// Avro's binary encoding of a generated class, with no header.
     public static <T extends SpecificRecord> Codec<T> avro(Class<T> type) {
-        SpecificData model = SpecificData.getForClass(type);
-        return new AvroCodec<>(model.getSchema(type), model);
+        return AvroCodec.generated(type);
     }
 
     /// Avro's binary encoding of records of one schema, with no header.

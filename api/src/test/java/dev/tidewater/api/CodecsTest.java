@@ -125,6 +125,16 @@ class CodecsTest {
         assertThat(Codecs.encode(codec, Codecs.decode(codec, bytes))).isEqualTo(bytes);
     }
 
+    @Test
+    void avroReadsIntoAGeneratedClass() {
+        Named named = new Named();
+        named.put(0, "n");
+        Codec<Named> codec = Codecs.avro(Named.class);
+        assertThat(Codecs.decode(codec, Codecs.encode(codec, named)))
+                .isInstanceOf(Named.class)
+                .isEqualTo(named);
+    }
+
     /// A few bytes that claim a string, a map or an array of two billion must not exhaust the heap.
     @ParameterizedTest
     @ValueSource(strings = {"", "026e", "026e000000", "80d0acf30e", "026e80d0acf30e", "026e0080d0acf30e"})
