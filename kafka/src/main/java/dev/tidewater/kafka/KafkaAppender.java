@@ -107,6 +107,8 @@ final class KafkaAppender implements Appender {
         inFlight = false;
         switch (error) {
             case NONE -> acknowledge(answer.baseOffset());
+            // The batch is in the log, but the broker no longer knows where.
+            case DUPLICATE_SEQUENCE_NUMBER -> acknowledge(acknowledgedEnd);
             case INVALID_PRODUCER_EPOCH, PRODUCER_FENCED -> stop("this writer has been fenced");
             case OUT_OF_ORDER_SEQUENCE_NUMBER, UNKNOWN_PRODUCER_ID ->
                 stop("the log has lost records that it had acknowledged: " + Api.describe(error));

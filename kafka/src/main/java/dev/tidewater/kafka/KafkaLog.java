@@ -80,7 +80,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     /// Sends what is ready and takes in what has arrived. If nothing has, it waits until something does, [#wakeup] is
     /// called, or the time-out has passed, which is rounded up to whole milliseconds.
     public void poll(long timeoutNs) {
-        time.tick();
+        time.catchUp();
         long deadlineNs = time.nowNs() + Math.min(timeoutNs, Long.MAX_VALUE / 2);
         int gaps = fetcher.gaps();
         send();

@@ -131,7 +131,11 @@ final class KafkaReader implements LogReader {
             stop(route.gap);
         }
         boolean wantsMore = records.heldBytes() < SMALL_BYTES || (mayFetchAhead && records.fetches() < 2);
-        if (inFlight || gap != null || !wantsMore) {
+        if (inFlight || gap != null) {
+            return null;
+        }
+        if (!wantsMore) {
+            answerDueNs = Long.MAX_VALUE;
             return null;
         }
         if (answerDueNs == Long.MAX_VALUE) {

@@ -10,10 +10,15 @@ final class LoopTime {
     private long nowNs = 1;
     private long wakeNs = Long.MAX_VALUE;
 
-    /// Starts a pass.
-    void tick() {
-        nowNs = exactNs();
+    /// Starts a pass over all the work, which will ask anew for the next.
+    void startPass() {
+        catchUp();
         wakeNs = Long.MAX_VALUE;
+    }
+
+    /// Reads the clock, and keeps what the last pass asked for.
+    void catchUp() {
+        nowNs = exactNs();
     }
 
     long nowNs() {

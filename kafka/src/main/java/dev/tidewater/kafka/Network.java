@@ -104,7 +104,7 @@ final class Network implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        time.tick();
+        time.startPass();
         boolean arrived = !selector.completedReceives().isEmpty();
         if (arrived) {
             for (NetworkReceive receive : List.copyOf(selector.completedReceives())) {

@@ -38,6 +38,10 @@ final class Routes {
         @Nullable
         String gap;
 
+        /// The latest description that matched the identity.
+        @Nullable
+        MetadataResponseTopic described;
+
         long missingSinceNs;
     }
 
@@ -45,6 +49,8 @@ final class Routes {
     private final LoopTime time;
     private final Map<String, TopicIdentity> recorded;
     private final Map<String, Watched> topics = new HashMap<>();
+    private final List<Broker> bootstrap = new ArrayList<>();
+    /// Those to ask in turn: the live brokers, and the bootstrap addresses in case all of those have moved.
     private final List<Broker> candidates = new ArrayList<>();
     private Map<Integer, Broker> live = Map.of();
     private int turn = ThreadLocalRandom.current().nextInt(1 << 16);
@@ -61,18 +67,27 @@ final class Routes {
             if (host == null || port == null) {
                 throw new IllegalArgumentException("'" + address + "' is not a Kafka address: need HOST:PORT");
             }
-            candidates.add(network.broker(host, port));
+            bootstrap.add(network.broker(host, port));
         }
+        candidates.addAll(bootstrap);
     }
 
     Route route(Partition partition) {
         Watched topic = topics.computeIfAbsent(partition.topic(), _ -> new Watched());
-        return topic.routes.computeIfAbsent(partition.index(), _ -> {
-            dueNs = 0;
-            Route route = new Route(partition);
+        Route route = topic.routes.get(partition.index());
+        if (route == null) {
+            route = new Route(partition);
             route.gap = topic.gap;
-            return route;
-        });
+            topic.routes.put(partition.index(), route);
+            // What is known of the topic spares a bin's new owner a round trip.
+            if (topic.described != null) {
+                findLeaders(topic, topic.described);
+            }
+            if (route.leader == null) {
+                dueNs = 0;
+            }
+        }
+        return route;
     }
 
     /// The brokers that the latest answer listed.
@@ -134,6 +149,7 @@ final class Routes {
                 .filter(broker -> !listed.containsValue(broker))
                 .forEach(broker -> broker.onLostLeadership(time.nowNs()));
         listed.values().stream().filter(broker -> !candidates.contains(broker)).forEach(candidates::add);
+        candidates.removeIf(broker -> !listed.containsValue(broker) && !bootstrap.contains(broker));
         live = listed;
         for (MetadataResponseTopic described : answer.topics()) {
             Watched topic = topics.get(described.name());
@@ -171,6 +187,11 @@ final class Routes {
             stop(topic, "topic " + name + " " + change);
             return;
         }
+        topic.described = described;
+        findLeaders(topic, described);
+    }
+
+    private void findLeaders(Watched topic, MetadataResponseTopic described) {
         for (MetadataResponsePartition partition : described.partitions()) {
             Route route = topic.routes.get(partition.partitionIndex());
             if (route != null && partition.leaderEpoch() >= route.leaderEpoch) {
@@ -184,8 +205,8 @@ final class Routes {
             }
         }
         for (Route route : topic.routes.values()) {
-            if (route.partition.index() >= topic.identity.partitions()) {
-                route.gap = "topic " + name + " has only " + topic.identity.partitions() + " partitions";
+            if (topic.identity != null && route.partition.index() >= topic.identity.partitions()) {
+                route.gap = "topic " + described.name() + " has only " + topic.identity.partitions() + " partitions";
             }
         }
     }

@@ -1,0 +1,233 @@
+package dev.tidewater.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.core.log.Partition;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// One broker with TLS, SASL and ACLs, which forgets idle connections, logins and transactional ids within seconds.
+/// The user "job" has no permission on the cluster, and "plain" has none on transactional ids either.
+class SecuredBrokerTest {
+    private static final String PASSWORD = "test-only";
+    private static final String LOGIN = "org.apache.kafka.common.security.plain.PlainLoginModule required ";
+
+    private static Brokers brokers;
+    private final Rig rig = new Rig(brokers);
+
+    @BeforeAll
+    static void startBroker(@TempDir Path dir) throws Exception {
+        String store = dir.resolve("broker.p12").toString();
+        String keytool =
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+        Process generate = new ProcessBuilder(
+                        keytool,
+                        "-genkeypair",
+                        "-keyalg",
+                        "EC",
+                        "-dname",
+                        "CN=broker",
+                        "-ext",
+                        "SAN=ip:127.0.0.1",
+                        "-keystore",
+                        store,
+                        "-storepass",
+                        PASSWORD)
+                .start();
+        assertThat(generate.waitFor()).isZero();
+        Map<String, String> trust = Map.of(
+                "ssl.truststore.location", store, "ssl.truststore.password", PASSWORD, "ssl.truststore.type", "PKCS12");
+        Map<String, String> broker = new HashMap<>(trust);
+        broker.put("ssl.keystore.location", store);
+        broker.put("ssl.keystore.password", PASSWORD);
+        broker.put("ssl.keystore.type", "PKCS12");
+        broker.put("listener.security.protocol.map", "BROKER:SASL_SSL,CONTROLLER:PLAINTEXT");
+        broker.put("sasl.enabled.mechanisms", "PLAIN");
+        broker.put("sasl.mechanism.inter.broker.protocol", "PLAIN");
+        broker.put(
+                "listener.name.broker.plain.sasl.jaas.config",
+                LOGIN
+                        + "username=admin password=\"%1$s\" user_admin=\"%1$s\" user_job=\"%1$s\" user_plain=\"%1$s\";"
+                                .formatted(PASSWORD));
+        broker.put("authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer");
+        broker.put("super.users", "User:admin;User:ANONYMOUS");
+        broker.put("connections.max.reauth.ms", "5000");
+        broker.put("connections.max.idle.ms", "2000");
+        broker.put("producer.id.expiration.check.interval.ms", "200");
+        broker.put("transactional.id.expiration.ms", "8000");
+        broker.put("transaction.remove.expired.transaction.cleanup.interval.ms", "500");
+        Map<String, String> client = new HashMap<>(trust);
+        client.put("security.protocol", "SASL_SSL");
+        client.put("sasl.mechanism", "PLAIN");
+        client.put("sasl.jaas.config", login("admin", PASSWORD));
+        client.put(KafkaConfig.TRANSACTIONAL_ID_RENEWAL_MS, "1000");
+        brokers = new Brokers(1, broker, client);
+
+        for (AclOperation operation :
+                List.of(AclOperation.CREATE, AclOperation.READ, AclOperation.WRITE, AclOperation.DESCRIBE_CONFIGS)) {
+            allow("job", operation, ResourceType.TOPIC, "t-");
+            allow("plain", operation, ResourceType.TOPIC, "t-");
+        }
+        allow("job", AclOperation.WRITE, ResourceType.TRANSACTIONAL_ID, "tidewater-");
+        // The broker applies changes in order, so it has the ACLs once it has this topic.
+        try (Rig rig = new Rig(brokers)) {
+            rig.partition();
+        }
+    }
+
+    @AfterAll
+    static void stopBroker() {
+        brokers.close();
+    }
+
+    @AfterEach
+    void closeRig() {
+        rig.close();
+    }
+
+    @Test
+    void theSelfTestFindsTheWayThatIsAllowed() {
+        assertThat(FenceSelfTest.choose(as("job"), "t-job")).isEqualTo(Fencing.TRANSACTION);
+        assertThatThrownBy(() -> FenceSelfTest.choose(as("plain"), "t-job"))
+                .hasMessageContainingAll("CLUSTER_AUTHORIZATION_FAILED", "TRANSACTIONAL_ID_AUTHORIZATION_FAILED");
+    }
+
+    @Test
+    void aWrongPasswordOrAForbiddenTopicIsReported() {
+        assertThatThrownBy(() -> KafkaLog.open(brokers.config.withProperty("sasl.jaas.config", login("job", "wrong"))))
+                .isInstanceOf(AuthenticationException.class);
+        KafkaLog log = rig.open(as("job"));
+        assertThat(rig.tryWrite(log, new Partition("forbidden", 0), "value")).isFalse();
+        assertThat(log.failure()).contains("TOPIC_AUTHORIZATION_FAILED");
+    }
+
+    @Test
+    void aThrottledClientLosesNothing() {
+        var entity = new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, "throttled"));
+        var limits = List.of(
+                new ClientQuotaAlteration.Op("producer_byte_rate", 500_000.0),
+                new ClientQuotaAlteration.Op("consumer_byte_rate", 500_000.0));
+        join(brokers.admin
+                .alterClientQuotas(List.of(new ClientQuotaAlteration(entity, limits)))
+                .all());
+        Partition partition = rig.partition();
+        KafkaLog log = rig.open(as("job").withProperty("client.id", "throttled"));
+        List<String> values = Collections.nCopies(65, "x".repeat(100_000));
+        rig.write(log, partition, values.toArray(String[]::new));
+        assertThat(rig.readAll(log, partition, 0)).isEqualTo(values);
+    }
+
+    @Test
+    void hole4ASleeperWhoseFenceWasForgottenMustConfirmBeforeItAppends() {
+        Partition partition = rig.partition();
+        KafkaLog sleeper = rig.open();
+        AtomicBoolean owner = new AtomicBoolean(true);
+        AtomicInteger asked = new AtomicInteger();
+        sleeper.confirmConnectionsWith(() -> asked.incrementAndGet() > 0 && owner.get());
+        rig.write(sleeper, partition, "early");
+        rig.freeze(sleeper);
+        KafkaLog fencer = rig.open();
+        rig.join(fencer.fence(partition, sleeper.producerId()));
+        owner.set(false);
+        asked.set(0);
+
+        setProducerExpiry(Duration.ofSeconds(4));
+        TopicPartition name = new TopicPartition(partition.topic(), 0);
+        rig.await(() -> join(brokers.admin.describeProducers(List.of(name)).partitionResult(name))
+                .activeProducers()
+                .isEmpty());
+        setProducerExpiry(Duration.ofDays(1));
+        Rig.append(sleeper.appender(partition), "late");
+        rig.thaw(sleeper);
+        rig.await(() -> asked.get() > 0);
+        rig.runFor(Duration.ofMillis(300));
+        assertThat(rig.readAll(fencer, partition, 0)).containsExactly("early");
+
+        // Only the check stood in the way: the broker really has forgotten.
+        owner.set(true);
+        assertThat(rig.tryWrite(sleeper, partition)).isTrue();
+    }
+
+    @Test
+    void hole6AnExpiredTransactionalIdNeverPassesForAFence() {
+        Partition partition = rig.partition();
+        KafkaConfig config = as("job").withFencing(Fencing.TRANSACTION);
+        KafkaLog awake = rig.open(config);
+        KafkaLog sleeper = rig.open(config);
+        rig.write(sleeper, partition, "sleeper");
+        rig.freeze(sleeper);
+        rig.await(() -> join(brokers.admin.listTransactions().all()).stream()
+                .noneMatch(transaction -> transaction.producerId() == sleeper.producerId()));
+
+        // The older writer has renewed its id, and so can still be fenced without the cluster permission.
+        KafkaLog fencer = rig.open(config);
+        rig.write(awake, partition, "awake");
+        rig.join(fencer.fence(partition, awake.producerId()));
+        assertThat(rig.tryWrite(awake, partition, "late")).isFalse();
+
+        CompletableFuture<Long> refused = fencer.fence(partition, sleeper.producerId());
+        assertThatThrownBy(() -> rig.join(refused)).hasMessageContainingAll("expired", "Alter on the cluster");
+        rig.join(rig.open(brokers.config.withFencing(Fencing.TRANSACTION)).fence(partition, sleeper.producerId()));
+        rig.thaw(sleeper);
+        Rig.append(sleeper.appender(partition), "late");
+        rig.await(() -> sleeper.failure() != null && sleeper.failure().contains("fenced"));
+        assertThat(rig.readAll(fencer, partition, 0)).containsExactly("sleeper", "awake");
+    }
+
+    private static void setProducerExpiry(Duration expiry) {
+        var entry = new ConfigEntry("producer.id.expiration.ms", Long.toString(expiry.toMillis()));
+        join(brokers.admin
+                .incrementalAlterConfigs(Map.of(
+                        new ConfigResource(ConfigResource.Type.BROKER, ""),
+                        List.of(new AlterConfigOp(entry, AlterConfigOp.OpType.SET))))
+                .all());
+    }
+
+    private static void allow(String user, AclOperation operation, ResourceType type, String prefix) {
+        join(brokers.admin
+                .createAcls(List.of(new AclBinding(
+                        new ResourcePattern(type, prefix, PatternType.PREFIXED),
+                        new AccessControlEntry("User:" + user, "*", operation, AclPermissionType.ALLOW))))
+                .all());
+    }
+
+    private static KafkaConfig as(String user) {
+        return brokers.config.withProperty("sasl.jaas.config", login(user, PASSWORD));
+    }
+
+    private static String login(String user, String password) {
+        return LOGIN + "username=\"%s\" password=\"%s\";".formatted(user, password);
+    }
+
+    private static <T> T join(KafkaFuture<T> future) {
+        return future.toCompletionStage().toCompletableFuture().join();
+    }
+}

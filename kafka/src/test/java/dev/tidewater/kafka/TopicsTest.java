@@ -1,0 +1,86 @@
+package dev.tidewater.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.Topic;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Test;
+
+class TopicsTest extends OnSharedBrokers {
+    private final String name = "topic-" + UUID.randomUUID();
+
+    @Test
+    void lanesAreSyncedStampedAndKeptUntilTrimmed() throws Exception {
+        assertThat(brokers.topics.defaultDurability()).isEqualTo(Durability.SYNCED);
+        List<Topic> lanes = List.of(new Topic(name, 3, Topic.Use.SOURCE));
+        brokers.topics.create(lanes, Durability.SYNCED);
+        TopicIdentity identity = brokers.topics.identify(name);
+        brokers.topics.create(lanes, Durability.SYNCED);
+        assertThat(brokers.topics.identify(name)).isEqualTo(identity);
+
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, name);
+        Config config =
+                brokers.admin.describeConfigs(List.of(resource)).all().get().get(resource);
+        Map.of(
+                        "flush.messages",
+                        "1",
+                        "min.insync.replicas",
+                        "2",
+                        "retention.ms",
+                        "-1",
+                        "message.timestamp.type",
+                        "LogAppendTime")
+                .forEach((setting, value) ->
+                        assertThat(config.get(setting).value()).isEqualTo(value));
+        assertThat(brokers.topics.endOffsets(name)).containsExactly(0L, 0L, 0L);
+    }
+
+    @Test
+    void aTopicWithUnsafeSettingsIsRefused() throws Exception {
+        brokers.admin
+                .createTopics(List.of(new NewTopic(name, 2, (short) 3)))
+                .all()
+                .get();
+        assertThatThrownBy(
+                        () -> brokers.topics.create(List.of(new Topic(name, 3, Topic.Use.SOURCE)), Durability.SYNCED))
+                .hasMessageContainingAll(name, "2 partitions", "LogAppendTime", "retention.ms", "flush.messages");
+    }
+
+    @Test
+    void aMissingTopicIsAGap() {
+        assertThat(brokers.topics.exists(name)).isFalse();
+        assertThatThrownBy(() -> brokers.topics.identify(name)).isInstanceOf(LogGapException.class);
+    }
+
+    @Test
+    void trimmingSparesWhatIsNeededOrRecent() {
+        Partition partition = rig.partition();
+        rig.write(rig.open(), partition, "a", "b", "c", "d");
+        assertThat(brokers.topics.trim(partition, 3, Duration.ofHours(1))).isZero();
+        assertThat(brokers.topics.trim(partition, -1, Duration.ZERO)).isZero();
+        rig.runFor(Duration.ofMillis(20));
+        assertThat(brokers.topics.trim(partition, 3, Duration.ofMillis(1))).isEqualTo(3);
+        assertThat(brokers.topics.trim(partition, 1, Duration.ZERO)).isEqualTo(3);
+        assertThat(brokers.topics.startOffsets(partition.topic())).containsExactly(3L);
+        assertThat(brokers.topics.trim(partition, 99, Duration.ZERO)).isEqualTo(4);
+    }
+
+    @Test
+    void theFirstProposalWins() {
+        WriteOnceRecord record = new WriteOnceRecord(brokers.topics, name);
+        assertThat(record.read()).isEmpty();
+        assertThat(record.propose("first".getBytes(UTF_8))).asString(UTF_8).isEqualTo("first");
+        assertThat(record.propose("second".getBytes(UTF_8))).asString(UTF_8).isEqualTo("first");
+        assertThat(record.read().orElseThrow()).asString(UTF_8).isEqualTo("first");
+    }
+}
