@@ -18,14 +18,14 @@ import java.util.stream.Collectors;
 /// Makes the plans that nobody has to ask for: it empties drained and leaving workers of whatever is still on them,
 /// takes bins from writers on which they are stuck, and runs the autopilot.
 final class Caretaker {
-    /// For how long bins must be stuck before they are first moved. It grows fourfold with each try in the same lane,
-    /// so that bins that fail everywhere come to rest.
+    /// For how long bins must be stuck before they are moved. A bin gets one try in each round, and a lane's rounds
+    /// come four times further apart each time, so that bins that fail everywhere come to rest.
     private static final long STUCK_MS = 10_000;
 
     private static final long FORGIVE_MS = 6 * 3_600_000;
     private static final long REPLAN_MS = 1_000;
 
-    private record Reliefs(int count, long lastMs) {}
+    private record Round(int number, long startMs, BinSet tried) {}
 
     private final ClusterLedger ledger;
     private final Roster roster;
@@ -35,7 +35,7 @@ final class Caretaker {
     private final Clock clock;
     private final Autopilot autopilot;
     private final Every autopilotChecks = new Every(2_000);
-    private final Map<LaneId, Reliefs> reliefs = new HashMap<>();
+    private final Map<LaneId, Round> rounds = new HashMap<>();
     private final Map<String, Long> emptiedMs = new HashMap<>();
 
     Caretaker(ClusterLedger ledger, Roster roster, Loads loads, Survey survey, Plans plans, Clock clock) {
@@ -101,9 +101,15 @@ final class Caretaker {
             Map<LaneId, BinSet> stuck = member.troubles().isEmpty() ? Map.of() : stuckBins(member);
             List<Member> takers = stuck.isEmpty() ? List.of() : survey.takers(member.worker());
             if (!takers.isEmpty()) {
-                stuck.keySet()
-                        .forEach(lane ->
-                                reliefs.put(lane, new Reliefs(reliefs(lane).count() + 1, clock.nowMs())));
+                stuck.forEach((lane, bins) -> {
+                    Round round = round(lane);
+                    rounds.put(
+                            lane,
+                            new Round(
+                                    round.number(),
+                                    round.startMs(),
+                                    round.tried().union(bins)));
+                });
                 Survey.Evacuees those = (owner, lane) ->
                         owner.id() == member.id() ? stuck.getOrDefault(lane.id(), BinSet.EMPTY) : BinSet.EMPTY;
                 plans.start(
@@ -120,14 +126,11 @@ final class Caretaker {
         Map<LaneId, BinSet> stuck = new TreeMap<>();
         long nowMs = clock.nowMs();
         member.troubles().forEach((lane, trouble) -> {
-            Reliefs earlier = reliefs(lane);
-            BinSet bins = trouble.bins().intersect(member.holding(lane).newest());
-            // Other threads of a failing worker get their turn straight after the first.
-            boolean sameSpell = nowMs - earlier.lastMs() < REPLAN_MS && trouble.sinceMs() < earlier.lastMs();
-            boolean rested = nowMs - earlier.lastMs() > STUCK_MS << (2 * Math.min(earlier.count(), 4));
+            BinSet bins = trouble.bins()
+                    .intersect(member.holding(lane).newest())
+                    .minus(round(lane).tried());
             if (roster.isAlive(member)
                     && nowMs - trouble.sinceMs() > STUCK_MS
-                    && (rested || sameSpell)
                     && !unplanned(lane, bins).isEmpty()) {
                 stuck.put(lane, bins);
             }
@@ -142,11 +145,15 @@ final class Caretaker {
                 .reduce(bins, BinSet::minus);
     }
 
-    private Reliefs reliefs(LaneId lane) {
-        Reliefs earlier = reliefs.get(lane);
-        return earlier == null || clock.nowMs() - earlier.lastMs() > FORGIVE_MS
-                ? new Reliefs(0, Member.NEVER)
-                : earlier;
+    /// The lane's present round, or the one that would start now.
+    private Round round(LaneId lane) {
+        long nowMs = clock.nowMs();
+        Round last = rounds.get(lane);
+        if (last == null || nowMs - last.startMs() > FORGIVE_MS) {
+            return new Round(1, nowMs, BinSet.EMPTY);
+        }
+        boolean over = nowMs - last.startMs() > STUCK_MS << (2 * Math.min(last.number(), 4));
+        return over ? new Round(last.number() + 1, nowMs, BinSet.EMPTY) : last;
     }
 
     private void steer() {

@@ -29,6 +29,9 @@ final class ExchangeFrontier {
     /// A want that is not repeated for this long no longer stands.
     private static final long WANT_MS = 3_500;
 
+    /// By how much a lane's report must be overdue before it is ticked, so that busy lanes get hardly any ticks.
+    private static final long QUIET_MS = 3;
+
     private static final int MAX_WANTS = 4_096;
     /// How far a lane's time may be ahead of this machine's clock and still be believed.
     private static final long MAX_SKEW_MS = 5_000;
@@ -64,6 +67,9 @@ final class ExchangeFrontier {
 
     private long lastAnnouncementMs = Member.NEVER;
     private long lastMetMs = Member.NEVER;
+    /// The latest wanted time that the frontier has passed.
+    private long latestMetMs;
+
     private boolean reported;
     private boolean behind;
 
@@ -100,8 +106,9 @@ final class ExchangeFrontier {
     }
 
     void onWant(long timeMs, long nowMs) {
-        if (timeMs < announcedMs) {
-            lastMetMs = nowMs;
+        if (timeMs < announcedMs) { // A repeat, unless the frontier was ahead of a new record.
+            lastMetMs = timeMs > latestMetMs ? nowMs : lastMetMs;
+            latestMetMs = Math.max(latestMetMs, timeMs);
             return;
         }
         wants.put(timeMs, nowMs);
@@ -123,8 +130,11 @@ final class ExchangeFrontier {
         if (frontierMs > announcedMs && nowMs - lastAnnouncementMs >= announcementGapMs(reportIntervalMs, nowMs)) {
             announcedMs = frontierMs;
             lastAnnouncementMs = nowMs;
-            lastMetMs = isWanted() ? nowMs : lastMetMs;
-            wants.headMap(frontierMs).clear();
+            if (isWanted()) {
+                lastMetMs = nowMs;
+                latestMetMs = wants.headMap(frontierMs).lastKey();
+                wants.headMap(frontierMs).clear();
+            }
             behind = true;
         }
         boolean appended = behind && append();
@@ -187,7 +197,7 @@ final class ExchangeFrontier {
         boolean ticked = false;
         for (Feed feed : feeds.values()) {
             long laneMs = feed.coverage.frontierMs();
-            if (feed.ticker != null && laneMs <= wantedMs && nowMs - feed.movedMs > reportIntervalMs) {
+            if (feed.ticker != null && laneMs <= wantedMs && nowMs - feed.movedMs > reportIntervalMs + QUIET_MS) {
                 ticked |= feed.ticker.maybeTick(wantedMs, laneMs, reportIntervalMs, nowMs);
             }
         }

@@ -1,8 +1,9 @@
 package dev.tidewater.core.plan;
 
 import dev.tidewater.core.plan.BinLoad.Freedom;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
+import java.util.function.IntToDoubleFunction;
 
 /// Weighs bins in two dimensions, CPU and bytes, and keeps each host's level in both as bins move. A level of 1 is
 /// the host's fair share.
@@ -13,51 +14,67 @@ final class Scales {
     static final int BYTES = 1;
     /// How much more an uneven CPU matters than uneven state: it is what shows in latency.
     private static final double[] IMPORTANCE = {0.8, 0.2};
-    /// What each host's bins weigh together even when idle and empty, so that the count decides when nothing else does.
-    private static final double[] IDLE = {0.01, 1 << 20};
-    /// The most that one bin weighs, in fair shares. A bin that needs a whole writer gets one, but no plan tries to
-    /// even out what lies beyond. A huge bin leaves room for others, so that its host's CPU is not wasted.
-    private static final double[] HEAVIEST = {1, 0.5};
+    /// The CPU that a fair share of bytes counts as, so that bytes decide when there is no traffic.
+    private static final double IDLE_CPU = 0.01;
+    /// The bytes that a fair share of bins counts as, so that their number decides when there is no state either.
+    private static final double EMPTY_BYTES = 1 << 20;
+    /// The most that a bin's bytes weigh, in fair shares. A huge bin leaves room for others, or its host's CPU would
+    /// idle.
+    private static final double HUGE = 0.5;
 
-    private final List<Host> hosts;
     private final double[] speeds;
-    private final double[][] weights;
+    private final double capacity;
+    /// Whether each bin takes part in the balance.
+    private final boolean[] counted;
+
+    private final double[][] weights = new double[2][];
     private final double[][] levels;
 
     Scales(List<Host> hosts, List<BinLoad> bins) {
-        this.hosts = hosts;
-        this.speeds = hosts.stream().mapToDouble(Host::speed).toArray();
-        this.weights = new double[][] {weigh(bins, CPU, BinLoad::cpu), weigh(bins, BYTES, BinLoad::bytes)};
-        this.levels = new double[2][hosts.size()];
+        speeds = hosts.stream().mapToDouble(Host::speed).toArray();
+        capacity = hosts.stream().filter(Host::accepts).mapToDouble(Host::speed).sum();
+        counted = new boolean[bins.size()];
+        for (int bin = 0; bin < counted.length; bin++) {
+            counted[bin] =
+                    hosts.get(bins.get(bin).host()).accepts() || bins.get(bin).freedom() == Freedom.MUST_MOVE;
+        }
+        IntToDoubleFunction bytes = bin -> bins.get(bin).bytes() + EMPTY_BYTES * capacity / bins.size();
+        // With about as many hosts as bins, a cap below 1 would make all bins weigh the same.
+        double huge = bins.size() > 4 * capacity ? HUGE : 1;
+        double[] sizes = shares(bytes, _ -> huge);
+        weights[CPU] = shares(bin -> bins.get(bin).cpu() + IDLE_CPU * sizes[bin], _ -> 1);
+        // A bin that needs a whole writer fills it in both dimensions, or others would be put there for their bytes.
+        weights[BYTES] = shares(
+                bin -> isTooHot(bin) ? Long.MAX_VALUE : bytes.applyAsDouble(bin), bin -> isTooHot(bin) ? 1 : huge);
+        levels = new double[2][hosts.size()];
         for (int bin = 0; bin < bins.size(); bin++) {
             add(bin, bins.get(bin).host(), 1);
         }
     }
 
-    private double[] weigh(List<BinLoad> bins, int dimension, ToDoubleFunction<BinLoad> measure) {
-        double capacity =
-                hosts.stream().filter(Host::accepts).mapToDouble(Host::speed).sum();
-        double idle = IDLE[dimension] * capacity / bins.size();
-        double[] raw = bins.stream()
-                .mapToDouble(bin -> hosts.get(bin.host()).accepts() || bin.freedom() == Freedom.MUST_MOVE
-                        ? measure.applyAsDouble(bin) + idle
-                        : 0)
-                .toArray();
-        // With about as many hosts as bins, a lower cap would make all bins weigh the same.
-        double heaviest = bins.size() > 4 * capacity ? HEAVIEST[dimension] : 1;
+    /// Turns a measure into fair shares, each at most its bin's cap. What lies beyond a cap cannot be evened out, so
+    /// it is left out of the fair share too.
+    private double[] shares(IntToDoubleFunction measure, IntToDoubleFunction cap) {
+        double[] raw = new double[counted.length];
+        double[] caps = new double[counted.length];
+        Arrays.setAll(raw, bin -> counted[bin] ? measure.applyAsDouble(bin) : 0);
+        Arrays.setAll(caps, cap);
         double share = Double.MAX_VALUE;
-        for (int round = 0; round < 16; round++) {
-            double sum = 0;
-            for (double weight : raw) {
-                sum += Math.min(weight, share * heaviest);
+        while (true) {
+            double rest = 0;
+            double room = capacity;
+            for (int bin = 0; bin < raw.length; bin++) {
+                boolean capped = raw[bin] >= share * caps[bin];
+                rest += capped ? 0 : raw[bin];
+                room -= capped ? caps[bin] : 0;
             }
-            if (sum == 0 || sum / capacity > share * 0.999) {
+            if (rest == 0 || room <= 0 || rest / room >= share) {
                 break;
             }
-            share = sum / capacity;
+            share = rest / room;
         }
         for (int bin = 0; bin < raw.length; bin++) {
-            raw[bin] = Math.min(raw[bin] / share, heaviest);
+            raw[bin] = Math.min(raw[bin] / share, caps[bin]);
         }
         return raw;
     }
@@ -78,7 +95,7 @@ final class Scales {
 
     /// Whether the bin needs a writer of its own.
     boolean isTooHot(int bin) {
-        return weights[CPU][bin] >= HEAVIEST[CPU];
+        return weights[CPU][bin] >= 1;
     }
 
     double level(int dimension, int host) {

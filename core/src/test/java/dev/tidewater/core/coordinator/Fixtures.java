@@ -1,0 +1,42 @@
+package dev.tidewater.core.coordinator;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.Node;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.Layout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/// What the control plane's tests share.
+public final class Fixtures {
+    private Fixtures() {}
+
+    /// A source, and a chain of exchanges with 2 lanes and 8 bins each. Every stage has only the rejects as a sink.
+    public static Layout layout(int lanes, int bins, int exchanges) {
+        Codec<Object> codec = Codecs.mapped(Codecs.strings(), text -> text, Object::toString);
+        List<Node> nodes = new ArrayList<>(List.of(new Node.Source(0, "in", null, codec, codec)));
+        for (int id = 1; id <= exchanges; id++) {
+            nodes.add(new Node.Exchange(id, List.of(new Node.Feed(id - 1, value -> value)), "x" + id, codec, codec));
+        }
+        return new Layout(new Graph("job", nodes), new JobSpec(lanes, bins, 2, 8, "secret", Map.of()));
+    }
+
+    /// A clock that moves only when told to.
+    static final class HandClock implements Clock {
+        long elapsedMs;
+
+        @Override
+        public long nowNs() {
+            return elapsedMs * 1_000_000;
+        }
+
+        @Override
+        public long wallMs() {
+            return 1_800_000_000_000L + elapsedMs;
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package dev.tidewater.core.coordinator;
+
+import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.LedgerCodec;
+import dev.tidewater.core.ledger.LedgerReader;
+import dev.tidewater.core.ledger.LedgerRecord.Released;
+import dev.tidewater.core.ledger.LedgerRecord.Scanned;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.message.CoordinatorMessage.Directions;
+import dev.tidewater.core.message.WorkerMessage.Followed;
+import dev.tidewater.core.message.WorkerMessage.Heartbeat;
+import dev.tidewater.core.message.WorkerMessage.Problem;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Writer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/// Plays a writer's part in the ledgers and messages, with no events or state behind it.
+final class StubWriter {
+    final Writer writer;
+    boolean running = true;
+    boolean leaving;
+    boolean copies = true;
+    boolean releases = true;
+    /// Whether it reports every bin that it holds as stuck.
+    boolean broken;
+
+    long logStalledMs;
+    Directions directions;
+
+    private final Layout layout;
+    private final Log log;
+    private final Clock clock;
+    private final SortedMap<LaneId, LedgerReader> readers = new TreeMap<>();
+
+    StubWriter(Writer writer, Layout layout, Log log, Clock clock) {
+        this.writer = writer;
+        this.layout = layout;
+        this.log = log;
+        this.clock = clock;
+    }
+
+    /// Releases and scans what it has to, and returns its heartbeat.
+    Heartbeat step() {
+        List<Followed> followed = new ArrayList<>();
+        List<Problem> problems = new ArrayList<>();
+        for (LaneId lane : directions == null ? List.<LaneId>of() : directions.lanes()) {
+            LedgerReader reader = readers.computeIfAbsent(lane, _ -> new LedgerReader(log, layout, lane));
+            while (reader.next() != null) {
+                running &= !reader.ledger().isEvicted(writer.id());
+            }
+            BinSet held = BinSet.EMPTY;
+            BinSet owned = BinSet.EMPTY;
+            for (LaneLedger.Group group : reader.ledger().groups()) {
+                held = group.status().pins().containsKey(writer.id()) ? held.union(group.bins()) : held;
+                Tenure head = group.status().head();
+                if (head != null && head.writer().equals(writer)) {
+                    owned = owned.union(group.bins());
+                    act(lane, reader.ledger(), group, head);
+                }
+            }
+            if (!held.equals(owned)) {
+                followed.add(new Followed(lane, copies && !broken ? held.minus(owned) : BinSet.EMPTY, 0));
+            }
+            if (broken) {
+                problems.add(new Problem(lane, held, "the disk is full"));
+            }
+        }
+        return new Heartbeat(writer, leaving, logStalledMs, followed, problems);
+    }
+
+    private void act(LaneId lane, LaneLedger ledger, LaneLedger.Group group, Tenure head) {
+        Appender appender = log.appender(layout.ledger(lane));
+        BinSet unscanned = BinSet.of(group.bins().stream().filter(bin -> ledger.cut(bin) == null));
+        Tenure next = group.status().newest();
+        long timeMs = next == null || next.plannedMs() == Tenure.AT_ONCE ? clock.wallMs() : next.plannedMs();
+        if (!unscanned.isEmpty()) {
+            LedgerCodec.append(appender, new Scanned(head.generation(), unscanned, cuts(unscanned, clock.wallMs())));
+        } else if (!head.equals(next) && releases && !broken && clock.wallMs() >= timeMs) {
+            LedgerCodec.append(
+                    appender, new Released(head.generation(), group.bins(), timeMs, cuts(group.bins(), timeMs)));
+        }
+    }
+
+    private static List<Cut> cuts(BinSet bins, long timeMs) {
+        return Collections.nCopies(bins.size(), new Cut(timeMs, List.of(), List.of()));
+    }
+}

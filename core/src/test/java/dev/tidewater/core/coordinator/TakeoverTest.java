@@ -1,0 +1,190 @@
+package dev.tidewater.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.coordinator.view.PlanView;
+import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.ledger.LedgerCodec;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.LedgerRecord.Assign;
+import dev.tidewater.core.ledger.LedgerRecord.Evicted;
+import dev.tidewater.core.ledger.LedgerRecord.Follow;
+import dev.tidewater.core.model.LaneId;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class TakeoverTest {
+    @Test
+    void firstPlacementWaitsForTheExpectedWorkersAndGivesRanges() {
+        Rig rig = new Rig(Fixtures.layout(4, 240, 1), CoordinatorSettings.DEFAULT.withExpectedWorkers(2));
+        rig.startCoordinator("c0");
+        rig.startWriter("w0");
+        rig.run(5_000);
+        assertThat(rig.leader().status().problems()).contains("the leader waits for workers to start: 1 of 2 are here");
+
+        rig.startWriter("w1");
+        rig.run(1_500);
+        assertThat(rig.leader().status().running()).isTrue();
+        assertThat(rig.bins()).containsExactly(124, 124);
+        assertThat(rig.writer("w0").directions.lanes())
+                .containsExactly(new LaneId(0, 0), new LaneId(0, 1), new LaneId(1, 0));
+    }
+
+    @Test
+    void silentWritersBinsAreSpreadAndRunningWithinTwoSeconds() {
+        Rig rig = Rig.running(4, 0);
+        rig.writer("w1").running = false;
+        rig.run(2_000);
+
+        assertThat(rig.leader().status().running()).isTrue();
+        assertThat(rig.worker("w1").alive()).isFalse();
+        assertThat(rig.bins()).containsExactly(83, 0, 83, 82);
+        assertThat(rig.topics.fenced).containsOnly(rig.writer("w1").writer.id());
+    }
+
+    @Test
+    void restartedWorkerGetsItsOwnBinsBack() {
+        Rig rig = Rig.running(4, 0);
+        rig.writer("w1").running = false;
+        rig.startWriter("w1");
+        rig.run(1_000);
+
+        assertThat(rig.leader().status().running()).isTrue();
+        assertThat(rig.bins()).containsExactly(62, 62, 62, 62);
+    }
+
+    @Test
+    void standbyTakesOverAndIsReplaced() {
+        Rig rig = Rig.running(4, 1);
+        assertThat(followedBins(rig)).isEqualTo(248);
+        List<Follow> before = rig.records(Follow.class);
+        int assigned = rig.records(Assign.class).size();
+
+        rig.writer("w0").running = false;
+        rig.run(3_000);
+        List<Assign> takeovers = rig.records(Assign.class).stream()
+                .filter(assign ->
+                        assign.tenure().generation() > 1 && assign.bins().size() == 60)
+                .toList();
+        assertThat(rig.records(Assign.class)).hasSize(assigned + 2);
+        assertThat(takeovers)
+                .singleElement()
+                .extracting(assign -> assign.tenure().writer())
+                .isEqualTo(before.getFirst().writer());
+        assertThat(followedBins(rig)).isEqualTo(248);
+    }
+
+    private static int followedBins(Rig rig) {
+        return rig.leader().status().workers().stream()
+                .mapToInt(StatusView.WorkerView::followedBins)
+                .sum();
+    }
+
+    @Test
+    void selfEvictionInOneLedgerCountsInAll() {
+        Rig rig = Rig.running(2, 0);
+        long writer = rig.writer("w0").writer.id();
+        LedgerCodec.append(
+                new MemoryLog(rig.topics, writer, rig.clock).appender(rig.layout.ledger(new LaneId(0, 0))),
+                new Evicted(LedgerRecord.NO_TERM, writer, "fenced"));
+        rig.run(500);
+
+        assertThat(rig.bins()).containsExactly(0, 248);
+        assertThat(rig.writer("w0").directions.evicted()).isTrue();
+    }
+
+    @Test
+    void stalledWriterIsEvictedOnlyIfOthersAreNotStalled() {
+        Rig rig = Rig.running(2, 0);
+        rig.writers.values().forEach(writer -> writer.logStalledMs = 2_000);
+        rig.run(500);
+        rig.writers.values().forEach(writer -> writer.logStalledMs = 9_000);
+        rig.run(2_000);
+        assertThat(rig.records(Evicted.class)).isEmpty();
+
+        rig.writer("w1").logStalledMs = 0;
+        rig.run(1_000);
+        assertThat(rig.bins()).containsExactly(0, 248);
+    }
+
+    @Test
+    void newLeaderFinishesAnUnfencedEviction() {
+        Rig rig = Rig.running(3, 0);
+        Coordinator first = rig.leader();
+        rig.coordinators.get(first).fencesHang = true;
+        rig.writer("w0").running = false;
+        rig.run(2_000);
+        assertThat(first.status().running()).isFalse();
+
+        rig.coordinators.remove(first);
+        rig.run(2_600);
+        assertThat(rig.leader().status().running()).isTrue();
+    }
+
+    @Test
+    void pausedCoordinatorsEvictNobody() {
+        Rig rig = Rig.running(3, 0);
+        rig.paused.addAll(rig.coordinators.keySet());
+        rig.run(30_000);
+        rig.paused.clear();
+        rig.run(5_000);
+
+        assertThat(rig.records(Evicted.class)).isEmpty();
+        assertThat(rig.leader().status().term()).isEqualTo(1);
+    }
+
+    @Test
+    void leaderThatHearsNobodyYieldsAndEvictsNobody() {
+        Rig rig = Rig.running(3, 0);
+        Coordinator first = rig.leader();
+        rig.deaf.add(first);
+        rig.run(20_000);
+
+        assertThat(first.isLeader()).isFalse();
+        assertThat(rig.leader().status().term()).isEqualTo(2);
+        assertThat(rig.records(Evicted.class)).isEmpty();
+    }
+
+    @Test
+    void commandOfALeaderCutOffFromTheLogFailsAndHasNoEffect() {
+        Rig rig = Rig.running(3, 0);
+        Coordinator first = rig.leader();
+        rig.coordinators.get(first).cutOff();
+        CompletableFuture<PlanView> drain = first.drain("w0");
+        rig.run(3_000);
+        rig.coordinators.get(first).heal();
+        rig.run(3_000);
+
+        assertThat(drain.exceptionNow()).isInstanceOf(RefusedException.class);
+        assertThat(rig.leader()).isNotSameAs(first);
+        assertThat(rig.worker("w0").draining()).isFalse();
+        assertThat(rig.leader().plans()).isEmpty();
+    }
+
+    @Test
+    void resumeAfterAFullStopWaitsForEveryWorkerAndIncludesANewOne() {
+        Rig rig = Rig.running(3, 0);
+        rig.coordinators.clear();
+        rig.writers.values().forEach(writer -> writer.running = false);
+        rig.startCoordinator("c0");
+        rig.startWriter("w0");
+        rig.run(6_000);
+        List.of("w1", "w2", "w3").forEach(rig::startWriter);
+        rig.run(2_000);
+
+        assertThat(rig.leader().status().running()).isTrue();
+        assertThat(rig.bins()).containsExactly(62, 62, 62, 62);
+    }
+
+    @Test
+    void fencesAreRepeated() {
+        Rig rig = Rig.running(2, 0);
+        rig.writer("w0").running = false;
+        rig.run(3_000);
+        int fences = rig.topics.fenced.size();
+        rig.run(3_600_000);
+
+        assertThat(rig.topics.fenced).hasSize(2 * fences);
+    }
+}

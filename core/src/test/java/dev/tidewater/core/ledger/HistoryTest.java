@@ -1,0 +1,60 @@
+package dev.tidewater.core.ledger;
+
+import static dev.tidewater.core.ledger.Script.A;
+import static dev.tidewater.core.ledger.Script.B;
+import static dev.tidewater.core.ledger.Script.C;
+import static dev.tidewater.core.ledger.Script.assign;
+import static dev.tidewater.core.ledger.Script.evicted;
+import static dev.tidewater.core.ledger.Script.fenced;
+import static dev.tidewater.core.ledger.Script.released;
+import static dev.tidewater.core.ledger.Script.scanned;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HistoryTest {
+    @Test
+    void handoffsTileTimeAndShowWhichFellBack() {
+        List<History.Span> spans = fold(assign(2, B), released(1, 10, 10), assign(3, C), released(2, 20, 25));
+        assertThat(words(spans)).containsExactly("a 0-10 RELEASED", "b 10-25 RELEASED", "c 25-null null");
+        assertThat(spans).extracting(History.Span::fellBack).containsExactly(false, true, false);
+        assertThat(spans.get(1).toOrdinals())
+                .isEqualTo(spans.get(2).fromOrdinals())
+                .containsExactly(25L, 0L);
+    }
+
+    @Test
+    void fencedTenureEndsAtItsSuccessorsScan() {
+        assertThat(words(fold(evicted(A), assign(2, B), fenced(A)))).containsExactly("a 0-null FENCED");
+        assertThat(words(fold(evicted(A), assign(2, B), fenced(A), scanned(2, 7))))
+                .containsExactly("a 0-7 FENCED", "b 7-null null");
+    }
+
+    @Test
+    void tenureThatNeverStartedIsLeftOut() {
+        assertThat(words(fold(assign(2, B), evicted(B), fenced(B), released(1, 5, 5), assign(3, C))))
+                .containsExactly("a 0-5 RELEASED", "c 5-null null");
+    }
+
+    @Test
+    void timeNeverGoesBack() {
+        assertThat(words(fold(assign(2, B), released(1, 10, 10), evicted(B), assign(3, C), fenced(B), scanned(3, 4))))
+                .containsExactly("a 0-10 RELEASED", "b 10-10 FENCED", "c 10-null null");
+    }
+
+    private static List<History.Span> fold(LedgerRecord... records) {
+        History history = new History(Script.LAYOUT, Script.LANE);
+        history.apply(new LedgerRecord.Term(1));
+        history.apply(assign(1, A));
+        Arrays.stream(records).forEach(history::apply);
+        return history.tenures();
+    }
+
+    private static List<String> words(List<History.Span> spans) {
+        return spans.stream()
+                .map(span -> "%s %d-%s %s".formatted(span.worker(), span.fromMs(), span.toMs(), span.ending()))
+                .toList();
+    }
+}

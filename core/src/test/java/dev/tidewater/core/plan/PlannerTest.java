@@ -1,0 +1,153 @@
+package dev.tidewater.core.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.plan.BinLoad.Freedom;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.IntToLongFunction;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlannerTest {
+    private List<Host> hosts;
+    private List<BinLoad> bins;
+
+    @Test
+    void newWorkerGetsItsShareWithNoTrafficAndNoState() {
+        cluster(5, 4, 4, 1_000, _ -> 0, _ -> 0);
+        assertThat(movedBins(rebalance())).isBetween(180, 200);
+        assertThat(rebalance()).isEmpty();
+    }
+
+    @Test
+    void withNoTrafficBytesAreEvenedOut() {
+        cluster(4, 4, 4, 1_000, _ -> 0, bin -> bin < 250 ? 8L << 20 : 1L << 20);
+        rebalance();
+        assertThat(peakOverMean(BinLoad::bytes)).isLessThan(1.2);
+    }
+
+    @Test
+    void hotSmallBinsMoveRatherThanColdLargeOnes() {
+        cluster(4, 4, 4, 400, bin -> bin < 40 ? 0.02 : 0.001, bin -> bin < 40 ? 1L << 10 : 10L << 20);
+        long bytes = rebalance().stream().mapToLong(Step::bytes).sum();
+        assertThat(peakOverMean(BinLoad::cpu)).isLessThan(1.11);
+        assertThat(bytes).isLessThan(bins.stream().mapToLong(BinLoad::bytes).sum() / 10);
+    }
+
+    @Test
+    void tooHotBinIsGivenRoomAndNotChased() {
+        cluster(5, 4, 4, 400, bin -> bin == 7 ? 0.9 : 0.002, _ -> 1L << 20);
+        rebalance();
+        assertThat(bins.get(7).host()).isZero();
+        assertThat(bins.stream().filter(bin -> bin.host() == 0)).hasSizeLessThan(15);
+        assertThat(rebalance()).isEmpty();
+    }
+
+    @Test
+    void slowHostGetsLess() {
+        cluster(4, 4, 4, 1_000, _ -> 0.001, _ -> 1L << 20);
+        hosts.set(0, new Host(hosts.getFirst().slot(), 0.25, true));
+        rebalance();
+        assertThat(bins.stream().filter(bin -> bin.host() == 0)).hasSizeBetween(70, 85);
+    }
+
+    @Test
+    void evacuationMovesNothingElseAndKeepsStepsSmall() {
+        cluster(4, 4, 1, 8_192, _ -> 0, bin -> bin == 3 ? 10L << 30 : 1L << 10);
+        hosts.set(0, new Host(hosts.getFirst().slot(), 1, false));
+        bins.replaceAll(bin -> bin.host() == 0 ? on(bin, 0, Freedom.MUST_MOVE) : bin);
+        List<Step> steps = new Planner(hosts, bins).evacuate().steps();
+
+        assertThat(movedBins(steps)).isEqualTo(2_048);
+        assertThat(steps)
+                .allMatch(
+                        step -> step.from().worker().equals("w0") && step.bins().size() <= Step.MAX_BINS);
+        assertThat(steps)
+                .allMatch(step -> step.bytes() <= Step.MAX_BYTES || step.bins().equals(BinSet.of(3)));
+    }
+
+    @Test
+    void secondPlanIsEmptyForUnevenClustersOfAnyShape() {
+        for (int seed = 0; seed < 300; seed++) {
+            Random random = new Random(seed);
+            int count = 2 + random.nextInt(20);
+            cluster(count, 1 + random.nextInt(count), 4, 4 << random.nextInt(9), _ -> uneven(random) / 1e3, _ ->
+                    (long) (uneven(random) * 1e6));
+            rebalance();
+            assertThat(rebalance()).as("seed %d", seed).isEmpty();
+        }
+    }
+
+    @Test
+    void fullSizeClusterIsEvenedOutWithFewWritersALane() {
+        Random random = new Random(1);
+        cluster(1_000, 900, 128, 131_072, _ -> uneven(random) / 1e3, _ -> (long) (uneven(random) * 3e7));
+        List<Step> steps = rebalance();
+
+        assertThat(peakOverMean(BinLoad::cpu)).isLessThan(1.15); // The tolerance, and what idle bins count as.
+        assertThat(movedBins(steps)).isLessThan(131_072 / 6);
+        assertThat(bins.stream()
+                        .map(bin -> List.of(bin.lane(), bin.host()))
+                        .distinct()
+                        .count())
+                .isLessThan(128 * 16);
+        assertThat(rebalance()).isEmpty();
+    }
+
+    private static double uneven(Random random) {
+        return Math.exp(random.nextGaussian());
+    }
+
+    /// The first `owners` hosts have equal ranges of the bins.
+    private void cluster(
+            int count, int owners, int lanes, int total, IntToDoubleFunction cpu, IntToLongFunction bytes) {
+        hosts = new ArrayList<>();
+        IntStream.range(0, count).forEach(host -> hosts.add(new Host(new Slot("w" + host, 0), 1, true)));
+        int perLane = total / lanes;
+        bins = new ArrayList<>();
+        for (int bin = 0; bin < total; bin++) {
+            bins.add(new BinLoad(
+                    new LaneId(0, bin / perLane),
+                    bin % perLane,
+                    bin * owners / total,
+                    cpu.applyAsDouble(bin),
+                    bytes.applyAsLong(bin),
+                    Freedom.FREE));
+        }
+    }
+
+    /// Plans, and carries the plan out.
+    private List<Step> rebalance() {
+        List<Step> steps = new Planner(hosts, bins).rebalance().steps();
+        int perLane = bins.getLast().bin() + 1;
+        for (Step step : steps) {
+            int to = Integer.parseInt(step.to().worker().substring(1));
+            step.bins().stream()
+                    .map(bin -> step.lane().index() * perLane + bin)
+                    .forEach(bin -> bins.set(bin, on(bins.get(bin), to, Freedom.FREE)));
+        }
+        return steps;
+    }
+
+    private static BinLoad on(BinLoad bin, int host, Freedom freedom) {
+        return new BinLoad(bin.lane(), bin.bin(), host, bin.cpu(), bin.bytes(), freedom);
+    }
+
+    private static int movedBins(List<Step> steps) {
+        return steps.stream().mapToInt(step -> step.bins().size()).sum();
+    }
+
+    private double peakOverMean(ToDoubleFunction<BinLoad> measure) {
+        double[] sums = new double[hosts.size()];
+        bins.forEach(bin -> sums[bin.host()] += measure.applyAsDouble(bin));
+        return Arrays.stream(sums).max().orElseThrow()
+                / Arrays.stream(sums).average().orElseThrow();
+    }
+}
