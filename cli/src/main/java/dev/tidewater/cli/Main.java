@@ -1,6 +1,9 @@
 package dev.tidewater.cli;
 
 import dev.tidewater.node.config.UserError;
+import dev.tidewater.tools.bench.BenchCommand;
+import dev.tidewater.tools.load.LoadCommand;
+import dev.tidewater.tools.verify.VerifyCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.apache.kafka.common.KafkaException;
@@ -32,6 +35,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
             OwnersCommand.class,
             MovesCommand.class,
             KeyCommand.class,
+            LoadCommand.class,
+            VerifyCommand.class,
+            BenchCommand.class,
             CreateCommand.class,
             ForegroundCommand.Worker.class,
             ForegroundCommand.Coordinator.class,

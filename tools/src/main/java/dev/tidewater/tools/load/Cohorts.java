@@ -1,8 +1,14 @@
 package dev.tidewater.tools.load;
 
+import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.OutputPosition;
+import dev.tidewater.tools.Shard;
+import dev.tidewater.tools.verify.Ledgers;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +23,21 @@ public record Cohorts(List<Integer> generations, BitSet watched) {
     public static final String STAYED = "scores.stayed";
     public static final String MOVED = "scores.moved";
     public static final String WATCHED = "scores.watched";
+
+    /// As the ledgers stand now, watching the bins that these workers own.
+    public static Cohorts read(Ledgers ledgers, Shard shard, Collection<String> watchedWorkers) {
+        Integer[] generations = new Integer[ledgers.layout().stage(0).lanes()];
+        Arrays.fill(generations, 0);
+        BitSet watched = new BitSet();
+        for (int lane : shard.lanes(generations.length)) {
+            History history = ledgers.history(new LaneId(0, lane));
+            generations[lane] = history.ledger().generation();
+            history.tenures().stream()
+                    .filter(span -> span.ending() == null && watchedWorkers.contains(span.worker()))
+                    .forEach(span -> watched.set(span.bin()));
+        }
+        return new Cohorts(List.of(generations), watched);
+    }
 
     String of(int lane, @Nullable Slice header) {
         if (header == null || generations.isEmpty()) {

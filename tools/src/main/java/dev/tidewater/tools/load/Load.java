@@ -153,6 +153,12 @@ public final class Load {
             return ofScores.stream().mapToLong(Listener::received).sum();
         }
 
+        /// Lets the load go on, and throws as soon as sending or receiving has failed.
+        public void continueFor(Duration time) throws InterruptedException {
+            feeders.watch(time);
+            listeners.watch(Duration.ZERO);
+        }
+
         /// Sends the events that are due by now, and waits for their scores.
         public Totals finish() throws InterruptedException {
             endUs = WallClock.nowUs();

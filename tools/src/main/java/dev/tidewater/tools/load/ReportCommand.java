@@ -12,10 +12,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /// `tidewater load report`.
-@Command(
-        name = "report",
-        mixinStandardHelpOptions = true,
-        description = "Adds up latency logs from any number of machines, and prints them by phase.")
+@Command(name = "report", description = "Adds up latency logs from any number of machines, and prints them by phase.")
 public final class ReportCommand implements Callable<Integer> {
     private static final Pattern PHASE = Pattern.compile("([^=]+)=(\\d{1,12})\\.\\.(\\d{1,12})");
     /// No run lasts so many seconds, and every Unix time is later.

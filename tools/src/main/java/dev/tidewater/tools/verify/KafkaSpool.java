@@ -1,20 +1,21 @@
 package dev.tidewater.tools.verify;
 
 import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.tools.StockKafka;
-import dev.tidewater.tools.load.Client;
-import dev.tidewater.tools.load.StockClient;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.jspecify.annotations.Nullable;
 
 /// A spool in a scratch topic, for a check that is spread over machines. Its records expire after six hours.
 public final class KafkaSpool implements Spool {
@@ -44,18 +45,25 @@ public final class KafkaSpool implements Spool {
         if (kafka.totalEnd(List.of(new Partition(topic, stream))) > 0) {
             throw new IllegalArgumentException(topic + " holds an earlier check; give every shard a new --run");
         }
-        Client.Sender sender = new StockClient(kafka, "lz4").sender(topic);
-        Slice noKey = new Slice();
+        Producer<byte[], byte[]> producer = kafka.producer("lz4");
+        AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
         return new Writer() {
             @Override
             public void accept(byte[] note) {
-                sender.send(stream, noKey, Slice.of(note));
+                demandSuccess();
+                var _ = producer.send(
+                        new ProducerRecord<>(topic, stream, null, note), (_, e) -> failure.compareAndSet(null, e));
             }
 
             @Override
             public void close() {
-                try (sender) {
-                    sender.flush();
+                producer.close();
+                demandSuccess();
+            }
+
+            private void demandSuccess() {
+                if (failure.get() != null) {
+                    throw new IllegalStateException("cannot write to " + topic + ": " + failure.get(), failure.get());
                 }
             }
         };

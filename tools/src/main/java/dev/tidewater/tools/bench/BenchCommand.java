@@ -1,0 +1,231 @@
+package dev.tidewater.tools.bench;
+
+import dev.tidewater.core.model.Json;
+import dev.tidewater.node.config.Values;
+import dev.tidewater.node.local.Directory;
+import dev.tidewater.node.local.Ports;
+import dev.tidewater.node.worker.MemoryPlan;
+import dev.tidewater.tools.Converters;
+import dev.tidewater.tools.load.Latencies;
+import dev.tidewater.tools.load.TrafficOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/// `tidewater bench`. Versions are compared by running it on each, so its options and last lines stay as they are.
+@Command(
+        name = "bench",
+        description = {
+            "Runs benchmark cases on a local cluster of its own, checks every output, and prints the figures.",
+            "The last lines are `CASE figure=value`. Exits with 1 if an output is wrong, but not if a target is missed."
+        })
+public final class BenchCommand implements Callable<Integer> {
+    private static final int REPORT_VERSION = 1;
+    /// The nodes take the ports below this one, counted from the base.
+    private static final int BROKER_PORTS = 90;
+
+    /// What `results.json` holds.
+    private record Report(int version, int processors, long memoryBytes, String java, List<Result> results) {}
+
+    @Parameters(paramLabel = "CASE", defaultValue = "L1,M1,T1", split = ",", description = "Default: L1, M1 and T1.")
+    private List<String> names = new ArrayList<>();
+
+    @Option(names = "--list", description = "Lists the cases.")
+    private boolean list;
+
+    @Option(
+            names = "--runs",
+            paramLabel = "N",
+            converter = Converters.ToCount.class,
+            description = "Of each case. Default: 1.")
+    private int runs = 1;
+
+    @Option(
+            names = "--seconds",
+            paramLabel = "N",
+            converter = Converters.ToCount.class,
+            description =
+                    "The steady phase. What follows a move or fault is timed for half as long again. Default: 20.")
+    private int seconds = 20;
+
+    @Option(
+            names = "--peers",
+            paramLabel = "DIR",
+            arity = "0..1",
+            fallbackValue = "benchmarks/peers",
+            description = "Also runs Flink and Kafka Streams, in turn with Tidewater. Default DIR: benchmarks/peers.")
+    private @Nullable Path peers;
+
+    @Option(
+            names = "--out",
+            paramLabel = "DIR",
+            description = "Gets results.json, and a chart of each case. Default: target/bench.")
+    private Path out = Path.of("target", "bench");
+
+    @Option(
+            names = "--scratch",
+            paramLabel = "DIR",
+            description = "Where the cluster's data goes for the run. Default: the temporary folder.")
+    private Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(names = "--keep", description = "Leaves the nodes' data and logs in the scratch folder.")
+    private boolean keep;
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "P",
+            converter = Converters.ToCount.class,
+            description = "Uses P to P+99, on loopback. Default: free ones.")
+    private @Nullable Integer basePort;
+
+    @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for Tidewater's nodes. Repeatable.")
+    private Map<String, String> settings = new LinkedHashMap<>();
+
+    @Mixin
+    private Variation variation = new Variation();
+
+    @Mixin
+    private TrafficOptions traffic = new TrafficOptions();
+
+    private final List<Result> results = new ArrayList<>();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (list) {
+            Cases.all().forEach(each -> System.out.printf("%-15s %s%n", each.name, each.meaning));
+            return 0;
+        }
+        List<Case> cases =
+                names.stream().map(Cases::named).map(variation::applyTo).toList();
+        if (peers != null && !Files.isExecutable(peers.resolve("run"))) {
+            throw new IllegalArgumentException(
+                    "The peers are not in " + peers + ". Give --peers the checkout's benchmarks/peers.");
+        }
+        Files.createDirectories(out);
+        Path data = Files.createTempDirectory(Files.createDirectories(scratch), "tidewater-bench-")
+                .toAbsolutePath();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(data)));
+        try {
+            runAll(cases, data);
+        } finally {
+            if (!results.isEmpty()) {
+                save(cases);
+                System.out.println(Scoreboard.of(cases, results));
+            }
+        }
+        return results.stream().allMatch(result -> result.verdict().passed()) ? 0 : 1;
+    }
+
+    /// Every process that this command has started is its descendant, and none may write while the data is deleted.
+    private void cleanUp(Path data) {
+        List<ProcessHandle> started = ProcessHandle.current().descendants().toList();
+        started.forEach(ProcessHandle::destroyForcibly);
+        started.forEach(process -> process.onExit().join());
+        if (keep) {
+            System.err.println("The data is in " + data + ".");
+        } else {
+            Directory.delete(data);
+        }
+    }
+
+    private void runAll(List<Case> cases, Path data) throws IOException, InterruptedException {
+        if (peers != null) {
+            System.err.println("Building the peers");
+            Peer.build(peers.resolve("run").toAbsolutePath(), data.resolve("peers.log"));
+        }
+        int base = basePort == null ? Ports.free().base() : basePort;
+        System.err.println("Starting three brokers");
+        try (Brokers brokers = new Brokers(data, base + BROKER_PORTS)) {
+            for (int run = 0; run < runs; run++) {
+                for (Case spec : cases) {
+                    runTidewater(rig(brokers, data, base), spec);
+                    if (peers != null) {
+                        for (Peer.Kind kind : spec.peers.keySet()) {
+                            runPeer(
+                                    rig(brokers, data, base),
+                                    spec,
+                                    kind,
+                                    peers.resolve("run").toAbsolutePath());
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    private Rig rig(Brokers brokers, Path data, int base) throws IOException {
+        brokers.reset();
+        if (!keep) {
+            Directory.delete(data.resolve("run-" + (results.size() - 1)));
+        }
+        return new Rig(
+                brokers,
+                Files.createDirectory(data.resolve("run-" + results.size())),
+                base,
+                traffic,
+                seconds,
+                settings);
+    }
+
+    private void runTidewater(Rig rig, Case spec) throws IOException, InterruptedException {
+        System.err.println(spec.name + ": " + spec.setUp());
+        Result result = trial(rig, spec, new Tidewater(rig, spec), Result.TIDEWATER);
+        if (spec.disturbance != null) {
+            result.figures().put("handoffs_fell_back", (double) result.verdict().fellBack());
+        }
+        if (spec.floor) {
+            Rig.progress("measuring the floor");
+            Latencies.Summary floor = Floor.measure(rig, spec);
+            result.figures().put("floor_p99_ms", floor.p99Ms());
+            result.figures()
+                    .put("floor_ratio", result.figures().getOrDefault("scores_p99_ms", Double.NaN) / floor.p99Ms());
+        }
+    }
+
+    private void runPeer(Rig rig, Case spec, Peer.Kind kind, Path script) throws IOException, InterruptedException {
+        System.err.println(spec.name + " on " + Values.word(kind) + ": " + spec.peers.get(kind));
+        trial(rig, spec, new Peer(rig, spec, kind, script), Values.word(kind));
+    }
+
+    private Result trial(Rig rig, Case spec, Engine engine, String name) throws IOException, InterruptedException {
+        try (engine) {
+            Result result = spec.backlog > 0
+                    ? new BacklogTrial(rig, spec, engine).run(name)
+                    : new LatencyTrial(rig, spec, engine).run(name);
+            System.err.print(result.verdict().report().indent(2));
+            results.add(result);
+            return result;
+        }
+    }
+
+    private void save(List<Case> cases) throws IOException {
+        Files.write(
+                out.resolve("results.json"),
+                Json.write(new Report(
+                        REPORT_VERSION,
+                        Runtime.getRuntime().availableProcessors(),
+                        MemoryPlan.machineBytes(),
+                        Runtime.version().toString(),
+                        results)));
+        for (Case spec : cases) {
+            List<Result> timed = results.stream()
+                    .filter(each ->
+                            each.name().equals(spec.name) && !each.phases().isEmpty())
+                    .toList();
+            if (!timed.isEmpty()) {
+                Files.writeString(out.resolve(spec.name + ".svg"), Chart.of(spec.meaning, timed));
+            }
+        }
+        System.err.println("Results and charts are in " + out + ".");
+    }
+}

@@ -1,0 +1,82 @@
+package dev.tidewater.tools.bench;
+
+import dev.tidewater.kafka.Durability;
+import dev.tidewater.node.config.Values;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// One case's set-up and targets. It starts as the standard set-up, which [Cases] and then the options change.
+final class Case {
+    static final long MIB = 1 << 20;
+    static final long GIB = 1 << 30;
+    static final int WINDOW_SECONDS = 10;
+
+    /// A limit on one figure.
+    record Target(String figure, boolean atMost, double limit) {
+        boolean isMetBy(double value) {
+            return atMost ? value <= limit : value >= limit;
+        }
+    }
+
+    final String name;
+    final String meaning;
+
+    int workers = 4;
+    int threads = 1;
+    /// Whether a further worker starts, with no bins, before the load does.
+    boolean spare;
+
+    int lanes = 4;
+    int bins = 1024;
+    long workerMemory = 2 * GIB;
+    Durability durability = Durability.REPLICATED;
+    int vehicles = 100_000;
+    long stateBytes = GIB;
+    int rate = 50_000;
+
+    /// If positive, so many events wait in the log before the engine starts, and throughput is measured.
+    long backlog;
+    /// How many processors the engine gets for a backlog.
+    int cores = 4;
+
+    @Nullable
+    Disturbance disturbance;
+    /// Whether the floor is measured too.
+    boolean floor;
+    /// Whether the check runs beside the load and the logs are trimmed behind it, as they would not fit on the disk.
+    boolean trimmed;
+
+    final List<Target> targets = new ArrayList<>();
+    /// The options of each peer that has a counterpart of this case.
+    final Map<Peer.Kind, String> peers = new EnumMap<>(Peer.Kind.class);
+
+    Case(String name, String meaning) {
+        this.name = name;
+        this.meaning = meaning;
+    }
+
+    void atMost(String figure, double limit) {
+        targets.add(new Target(figure, true, limit));
+    }
+
+    void atLeast(String figure, double limit) {
+        targets.add(new Target(figure, false, limit));
+    }
+
+    String setUp() {
+        return "%d workers of %d threads and %s, %d lanes, %d bins, %s, %d vehicles, %s of state, %s"
+                .formatted(
+                        workers,
+                        threads,
+                        Values.sizeText(workerMemory),
+                        lanes,
+                        bins,
+                        Values.word(durability),
+                        vehicles,
+                        Values.sizeText(stateBytes),
+                        backlog > 0 ? "a backlog of " + backlog + " on " + cores + " cores" : rate + " events/s");
+    }
+}

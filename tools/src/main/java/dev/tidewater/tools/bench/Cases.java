@@ -1,0 +1,177 @@
+package dev.tidewater.tools.bench;
+
+import static dev.tidewater.tools.bench.Case.GIB;
+import static dev.tidewater.tools.bench.Case.MIB;
+
+import dev.tidewater.kafka.Durability;
+import java.util.List;
+import java.util.function.Consumer;
+
+/// The cases. Results of different versions are compared by these names, so a case never changes: add another.
+final class Cases {
+    private static final String FLINK_FOR_LATENCY = "--state heap --changelog on --checkpoint 100ms --linger 10ms"
+            + " --set state.changelog.periodic-materialize.interval=10min";
+    private static final String STREAMS_FOR_LATENCY =
+            "--state memory --commit 200ms --linger 20ms --fleet-partitions 1";
+
+    private Cases() {}
+
+    static Case named(String name) {
+        return all().stream()
+                .filter(each -> each.name.equalsIgnoreCase(name))
+                .findFirst()
+                .orElseThrow(() ->
+                        new IllegalArgumentException("There is no case '" + name + "'. See `tidewater bench --list`."));
+    }
+
+    static List<Case> all() {
+        return List.of(
+                of("L1", "Steady, 100,000 events/s, beside the floor", c -> {
+                    c.rate = 100_000;
+                    c.floor = true;
+                    c.atMost("scores_p99_ms", 15);
+                    c.atMost("floor_ratio", 2);
+                    c.atMost("alerts_p99_ms", 50);
+                    c.atMost("vehicle_windows_p99_ms", 50);
+                    c.atMost("fleet_windows_p99_ms", 50);
+                    c.peers.put(Peer.Kind.FLINK, FLINK_FOR_LATENCY);
+                    c.peers.put(Peer.Kind.STREAMS, STREAMS_FOR_LATENCY);
+                }),
+                of("L2", "Steady, with every record synced to disk", c -> {
+                    c.durability = Durability.SYNCED;
+                    c.floor = true;
+                    c.atMost("scores_p99_ms", 50);
+                }),
+                of("M1", "Drain one of four workers, with 4 GiB in all", c -> {
+                    moves(c, Disturbance.DRAIN, 4 * GIB);
+                    c.atMost("done_s", 30);
+                    c.peers.put(Peer.Kind.FLINK, FLINK_FOR_LATENCY);
+                    c.peers.put(Peer.Kind.STREAMS, STREAMS_FOR_LATENCY);
+                }),
+                of("M1-add", "Rebalance onto a fifth worker, with 4 GiB in all", c -> {
+                    moves(c, Disturbance.REBALANCE, 4 * GIB);
+                    c.spare = true;
+                    c.atMost("done_s", 30);
+                }),
+                of("M2-10m", "Move one bin of 10 MiB", c -> {
+                    movesOneBin(c, 10 * MIB);
+                    c.vehicles = 5_000;
+                }),
+                of("M2-1g", "Move one bin of 1 GiB", c -> movesOneBin(c, GIB)),
+                of(
+                        "M2-10g",
+                        "Move one bin of 10 GiB, which is larger than the worker's memory",
+                        c -> movesOneBin(c, 10 * GIB)),
+                of("M3", "Move 100,000 bins with one command", c -> {
+                    moves(c, Disturbance.DRAIN, GIB);
+                    c.workers = 1;
+                    c.spare = true;
+                    c.bins = 100_000;
+                    c.vehicles = 1_000_000;
+                }),
+                of(
+                        "M4-pause",
+                        "Move bins between two workers while a third is paused",
+                        c -> bystanders(c, Disturbance.MOVE_BESIDE_PAUSED)),
+                of(
+                        "M4-slow",
+                        "The same while the third runs a tenth of the time",
+                        c -> bystanders(c, Disturbance.MOVE_BESIDE_SLOW)),
+                of("M5", "Autopilot relieves a worker that is slowed to two thirds of its load", c -> {
+                    c.disturbance = Disturbance.OVERLOAD;
+                    c.rate = 200_000;
+                    c.atMost("done_s", 60);
+                }),
+                of("F1", "Kill a worker that holds 1 GiB", c -> fails(c, Disturbance.KILL_WORKER, 4 * GIB)),
+                of("F1-pause", "Pause a worker that holds 1 GiB", c -> fails(c, Disturbance.PAUSE_WORKER, 4 * GIB)),
+                of("F1-10g", "Kill one of two workers, which holds 10 GiB", c -> {
+                    fails(c, Disturbance.KILL_WORKER, 20 * GIB);
+                    c.workers = 2;
+                }),
+                of("F2-coordinator", "Kill the leading coordinator", c -> {
+                    c.disturbance = Disturbance.KILL_LEADER;
+                    c.atMost("done_s", 5);
+                    c.atMost("p99_ratio", 1.25);
+                }),
+                of("F2-broker", "Kill a broker", c -> {
+                    c.disturbance = Disturbance.KILL_BROKER;
+                    c.atMost("scores_max_ms", 5000);
+                }),
+                of("T1", "A backlog on four cores, with 1.2 GiB of state in memory", c -> {
+                    catchesUp(c, 12 * GIB / 10);
+                    c.atLeast("events_per_cpu_s", 740_000);
+                    c.peers.put(Peer.Kind.FLINK, "--state heap --checkpoint 10s --linger 100ms");
+                    c.peers.put(Peer.Kind.STREAMS, "--state memory --commit 1s --linger 100ms");
+                }),
+                of(
+                        "T2",
+                        "The same with state of five times the workers' memory, though the page cache is not limited",
+                        c -> {
+                            catchesUp(c, 6 * GIB);
+                            c.workerMemory = 300 * MIB;
+                            c.atLeast("events_per_cpu_s", 275_000);
+                            c.peers.put(Peer.Kind.FLINK, "--state rocksdb --checkpoint 10s --linger 100ms");
+                            c.peers.put(Peer.Kind.STREAMS, "--state rocksdb --cache on --commit 10s --linger 100ms");
+                        }),
+                of("T3", "2M events/s from 4M vehicles with 8 GiB, through a drain", c -> {
+                    c.disturbance = Disturbance.DRAIN;
+                    c.workers = 12;
+                    c.lanes = 12;
+                    c.workerMemory = 4 * GIB;
+                    c.vehicles = 4_000_000;
+                    c.stateBytes = 8 * GIB;
+                    c.rate = 2_000_000;
+                    c.trimmed = true;
+                    c.atMost("steady_scores_p99_ms", 50);
+                    c.atMost("scores_p99_ms", 50);
+                }));
+    }
+
+    private static Case of(String name, String meaning, Consumer<Case> changes) {
+        Case made = new Case(name, meaning);
+        changes.accept(made);
+        return made;
+    }
+
+    private static void moves(Case c, Disturbance how, long stateBytes) {
+        c.disturbance = how;
+        c.stateBytes = stateBytes;
+        c.workerMemory = 4 * GIB;
+        c.atMost("p99_ratio", 1.25);
+        c.atMost("moved_p99_ratio", 2);
+        c.atMost("worst_second_p99_ms", 50);
+        c.atMost("scores_max_ms", 250);
+        c.atMost("alerts_p99_ratio", 2);
+        c.atMost("vehicle_windows_p99_ratio", 2);
+        c.atMost("fleet_windows_p99_ratio", 2);
+    }
+
+    private static void movesOneBin(Case c, long stateBytes) {
+        moves(c, Disturbance.DRAIN, stateBytes);
+        c.workers = 1;
+        c.spare = true;
+        c.lanes = 1;
+        c.bins = 1;
+    }
+
+    private static void bystanders(Case c, Disturbance how) {
+        c.disturbance = how;
+        c.atMost("others_p99_ratio", 2);
+        c.atMost("moved_p99_ratio", 2);
+    }
+
+    private static void fails(Case c, Disturbance how, long stateBytes) {
+        c.disturbance = how;
+        c.stateBytes = stateBytes;
+        c.workerMemory = 4 * GIB;
+        c.atMost("victim_max_ms", 3000);
+        c.atMost("victim_recovered_s", 15);
+        c.atMost("others_p99_ratio", 2);
+    }
+
+    private static void catchesUp(Case c, long stateBytes) {
+        c.stateBytes = stateBytes;
+        c.lanes = 12;
+        c.backlog = 11_000_000;
+    }
+}

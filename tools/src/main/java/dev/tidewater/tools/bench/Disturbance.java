@@ -1,0 +1,21 @@
+package dev.tidewater.tools.bench;
+
+/// What a case does to the cluster after its steady phase. The victim is the worker with the most state.
+enum Disturbance {
+    DRAIN(false),
+    REBALANCE(false),
+    MOVE_BESIDE_PAUSED(true),
+    MOVE_BESIDE_SLOW(true),
+    OVERLOAD(true),
+    KILL_WORKER(true),
+    PAUSE_WORKER(true),
+    KILL_LEADER(false),
+    KILL_BROKER(false);
+
+    /// Whether the victim's keys are expected to suffer, and so are timed apart from the others.
+    final boolean hurtsVictim;
+
+    Disturbance(boolean hurtsVictim) {
+        this.hurtsVictim = hurtsVictim;
+    }
+}

@@ -1,0 +1,29 @@
+package dev.tidewater.tools.bench;
+
+import dev.tidewater.tools.load.Cohorts;
+import dev.tidewater.tools.verify.Verdict;
+import java.util.List;
+import java.util.Map;
+
+/// The fleet job on one stream processor, for one run of one case. Its topics exist once it has been constructed.
+interface Engine extends AutoCloseable {
+    /// Starts its processes, which may use the processors that the calling thread may.
+    void start();
+
+    /// The processes whose time counts as the engine's. Any thread may ask.
+    List<Long> pids();
+
+    /// Called once the state is built, and before the load starts.
+    Cohorts prepare();
+
+    /// Does what the case calls for, and returns when that is done, with any figures of its own.
+    Map<String, Double> disturb(Disturbance disturbance) throws InterruptedException;
+
+    /// Ends what [#disturb] left going on.
+    void heal();
+
+    Verdict verify() throws InterruptedException;
+
+    @Override
+    void close();
+}

@@ -1,0 +1,155 @@
+package dev.tidewater.tools.bench;
+
+import dev.tidewater.tools.load.Cohorts;
+import dev.tidewater.tools.load.Latencies;
+import dev.tidewater.tools.load.Latencies.Phase;
+import dev.tidewater.tools.load.Latencies.Summary;
+import dev.tidewater.tools.load.Load;
+import dev.tidewater.tools.load.Output;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/// Runs a case under an open-loop load: prefill, warm-up, a steady phase, and then any disturbance with its aftermath.
+final class LatencyTrial {
+    private static final String SCORES = Output.SCORES.name();
+    private static final double RECOVERED_MS = 50;
+    /// Long enough for the prefill's windows to close.
+    private static final int WARM_UP_SECONDS = Case.WINDOW_SECONDS + 2;
+
+    private final Rig rig;
+    private final Case spec;
+    private final Engine engine;
+    private final Map<String, Double> figures = new LinkedHashMap<>();
+    private final List<Phase> phases = new ArrayList<>();
+
+    LatencyTrial(Rig rig, Case spec, Engine engine) {
+        this.rig = rig;
+        this.spec = spec;
+        this.engine = engine;
+    }
+
+    Result run(String engineName) throws IOException, InterruptedException {
+        engine.start();
+        Load load = rig.load(spec, Output.Route.FLEET);
+        Rig.progress("building the state");
+        load.prefillAndWait();
+        Path log = rig.dir().resolve("latency.hlog");
+        try (Load.Run run = load.start(spec.rate, engine.prepare(), log)) {
+            drive(run);
+            engine.heal();
+            Load.Totals totals = run.finish();
+            if (!totals.allAnswered()) {
+                throw new IllegalStateException(
+                        "Only " + totals.scoresReceived() + " of " + totals.scoresDue() + " scores came.");
+            }
+        }
+        Latencies latencies = Latencies.read(List.of(log));
+        System.err.print(latencies.table(phases).indent(2));
+        if (spec.disturbance == null) {
+            describeSteady(latencies, phases.getFirst());
+        } else {
+            compare(latencies, phases.get(0), phases.get(1), phases.get(2));
+        }
+        Map<String, List<Latencies.Point>> series = new TreeMap<>();
+        latencies.names().forEach(name -> series.put(name, latencies.points(name)));
+        Rig.progress("checking every output");
+        return new Result(spec.name, engineName, spec.setUp(), figures, engine.verify(), phases, series);
+    }
+
+    private void drive(Load.Run run) throws InterruptedException {
+        long start = Instant.now().getEpochSecond() + 1 + Math.min(WARM_UP_SECONDS, rig.seconds());
+        Rig.progress("sending " + spec.rate + " events/s");
+        continueUntil(run, start);
+        double cpuBefore = Processors.cpuSeconds(engine.pids());
+        Phase steady = new Phase("steady", start, start + rig.seconds());
+        continueUntil(run, steady.to());
+        figures.put("engine_cores", (Processors.cpuSeconds(engine.pids()) - cpuBefore) / rig.seconds());
+        phases.add(steady);
+        if (spec.disturbance != null) {
+            Rig.progress(spec.meaning);
+            long startNs = System.nanoTime();
+            Map<String, Double> own = engine.disturb(spec.disturbance);
+            figures.put("done_s", (System.nanoTime() - startNs) / 1e9);
+            figures.putAll(own);
+            Phase during = new Phase("during", steady.to(), Instant.now().getEpochSecond() + 1);
+            // Whole windows, where the steady phase has them, so that both hold the same share of closings.
+            int unit = rig.seconds() % Case.WINDOW_SECONDS == 0 ? Case.WINDOW_SECONDS : 1;
+            long seconds = Math.ceilDiv(during.to() - during.from() + rig.seconds() * 3L / 2, unit) * unit;
+            phases.addAll(List.of(during, new Phase("and after", during.from(), during.from() + seconds)));
+            continueUntil(run, during.from() + seconds);
+        }
+    }
+
+    private static void continueUntil(Load.Run run, long second) throws InterruptedException {
+        run.continueFor(Duration.between(Instant.now(), Instant.ofEpochSecond(second)));
+    }
+
+    private void describeSteady(Latencies latencies, Phase steady) {
+        Summary scores = latencies.summary(SCORES, steady);
+        put("scores_p50_ms", scores, scores.p50Ms());
+        put("scores_p99_ms", scores, scores.p99Ms());
+        put("scores_p999_ms", scores, scores.p999Ms());
+        put("scores_max_ms", scores, scores.maxMs());
+        for (Output output : Output.Route.FLEET.others()) {
+            Summary other = latencies.summary(output.name(), steady);
+            put(output.name() + "_p99_ms", other, other.p99Ms());
+        }
+    }
+
+    private void compare(Latencies latencies, Phase steady, Phase during, Phase whole) {
+        Summary before = latencies.summary(SCORES, steady);
+        Summary scores = latencies.summary(SCORES, whole);
+        put("steady_scores_p99_ms", before, before.p99Ms());
+        put("scores_p99_ms", scores, scores.p99Ms());
+        ratio("p99_ratio", scores, before);
+        Summary moving = latencies.summary(SCORES, during);
+        put("during_p99_ms", moving, moving.p99Ms());
+        put("worst_second_p99_ms", scores, scores.worstSecondP99Ms());
+        put("scores_max_ms", scores, scores.maxMs());
+        Summary moved = latencies.summary(Cohorts.MOVED, whole);
+        put("moved_p99_ms", moved, moved.p99Ms());
+        ratio("moved_p99_ratio", moved, before);
+        Summary victim = latencies.summary(Cohorts.WATCHED, whole);
+        if (victim.count() > 0) {
+            Summary others = latencies.summary(Cohorts.STAYED, whole);
+            put("others_p99_ms", others, others.p99Ms());
+            ratio("others_p99_ratio", others, before);
+            put(
+                    "victim_max_ms",
+                    victim,
+                    latencies
+                            .summary(Cohorts.WATCHED, new Phase("", whole.from(), Long.MAX_VALUE))
+                            .maxMs());
+            put("victim_recovered_s", victim, (double) latencies.points(Cohorts.WATCHED).stream()
+                    .filter(point -> point.second() >= whole.from() && point.p99Ms() > RECOVERED_MS)
+                    .mapToLong(point -> point.second() + 1 - whole.from())
+                    .max()
+                    .orElse(0));
+        }
+        for (Output output : Output.Route.FLEET.others()) {
+            Summary other = latencies.summary(output.name(), whole);
+            put(output.name() + "_p99_ms", other, other.p99Ms());
+            ratio(output.name() + "_p99_ratio", other, latencies.summary(output.name(), steady));
+        }
+    }
+
+    /// A figure of no records is left out, and so misses its target.
+    private void put(String figure, Summary source, double value) {
+        if (source.count() > 0) {
+            figures.put(figure, value);
+        }
+    }
+
+    private void ratio(String figure, Summary of, Summary to) {
+        if (to.count() > 0) {
+            put(figure, of, of.p99Ms() / to.p99Ms());
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package dev.tidewater.tools.bench;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.util.concurrent.locks.LockSupport;
+
+/// Slows a process down by letting it run for only a share of every 50 ms, so it still sends its heartbeats.
+final class Throttle implements AutoCloseable {
+    private static final long PERIOD_NS = 50_000_000;
+    private static final int SIGCONT = 18;
+    private static final int SIGSTOP = 19;
+    private static final MethodHandle KILL = Linker.nativeLinker()
+            .downcallHandle(
+                    Linker.nativeLinker().defaultLookup().findOrThrow("kill"),
+                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+
+    private final ProcessHandle process;
+    private volatile double share;
+    private volatile boolean closed;
+
+    Throttle(long pid, double share) {
+        process = ProcessHandle.of(pid).orElseThrow();
+        this.share = share;
+        Thread.ofPlatform().name("throttle").daemon().start(this::run);
+    }
+
+    double share() {
+        return share;
+    }
+
+    void setShare(double newShare) {
+        share = Math.min(1, newShare);
+    }
+
+    private void run() {
+        while (!closed && process.isAlive()) {
+            long runNs = (long) (PERIOD_NS * share);
+            signal(SIGSTOP);
+            LockSupport.parkNanos(PERIOD_NS - runNs);
+            signal(SIGCONT);
+            LockSupport.parkNanos(runNs);
+        }
+    }
+
+    private void signal(int number) {
+        try {
+            var _ = (int) KILL.invokeExact((int) process.pid(), number);
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+}

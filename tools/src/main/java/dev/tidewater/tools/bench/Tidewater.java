@@ -1,0 +1,107 @@
+package dev.tidewater.tools.bench;
+
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.node.Cluster;
+import dev.tidewater.node.config.Values;
+import dev.tidewater.node.local.Blueprint;
+import dev.tidewater.node.local.Directory;
+import dev.tidewater.node.local.LocalCluster;
+import dev.tidewater.tools.Shard;
+import dev.tidewater.tools.load.Cohorts;
+import dev.tidewater.tools.verify.FileSpool;
+import dev.tidewater.tools.verify.KafkaLogs;
+import dev.tidewater.tools.verify.Ledgers;
+import dev.tidewater.tools.verify.Spool;
+import dev.tidewater.tools.verify.Verdict;
+import dev.tidewater.tools.verify.Verifier;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// Tidewater, as `tidewater up` starts it on the benchmark's brokers.
+final class Tidewater implements Engine {
+    private final Rig rig;
+    private final Case spec;
+    private final LocalCluster nodes;
+    private final Blueprint blueprint;
+    private final Disturber disturber;
+    private final Ledgers ledgers;
+    private final Spool spool;
+    private final Verifier verifier;
+    private @Nullable TrailingCheck trailing;
+
+    Tidewater(Rig rig, Case spec) {
+        this.rig = rig;
+        this.spec = spec;
+        Map<String, String> settings = new HashMap<>(Map.of(
+                "kafka", rig.brokers().config().bootstrap(),
+                "param.window", Case.WINDOW_SECONDS + "s",
+                "lanes", Integer.toString(spec.lanes),
+                "bins", Integer.toString(spec.bins),
+                "threads", Integer.toString(spec.threads),
+                "worker-memory", spec.workerMemory / Case.MIB + "m",
+                "durability", Values.word(spec.durability)));
+        settings.putAll(rig.settings());
+        blueprint = new Blueprint(spec.workers, null, null, rig.basePort(), settings);
+        nodes = LocalCluster.attached(rig.dir().resolve("cluster"), _ -> {});
+        Cluster cluster = nodes.up(blueprint);
+        Layout layout = cluster.layout();
+        if (spec.backlog > 0) {
+            nodes.down();
+        }
+        KafkaLogs logs = new KafkaLogs(rig.brokers().stock());
+        disturber = new Disturber(nodes, cluster.operator(), rig.brokers());
+        ledgers = new Ledgers(layout, logs);
+        spool = new FileSpool(rig.dir());
+        verifier = new Verifier(layout, logs, spool, Shard.ALL, rig.traffic().patience());
+    }
+
+    @Override
+    public void start() {
+        nodes.up(blueprint);
+        if (spec.trimmed) {
+            trailing = new TrailingCheck(verifier, ledgers, rig.brokers().config());
+        }
+    }
+
+    @Override
+    public List<Long> pids() {
+        return nodes.nodes().stream().map(Directory.Node::pid).toList();
+    }
+
+    @Override
+    public Cohorts prepare() {
+        String victim = disturber.chooseVictim();
+        if (spec.spare) {
+            nodes.start("worker-" + spec.workers);
+        }
+        boolean watch = spec.disturbance != null && spec.disturbance.hurtsVictim;
+        return Cohorts.read(ledgers, Shard.ALL, watch ? List.of(victim) : List.of());
+    }
+
+    @Override
+    public Map<String, Double> disturb(Disturbance disturbance) {
+        return disturber.apply(disturbance);
+    }
+
+    @Override
+    public void heal() {
+        disturber.heal();
+    }
+
+    @Override
+    public Verdict verify() throws InterruptedException {
+        return trailing == null ? verifier.check() : trailing.finish();
+    }
+
+    @Override
+    public void close() {
+        if (trailing != null) {
+            trailing.close();
+        }
+        disturber.heal();
+        nodes.destroy();
+        spool.close();
+    }
+}

@@ -1,0 +1,62 @@
+package dev.tidewater.tools.bench;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tidewater.tools.Converters;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/// Options that change every case's set-up. Each result states the set-up that it really had.
+final class Variation {
+    private static final int FEWEST_VEHICLES = 100;
+
+    @Option(
+            names = "--scale",
+            paramLabel = "F",
+            description = "Multiplies the rate, vehicles, state and backlog. Default: 1.")
+    private double scale = 1;
+
+    @Option(names = "--rate", paramLabel = "N", converter = Converters.ToCount.class, description = "Events a second.")
+    private @Nullable Integer rate;
+
+    @Option(names = "--state", paramLabel = "SIZE", converter = Converters.ToSize.class, description = "In all.")
+    private @Nullable Long stateBytes;
+
+    @Option(names = "--vehicles", paramLabel = "N", converter = Converters.ToCount.class)
+    private @Nullable Integer vehicles;
+
+    @Option(names = "--workers", paramLabel = "N", converter = Converters.ToCount.class)
+    private @Nullable Integer workers;
+
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            converter = Converters.ToCount.class,
+            description = "In each worker.")
+    private @Nullable Integer threads;
+
+    @Option(names = "--worker-memory", paramLabel = "SIZE", converter = Converters.ToSize.class)
+    private @Nullable Long workerMemory;
+
+    @Option(names = "--lanes", paramLabel = "N", converter = Converters.ToCount.class)
+    private @Nullable Integer lanes;
+
+    @Option(names = "--bins", paramLabel = "N", converter = Converters.ToCount.class)
+    private @Nullable Integer bins;
+
+    Case applyTo(Case spec) {
+        if (!(scale > 0 && scale <= 100)) {
+            throw new IllegalArgumentException("--scale must be above 0 and at most 100.");
+        }
+        spec.backlog = (long) Math.ceil(spec.backlog * scale);
+        spec.rate = requireNonNullElse(rate, (int) Math.ceil(spec.rate * scale));
+        spec.stateBytes = requireNonNullElse(stateBytes, (long) (spec.stateBytes * scale));
+        spec.vehicles = requireNonNullElse(vehicles, Math.max(FEWEST_VEHICLES, (int) (spec.vehicles * scale)));
+        spec.workers = requireNonNullElse(workers, spec.workers);
+        spec.threads = requireNonNullElse(threads, spec.threads);
+        spec.workerMemory = requireNonNullElse(workerMemory, spec.workerMemory);
+        spec.lanes = requireNonNullElse(lanes, spec.lanes);
+        spec.bins = requireNonNullElse(bins, spec.bins);
+        return spec;
+    }
+}

@@ -1,0 +1,146 @@
+package dev.tidewater.tools.load;
+
+import dev.tidewater.node.Cluster;
+import dev.tidewater.node.ClusterOptions;
+import dev.tidewater.tools.Converters;
+import dev.tidewater.tools.Shard;
+import dev.tidewater.tools.StockKafka;
+import dev.tidewater.tools.verify.KafkaLogs;
+import dev.tidewater.tools.verify.Ledgers;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/// `tidewater load`.
+@Command(
+        name = "load",
+        subcommands = ReportCommand.class,
+        description = "Sends open-loop traffic to the fleet job, and prints the latency of its outputs.")
+public final class LoadCommand implements Callable<Integer> {
+    private static final Duration PROGRESS = Duration.ofSeconds(5);
+
+    @Mixin
+    private ClusterOptions where = new ClusterOptions();
+
+    @Mixin
+    private TrafficOptions options = new TrafficOptions();
+
+    @Option(
+            names = "--rate",
+            paramLabel = "N",
+            converter = Converters.ToCount.class,
+            description = "Events a second, over all shards. Default: 10000.")
+    private int rate = 10_000;
+
+    @Option(
+            names = "--duration",
+            paramLabel = "TIME",
+            converter = Converters.ToDuration.class,
+            description = "Default: 60s. With 0s, it only prefills.")
+    private Duration duration = Duration.ofMinutes(1);
+
+    @Option(
+            names = "--vehicles",
+            paramLabel = "N",
+            converter = Converters.ToCount.class,
+            description = "Over all shards. Default: 100000.")
+    private int vehicles = 100_000;
+
+    @Option(
+            names = "--state",
+            paramLabel = "SIZE",
+            converter = Converters.ToSize.class,
+            description = "The job's state once each vehicle has visited its map cells, of 1 KiB each. Default: 1g.")
+    private long stateBytes = 1L << 30;
+
+    @Option(names = "--prefill", description = "First builds all that state, as fast as the job takes it.")
+    private boolean prefill;
+
+    @Option(
+            names = "--shard",
+            paramLabel = "I/N",
+            converter = Converters.ToShard.class,
+            description = "Feeds and times every Nth lane, from lane I. Default: 0/1.")
+    private Shard shard = Shard.ALL;
+
+    @Option(
+            names = "--watch",
+            paramLabel = "WORKER",
+            split = ",",
+            description = "Times the keys that these workers own at the start apart.")
+    private List<String> watched = new ArrayList<>();
+
+    @Option(names = "--log", paramLabel = "FILE", description = "Keeps each second's histograms, for `load report`.")
+    private @Nullable Path log;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Cluster cluster = where.open();
+        String input = cluster.layout().stage(0).topic();
+        if (!input.equals(Output.Route.FLEET.input())) {
+            throw new IllegalArgumentException(
+                    "This cluster's job reads " + input + ". `load` feeds only the fleet job.");
+        }
+        if (shard.index() >= cluster.layout().stage(0).lanes()) {
+            throw new IllegalArgumentException(
+                    "Shard " + shard.index() + " has no lane. Use no more shards than lanes.");
+        }
+        try (StockKafka kafka = new StockKafka(cluster.kafka().clientProperties())) {
+            Load load = new Load(
+                    kafka,
+                    Output.Route.FLEET,
+                    options.traffic(vehicles, stateBytes),
+                    options.settings(cluster.kafka(), kafka, shard, rate));
+            if (prefill) {
+                System.err.printf("Prefilled %,d cells.%n", load.prefillAndWait());
+            }
+            if (duration.isZero()) {
+                return 0;
+            }
+            Cohorts cohorts = Cohorts.read(new Ledgers(cluster.layout(), new KafkaLogs(kafka)), shard, watched);
+            Path file = log == null ? Files.createTempFile("tidewater-load-", ".hlog") : log;
+            try {
+                return report(run(load, cohorts, file), file);
+            } finally {
+                if (log == null) {
+                    Files.delete(file);
+                }
+            }
+        }
+    }
+
+    private Load.Totals run(Load load, Cohorts cohorts, Path file) throws IOException, InterruptedException {
+        try (Load.Run run = load.start(rate, cohorts, file)) {
+            long startNs = System.nanoTime();
+            for (Duration left = duration; left.isPositive(); left = duration.minusNanos(System.nanoTime() - startNs)) {
+                System.err.printf(
+                        "%4d s left, %,d scores received%n",
+                        left.plusMillis(500).toSeconds(), run.scoresReceived());
+                run.continueFor(left.compareTo(PROGRESS) < 0 ? left : PROGRESS);
+            }
+            return run.finish();
+        }
+    }
+
+    private static int report(Load.Totals totals, Path file) throws IOException {
+        if (totals.scoresReceived() > 0) {
+            Latencies latencies = Latencies.read(List.of(file));
+            System.out.print(latencies.table(List.of(latencies.whole())));
+        }
+        System.out.printf(
+                "Sent %,d events, and received %,d of %,d scores.%n",
+                totals.sent(), totals.scoresReceived(), totals.scoresDue());
+        if (!totals.allAnswered()) {
+            System.err.println("Scores are missing, so the latencies are too low. See `tidewater status`.");
+        }
+        return totals.allAnswered() ? 0 : 1;
+    }
+}

@@ -1,0 +1,90 @@
+package dev.tidewater.tools.verify;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.core.model.Json;
+import dev.tidewater.node.Cluster;
+import dev.tidewater.node.ClusterOptions;
+import dev.tidewater.node.config.Values;
+import dev.tidewater.tools.Converters;
+import dev.tidewater.tools.Shard;
+import dev.tidewater.tools.StockKafka;
+import dev.tidewater.tools.Tasks;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/// `tidewater verify`.
+@Command(
+        name = "verify",
+        description = {
+            "Compares every output of the job with a plain single-machine run, and checks who owned what.",
+            "It covers the input from the job's start up to now, and the job may go on running. It keeps its lanes'"
+                    + " state in memory. Exits with 1 if anything differs."
+        })
+public final class VerifyCommand implements Callable<Integer> {
+    @Mixin
+    private ClusterOptions where = new ClusterOptions();
+
+    @Option(
+            names = "--patience",
+            paramLabel = "TIME",
+            converter = Converters.ToDuration.class,
+            description =
+                    "How long to wait for a further output before those that are due count as lost. Default: 30s.")
+    private Duration patience = Duration.ofSeconds(30);
+
+    @Option(
+            names = "--follow",
+            paramLabel = "TIME",
+            converter = Converters.ToDuration.class,
+            description = "Keeps up with the job for so long, and covers the input up to then.")
+    private @Nullable Duration follow;
+
+    @Option(
+            names = "--shard",
+            paramLabel = "I/N",
+            converter = Converters.ToShard.class,
+            description = "Checks every Nth lane, from lane I. All N shards must run, with the same --run.")
+    private Shard shard = Shard.ALL;
+
+    @Option(
+            names = "--run",
+            paramLabel = "NAME",
+            description =
+                    "A new name for a check in shards, which pass exchange records through the topic JOB.verify.NAME.")
+    private @Nullable String run;
+
+    @Option(names = "--json", description = "Prints the verdict as JSON.")
+    private boolean json;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        if (shard.count() > 1 && run == null) {
+            throw new IllegalArgumentException("--shard needs --run NAME, the same on every shard.");
+        }
+        Cluster cluster = where.open();
+        try (StockKafka kafka = new StockKafka(cluster.kafka().clientProperties());
+                Spool spool = run == null
+                        ? new FileSpool(Path.of(System.getProperty("java.io.tmpdir")))
+                        : new KafkaSpool(kafka, cluster.layout(), Values.name(run))) {
+            Verifier verifier = new Verifier(cluster.layout(), new KafkaLogs(kafka), spool, shard, patience);
+            Verdict verdict = follow == null ? verifier.check() : follow(verifier, follow);
+            System.out.println(json ? new String(Json.write(verdict), UTF_8) : verdict.report());
+            return verdict.passed() ? 0 : 1;
+        }
+    }
+
+    private static Verdict follow(Verifier verifier, Duration time) throws InterruptedException {
+        try (Tasks<Verdict> following = new Tasks<>("follow", 1)) {
+            following.start(verifier::follow);
+            following.watch(time);
+            verifier.endHere();
+            return following.join().getFirst();
+        }
+    }
+}
