@@ -1,0 +1,43 @@
+package dev.tidewater.sim;
+
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+
+import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.fault.Fault;
+import dev.tidewater.sim.workload.Traffic;
+import dev.tidewater.sim.workload.Workload;
+import dev.tidewater.sim.world.Dice;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/// What one run is made of.
+///
+/// @param faults those that may strike; with none, every handoff has to cut at its agreed time
+/// @param operated whether an operator gives commands
+/// @param durationNs for how long there are input, faults and commands
+public record Scenario(
+        long seed, Setup setup, Workload workload, List<Fault> faults, boolean operated, long durationNs) {
+
+    /// Each seed has only a few kinds of fault, since with all at once little would happen but recovery.
+    public static Scenario draw(long seed) {
+        Dice dice = new Dice(seed).split();
+        Workload workload = Traffic.draw(dice);
+        long durationNs = dice.between(3, 8) * SECOND;
+        if (dice.chance(0.1)) {
+            Setup setup = Setup.standard(dice.between(2, 4), dice.between(1, 2));
+            return new Scenario(seed, setup, workload, List.of(), true, durationNs);
+        }
+        List<Fault> usual = Arrays.stream(Fault.values())
+                .filter(fault -> fault != Fault.HIBERNATION)
+                .toList();
+        if (dice.chance(0.02)) {
+            List<Fault> faults = List.of(Fault.HIBERNATION, dice.pick(usual), dice.pick(usual));
+            return new Scenario(seed, Setup.draw(dice), workload, faults, true, durationNs);
+        }
+        List<Fault> faults = Stream.generate(() -> dice.pick(usual))
+                .limit(dice.oneOf(2, 4, 6, 20))
+                .toList();
+        return new Scenario(seed, Setup.draw(dice), workload, faults, dice.chance(0.9), durationNs);
+    }
+}

@@ -1,0 +1,100 @@
+package dev.tidewater.sim;
+
+import dev.tidewater.sim.Simulation.Tally;
+import dev.tidewater.sim.world.Violation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+
+/// Runs a range of seeds side by side, or replays one with its story. `sim/run` starts it.
+public final class Seeds {
+    private static final String USAGE = "usage: sim/run SEED | sim/run FIRST_SEED COUNT [THREADS [MOST_FAILURES]]";
+
+    /// A seed that failed.
+    public record Failure(long seed, Throwable cause) {
+        @Override
+        public String toString() {
+            StackTraceElement[] stack = cause.getStackTrace();
+            String where = cause instanceof Violation || stack.length == 0 ? "" : " at " + stack[0];
+            return "seed %d failed: %s%s%n  replay it with: sim/run %d"
+                    .formatted(seed, cause instanceof Violation ? cause.getMessage() : cause, where, seed);
+        }
+    }
+
+    private final List<Failure> failures = new ArrayList<>();
+    private Tally tally = Tally.NONE;
+    private long passed;
+
+    private Seeds() {}
+
+    /// Starts no more seeds once `mostFailures` have failed.
+    public static Seeds run(long first, long count, int threads, int mostFailures) {
+        Seeds seeds = new Seeds();
+        AtomicLong next = new AtomicLong(first);
+        try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+            for (int i = 0; i < threads; i++) {
+                pool.execute(() -> {
+                    for (long seed;
+                            seeds.failures().size() < mostFailures
+                                    && (seed = next.getAndIncrement()) < first + count; ) {
+                        seeds.runOne(seed);
+                    }
+                });
+            }
+        }
+        return seeds;
+    }
+
+    private void runOne(long seed) {
+        try {
+            onPassed(new Simulation(Scenario.draw(seed), null).run());
+        } catch (RuntimeException | Error e) {
+            onFailed(new Failure(seed, e));
+        }
+    }
+
+    private synchronized void onPassed(Tally run) {
+        tally = tally.plus(run);
+        if (++passed % 10_000 == 0) {
+            System.out.println(passed + " seeds have passed");
+        }
+    }
+
+    private synchronized void onFailed(Failure failure) {
+        failures.add(failure);
+        System.out.println(failure);
+    }
+
+    public synchronized List<Failure> failures() {
+        return List.copyOf(failures);
+    }
+
+    public synchronized Tally tally() {
+        return tally;
+    }
+
+    public static void main(String[] args) {
+        if (args.length < 1 || args.length > 4 || !List.of(args).stream().allMatch(arg -> arg.matches("[0-9]{1,9}"))) {
+            System.err.println(USAGE);
+            System.exit(2);
+        }
+        long first = Long.parseLong(args[0]);
+        if (args.length == 1) {
+            System.out.println(new Simulation(Scenario.draw(first), System.out).run());
+            return;
+        }
+        int threads = args.length > 2
+                ? Integer.parseInt(args[2])
+                : Runtime.getRuntime().availableProcessors();
+        Seeds seeds = run(first, Long.parseLong(args[1]), threads, args.length > 3 ? Integer.parseInt(args[3]) : 20);
+        long cpuMs =
+                ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis();
+        int failed = seeds.failures().size();
+        System.out.printf(
+                "%d passed, %d failed, %d ms of CPU a seed; %s%n",
+                seeds.passed, failed, cpuMs / Math.max(1, seeds.passed + failed), seeds.tally());
+        System.exit(failed == 0 ? 0 : 1);
+    }
+}

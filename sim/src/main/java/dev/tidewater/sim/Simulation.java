@@ -1,0 +1,135 @@
+package dev.tidewater.sim;
+
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.sim.cluster.Cluster;
+import dev.tidewater.sim.cluster.Janitor;
+import dev.tidewater.sim.cluster.Node;
+import dev.tidewater.sim.cluster.World;
+import dev.tidewater.sim.fault.Nemesis;
+import dev.tidewater.sim.fault.Operator;
+import dev.tidewater.sim.invariant.AgreedTimeHolds;
+import dev.tidewater.sim.invariant.CheckpointsCoverTheirPast;
+import dev.tidewater.sim.invariant.DiskIsOnlyACache;
+import dev.tidewater.sim.invariant.FirstStageWaitsForNobody;
+import dev.tidewater.sim.invariant.ForwardsHaveNoGap;
+import dev.tidewater.sim.invariant.Invariant;
+import dev.tidewater.sim.invariant.Ledgers;
+import dev.tidewater.sim.invariant.OneSender;
+import dev.tidewater.sim.invariant.OutputEqualsReference;
+import dev.tidewater.sim.invariant.OutputHasNoGapOrRepeat;
+import dev.tidewater.sim.invariant.Progress;
+import dev.tidewater.sim.invariant.TenuresTile;
+import dev.tidewater.sim.workload.Traffic;
+import dev.tidewater.sim.world.Dice;
+import dev.tidewater.sim.world.Scheduler;
+import java.io.PrintStream;
+import org.jspecify.annotations.Nullable;
+
+/// One run: input, faults and commands for a while, and then calm, in which the cluster has to settle.
+public final class Simulation {
+    /// What happened in runs that passed.
+    public record Tally(long events, long faults, long handoffs, long takeovers, long checkpoints, long outputs) {
+        public static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0);
+
+        public Tally plus(Tally other) {
+            return new Tally(
+                    events + other.events,
+                    faults + other.faults,
+                    handoffs + other.handoffs,
+                    takeovers + other.takeovers,
+                    checkpoints + other.checkpoints,
+                    outputs + other.outputs);
+        }
+    }
+
+    private static final class Counter implements Invariant {
+        long handoffs;
+        long takeovers;
+        long checkpoints;
+
+        @Override
+        public void onDecision(LaneId lane, LedgerRecord record, BinSet bins) {
+            handoffs += record instanceof LedgerRecord.Released ? 1 : 0;
+            takeovers += record instanceof LedgerRecord.Scanned ? 1 : 0;
+            checkpoints += record instanceof LedgerRecord.Published ? 1 : 0;
+        }
+    }
+
+    private final Scenario scenario;
+    private final World world;
+    private final Cluster cluster;
+
+    /// Tells the story of the run to `trace`, if there is one.
+    public Simulation(Scenario scenario, @Nullable PrintStream trace) {
+        this.scenario = scenario;
+        this.world = World.of(
+                scenario.workload().layout(), scenario.setup(), new Scheduler(trace), new Dice(~scenario.seed()));
+        world.scheduler().note(scenario::toString);
+        this.cluster = new Cluster(world);
+    }
+
+    public World world() {
+        return world;
+    }
+
+    /// Throws what an invariant, or the code under test, throws.
+    public Tally run() {
+        try {
+            return play();
+        } finally {
+            cluster.nodes().forEach(Node::kill);
+        }
+    }
+
+    private Tally play() {
+        Layout layout = world.layout();
+        Scheduler scheduler = world.scheduler();
+
+        boolean calm = scenario.faults().isEmpty();
+
+        Ledgers ledgers = new Ledgers(layout, world.brokers(), scheduler);
+        OutputEqualsReference outputs = new OutputEqualsReference(layout, world.brokers());
+        ForwardsHaveNoGap forwards = new ForwardsHaveNoGap(layout, world.brokers());
+        Counter counter = new Counter();
+        ledgers.watch(counter);
+        ledgers.watch(new TenuresTile());
+        ledgers.watch(new OneSender());
+        ledgers.watch(new OutputHasNoGapOrRepeat());
+        ledgers.watch(outputs);
+        ledgers.watch(new CheckpointsCoverTheirPast(layout, world.brokers(), ledgers));
+        ledgers.watch(new DiskIsOnlyACache(ledgers, world.store()));
+        AgreedTimeHolds agreedTime = new AgreedTimeHolds();
+        if (calm) {
+            ledgers.watch(agreedTime);
+        }
+
+        Janitor.employ(cluster, ledgers::onDeletion);
+        Nemesis nemesis = new Nemesis(cluster, ledgers, scenario.faults());
+        Operator operator = new Operator(cluster, !calm);
+        scenario.workload().feed(world, scenario.durationNs());
+        nemesis.start(scenario.durationNs());
+        if (scenario.operated()) {
+            operator.start(scenario.durationNs());
+        }
+        scheduler.runFor(scenario.durationNs());
+
+        nemesis.relent();
+        Progress progress = new Progress(cluster, ledgers, outputs, forwards);
+        progress.await(operator::tidyUp);
+        if (scenario.workload() instanceof Traffic traffic && world.dice().chance(0.1)) {
+            ledgers.unwatch(agreedTime);
+            new FirstStageWaitsForNobody(cluster, ledgers, outputs).probe(traffic);
+            progress.await(operator::tidyUp);
+        }
+        return new Tally(
+                scheduler.scheduled(),
+                nemesis.strikes(),
+                counter.handoffs,
+                counter.takeovers,
+                counter.checkpoints,
+                outputs.matched());
+    }
+}

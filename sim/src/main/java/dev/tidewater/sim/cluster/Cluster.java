@@ -1,0 +1,94 @@
+package dev.tidewater.sim.cluster;
+
+import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.message.CoordinatorMessage;
+import dev.tidewater.core.message.WorkerMessage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// A job's workers and coordinators, and the connections between them.
+public final class Cluster {
+    private final World world;
+    private final List<WorkerNode> workers = new ArrayList<>();
+    private final List<CoordinatorNode> coordinators = new ArrayList<>();
+    private final Map<Long, WriterThread> writers = new HashMap<>();
+    private Consumer<Object> tap = _ -> {};
+
+    /// Starts every process.
+    public Cluster(World world) {
+        this.world = world;
+        for (int i = 1; i <= world.setup().coordinators(); i++) {
+            coordinators.add(new CoordinatorNode(this, world.newMachine("c" + i)));
+            coordinators.getLast().start();
+        }
+        for (int i = 0; i < world.setup().workers(); i++) {
+            addWorker();
+        }
+    }
+
+    public World world() {
+        return world;
+    }
+
+    public void addWorker() {
+        workers.add(new WorkerNode(this, world.newMachine("w" + (workers.size() + 1))));
+        workers.getLast().start();
+    }
+
+    public List<WorkerNode> workers() {
+        return Collections.unmodifiableList(workers);
+    }
+
+    public List<CoordinatorNode> coordinators() {
+        return Collections.unmodifiableList(coordinators);
+    }
+
+    public List<Node> nodes() {
+        return Stream.<Node>concat(workers.stream(), coordinators.stream()).toList();
+    }
+
+    /// The coordinators that believe that they lead, rightly or not.
+    public List<CoordinatorNode> leaders() {
+        return coordinators.stream().filter(CoordinatorNode::leads).toList();
+    }
+
+    /// The coordinator that leads, if exactly one believes so.
+    public @Nullable Coordinator leader() {
+        List<CoordinatorNode> leaders = leaders();
+        return leaders.size() == 1 ? leaders.getFirst().coordinator() : null;
+    }
+
+    /// The thread that runs a writer, or null if it has retired or died.
+    public @Nullable WriterThread writer(long id) {
+        WriterThread thread = writers.get(id);
+        return thread == null || thread.actor().isStopped() ? null : thread;
+    }
+
+    /// Shows every message that is sent between workers and coordinators.
+    public void tap(Consumer<Object> observer) {
+        tap = observer;
+    }
+
+    void register(long id, WriterThread thread) {
+        writers.put(id, thread);
+    }
+
+    void send(WriterThread from, CoordinatorNode to, WorkerMessage message) {
+        tap.accept(message);
+        world.network().send(from.actor().machine(), to.machine(), () -> to.run(leader -> leader.onMessage(message)));
+    }
+
+    void send(CoordinatorNode from, long writer, CoordinatorMessage message) {
+        WriterThread to = writer(writer);
+        if (to != null) {
+            tap.accept(message);
+            world.network().send(from.machine(), to.actor().machine(), () -> to.receive(from, message));
+        }
+    }
+}

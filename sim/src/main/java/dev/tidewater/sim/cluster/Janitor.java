@@ -1,0 +1,45 @@
+package dev.tidewater.sim.cluster;
+
+import static dev.tidewater.sim.world.Scheduler.MS;
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+
+import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.state.Retained;
+import java.util.function.Consumer;
+
+/// Collects checkpoints and trims lanes as early as any coordinator, even a deposed one, says that it may, and
+/// sometimes acts on that word long afterwards.
+public final class Janitor {
+    private final World world;
+    private final Consumer<LaneId> onDeletion;
+
+    private Janitor(World world, Consumer<LaneId> onDeletion) {
+        this.world = world;
+        this.onDeletion = onDeletion;
+    }
+
+    /// Has one sweep now and then, for the rest of the run.
+    public static void employ(Cluster cluster, Consumer<LaneId> onDeletion) {
+        World world = cluster.world();
+        Janitor janitor = new Janitor(world, onDeletion);
+        world.scheduler()
+                .every(
+                        world.dice().scale(100 * MS, SECOND),
+                        () -> cluster.leaders().forEach(node -> node.run(janitor::sweep)));
+    }
+
+    private void sweep(Coordinator coordinator) {
+        for (LaneId lane : world.layout().lanes()) {
+            Retained retained = coordinator.retained(lane);
+            long neededOffset = coordinator.neededOffset(lane);
+            if (retained != null) {
+                world.scheduler().after(world.network().delayNs(), () -> {
+                    world.store().collect(lane, retained);
+                    world.input(lane).trim(neededOffset);
+                    onDeletion.accept(lane);
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package dev.tidewater.sim.cluster;
+
+import dev.tidewater.core.coordinator.CoordinatorSettings;
+import dev.tidewater.core.plan.PaceLimits;
+import dev.tidewater.core.worker.WorkerSettings;
+import dev.tidewater.sim.state.StateHabits;
+import dev.tidewater.sim.world.Dice;
+
+/// A cluster's size, settings and surroundings.
+///
+/// @param threads of each worker
+/// @param delayUs about how long a packet takes
+/// @param batchRecords the most records in one append or fetch
+public record Setup(
+        int workers,
+        int threads,
+        int coordinators,
+        WorkerSettings worker,
+        CoordinatorSettings coordinator,
+        StateHabits state,
+        int delayUs,
+        int batchRecords) {
+
+    /// The product's defaults on a good network.
+    public static Setup standard(int workers, int threads) {
+        return new Setup(
+                workers,
+                threads,
+                2,
+                WorkerSettings.DEFAULT,
+                CoordinatorSettings.DEFAULT.withExpectedWorkers(workers),
+                StateHabits.BRISK,
+                1_000,
+                500);
+    }
+
+    /// Any setup, down to limits so small that every input meets them.
+    public static Setup draw(Dice dice) {
+        int workers = dice.between(2, 4);
+        WorkerSettings usual = WorkerSettings.DEFAULT;
+        WorkerSettings worker = new WorkerSettings(
+                dice.oneOf(100, 200),
+                dice.scale(50, usual.checkpointMs()),
+                dice.chance(0.3) ? dice.scale(1, 20_000) : usual.heldBytes(),
+                dice.chance(0.3) ? dice.scale(1, 5_000) : usual.backlogBytes(),
+                dice.chance(0.4) ? (int) dice.scale(1, 5_000) : usual.agendaBytes(),
+                dice.chance(0.4) ? dice.scale(1, 500) : usual.handoffBoundMs(),
+                dice.oneOf(1, 3, 20, usual.sliceItems()));
+        PaceLimits pace = dice.chance(0.7)
+                ? PaceLimits.DEFAULT
+                : new PaceLimits(dice.scale(1 << 20, 1 << 25), 1 << 27, dice.between(1, 2), dice.between(2, 8));
+        CoordinatorSettings coordinator = new CoordinatorSettings(
+                dice.between(1, workers),
+                dice.scale(200, 2_000),
+                dice.oneOf(0, 0, 1, 2),
+                dice.oneOf(500, 800, 1_500),
+                dice.oneOf(700, 2_000),
+                pace);
+        return new Setup(
+                workers,
+                dice.oneOf(1, 1, 2),
+                dice.between(1, 3),
+                worker,
+                coordinator,
+                StateHabits.draw(dice),
+                (int) dice.scale(200, 8_000),
+                dice.oneOf(3, 20, 500));
+    }
+}

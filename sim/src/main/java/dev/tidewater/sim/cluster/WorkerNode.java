@@ -1,0 +1,78 @@
+package dev.tidewater.sim.cluster;
+
+import dev.tidewater.sim.state.Drive;
+import dev.tidewater.sim.world.Machine;
+import java.util.ArrayList;
+import java.util.List;
+
+/// A worker process: a few writers over one disk.
+public final class WorkerNode implements Node {
+    private final Cluster cluster;
+    private final Machine machine;
+    private final Drive drive;
+    private final List<WriterThread> threads = new ArrayList<>();
+    private boolean leaving;
+
+    WorkerNode(Cluster cluster, Machine machine) {
+        this.cluster = cluster;
+        this.machine = machine;
+        this.drive = cluster.world().store().newDrive(machine);
+    }
+
+    @Override
+    public Machine machine() {
+        return machine;
+    }
+
+    public Drive drive() {
+        return drive;
+    }
+
+    public List<WriterThread> threads() {
+        return List.copyOf(threads);
+    }
+
+    @Override
+    public boolean isRunning() {
+        return !threads.isEmpty();
+    }
+
+    @Override
+    public void start() {
+        while (threads.size() < cluster.world().setup().threads()) {
+            threads.add(new WriterThread(cluster, this, threads.size()));
+        }
+    }
+
+    @Override
+    public void kill() {
+        machine.kill();
+        drive.abandon();
+        threads.clear();
+        leaving = false;
+    }
+
+    /// Like SIGTERM: the process exits once it holds no bins.
+    public void leave() {
+        leaving = isRunning();
+        threads.forEach(WriterThread::leave);
+    }
+
+    public boolean isLeaving() {
+        return leaving;
+    }
+
+    void replace(int index) {
+        threads.set(index, new WriterThread(cluster, this, index));
+        if (leaving) {
+            leave();
+        }
+    }
+
+    void exitIfLeft() {
+        if (leaving && threads.stream().allMatch(WriterThread::hasLeft)) {
+            machine.scheduler().note(() -> machine + " has left");
+            kill();
+        }
+    }
+}

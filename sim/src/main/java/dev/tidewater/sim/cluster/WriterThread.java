@@ -1,0 +1,110 @@
+package dev.tidewater.sim.cluster;
+
+import dev.tidewater.core.message.CoordinatorMessage;
+import dev.tidewater.core.message.Link;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.state.StateBackend;
+import dev.tidewater.core.worker.Worker;
+import dev.tidewater.sim.log.SimLog;
+import dev.tidewater.sim.world.Actor;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/// Drives one [Worker] until it retires, and is its link to the coordinators.
+public final class WriterThread implements Link {
+    private final Cluster cluster;
+    private final WorkerNode node;
+    private final Writer writer;
+    private final Actor actor;
+    private final StateBackend backend;
+    private final Worker worker;
+    private final Queue<CoordinatorMessage> inbox = new ArrayDeque<>();
+    private @Nullable CoordinatorNode leader;
+    private long term;
+    private boolean leaving;
+
+    WriterThread(Cluster cluster, WorkerNode node, int index) {
+        this.cluster = cluster;
+        this.node = node;
+        World world = cluster.world();
+        actor = node.machine().newActor();
+        SimLog log = world.brokers().connect(actor);
+        writer = new Writer(log.producerId(), node.machine().name(), index);
+        backend = node.drive().open(writer.id(), actor);
+        worker = new Worker(writer, world.layout(), world.setup().worker(), log, backend, this, node.machine());
+        cluster.register(writer.id(), this);
+        world.scheduler().note(() -> writer + " starts");
+        actor.start(this::dutyCycle);
+    }
+
+    private long dutyCycle() {
+        boolean worked = worker.doWork();
+        if (worker.retired() == null) {
+            long sleepNs = worked ? 0 : worker.idleNs();
+            node.exitIfLeft();
+            return sleepNs;
+        }
+        cluster.world().scheduler().note(() -> writer + " retires: " + worker.retired());
+        worker.close();
+        node.drive().close(backend);
+        actor.stop();
+        node.replace(writer.thread());
+        return 0;
+    }
+
+    public WorkerNode node() {
+        return node;
+    }
+
+    public Writer writer() {
+        return writer;
+    }
+
+    public StateBackend backend() {
+        return backend;
+    }
+
+    Actor actor() {
+        return actor;
+    }
+
+    void leave() {
+        actor.post(() -> {
+            worker.leave();
+            leaving = true;
+        });
+    }
+
+    boolean hasLeft() {
+        return leaving && !worker.holdsBins();
+    }
+
+    void receive(CoordinatorNode from, CoordinatorMessage message) {
+        actor.post(() -> {
+            if (message instanceof CoordinatorMessage.Directions directions && directions.term() >= term) {
+                term = directions.term();
+                leader = from;
+            }
+            inbox.add(message);
+        });
+    }
+
+    @Override
+    public void sendToAll(WorkerMessage message) {
+        cluster.coordinators().forEach(coordinator -> cluster.send(this, coordinator, message));
+    }
+
+    @Override
+    public void sendToLeader(WorkerMessage message) {
+        if (leader != null) {
+            cluster.send(this, leader, message);
+        }
+    }
+
+    @Override
+    public @Nullable CoordinatorMessage poll() {
+        return inbox.poll();
+    }
+}

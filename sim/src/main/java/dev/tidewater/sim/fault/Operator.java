@@ -1,0 +1,155 @@
+package dev.tidewater.sim.fault;
+
+import static dev.tidewater.sim.world.Scheduler.MS;
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.coordinator.RefusedException;
+import dev.tidewater.core.coordinator.Start;
+import dev.tidewater.core.coordinator.view.PlanView;
+import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Json;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.plan.Plan;
+import dev.tidewater.sim.cluster.Cluster;
+import dev.tidewater.sim.cluster.CoordinatorNode;
+import dev.tidewater.sim.cluster.WorkerNode;
+import dev.tidewater.sim.cluster.World;
+import dev.tidewater.sim.world.Dice;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+
+/// Gives commands at random, to any coordinator that believes that it leads. A refusal is the only error allowed.
+public final class Operator {
+    private static final int MOST_WORKERS = 6;
+
+    private final Cluster cluster;
+    private final World world;
+    private final Dice dice;
+    private final boolean stopsWorkers;
+
+    /// With `stopsWorkers` it also sends SIGTERM, and names times that have passed.
+    public Operator(Cluster cluster, boolean stopsWorkers) {
+        this.cluster = cluster;
+        this.world = cluster.world();
+        this.dice = world.dice().split();
+        this.stopsWorkers = stopsWorkers;
+    }
+
+    public void start(long durationNs) {
+        long gapNs = dice.scale(100 * MS, SECOND);
+        for (long atNs = 0; (atNs += dice.between(0, 200) * gapNs / 100) < durationNs; ) {
+            world.scheduler().after(atNs, this::act);
+        }
+    }
+
+    private void act() {
+        WorkerNode node = dice.pick(cluster.workers());
+        String worker = node.machine().name();
+        switch (dice.below(16)) {
+            case 0 -> command("drain " + worker, leader -> leader.drain(worker));
+            case 1, 2 -> command("undrain " + worker, leader -> leader.undrain(worker));
+            case 3 -> command("rebalance", leader -> leader.rebalance(anyStart()));
+            case 4 -> command("autopilot", leader -> leader.autopilot(dice.chance(0.6)));
+            case 5, 6 -> command("steer a plan", this::steerAnyPlan);
+            case 7 -> addOrStop(node);
+            case 8 -> command("look", this::look);
+            default -> move();
+        }
+    }
+
+    /// Moves some bins, and often moves them on, or back, before they have settled.
+    private void move() {
+        Stage stage = dice.pick(world.layout().stages());
+        int count = stage.lanes() * stage.binsPerLane();
+        int first = dice.below(count);
+        BinSet bins = BinSet.range(first, dice.chance(0.5) ? first + 1 : dice.between(first + 1, count));
+        long delayNs = 0;
+        for (int hops = dice.oneOf(1, 1, 2, 3); hops > 0; hops--) {
+            String to = dice.pick(cluster.workers()).machine().name();
+            int aheadMs = dice.chance(0.25) ? dice.between(stopsWorkers ? -500 : 1_000, 1_500) : 0;
+            world.scheduler().after(delayNs, () -> {
+                long plannedMs = aheadMs == 0 ? 0 : world.scheduler().wallMs() + aheadMs;
+                Start start = plannedMs == 0 ? anyStart() : Start.NOW;
+                command(
+                        "move bins %s of stage %d to %s at %d".formatted(bins, stage.index(), to, plannedMs),
+                        leader -> leader.move(stage.index(), bins, to, plannedMs, start));
+            });
+            delayNs += dice.scale(5 * MS, 500 * MS);
+        }
+    }
+
+    private Start anyStart() {
+        return switch (dice.below(12)) {
+            case 0 -> Start.DRY_RUN;
+            case 1 -> Start.SAVE;
+            case 2 -> Start.at(world.scheduler().wallMs() + dice.between(-500, 1_500));
+            default -> Start.NOW;
+        };
+    }
+
+    private Future<?> steerAnyPlan(Coordinator leader) {
+        List<PlanView> plans = leader.plans();
+        long id = plans.isEmpty()
+                ? 1
+                : plans.get(plans.size() - (int) dice.scale(1, plans.size())).id();
+        return switch (dice.below(4)) {
+            case 0 -> leader.pause(id);
+            case 1 -> leader.resume(id);
+            case 2 -> leader.apply(id, 0);
+            default -> leader.cancel(id);
+        };
+    }
+
+    private Future<?> look(Coordinator leader) {
+        var _ = Json.write(List.of(leader.status(), leader.moves(), leader.latency()));
+        return leader.lookup(0, "k1".getBytes(UTF_8));
+    }
+
+    private void addOrStop(WorkerNode node) {
+        if (stopsWorkers && dice.chance(0.6)) {
+            world.scheduler().note(() -> "OPERATOR stops " + node.machine());
+            node.leave();
+            world.scheduler().after(dice.scale(200 * MS, 4 * SECOND), node::start);
+        } else if (cluster.workers().size() < MOST_WORKERS) {
+            cluster.addWorker();
+        }
+    }
+
+    /// Takes back what would rightly keep the cluster from settling: stopped workers, drains and paused plans.
+    public void tidyUp() {
+        cluster.workers().forEach(WorkerNode::start);
+        if (cluster.workers().stream().allMatch(WorkerNode::isLeaving)) {
+            cluster.addWorker();
+        }
+        Coordinator leader = cluster.leader();
+        if (leader == null) {
+            return;
+        }
+        for (StatusView.WorkerView worker : leader.status().workers()) {
+            if (worker.draining()) {
+                command("undrain " + worker.name(), any -> any.undrain(worker.name()));
+            }
+        }
+        for (PlanView plan : leader.plans()) {
+            if (plan.state() == Plan.State.PAUSED) {
+                command("resume " + plan.id(), any -> any.resume(plan.id()));
+            }
+        }
+    }
+
+    private void command(String words, Function<Coordinator, Future<?>> call) {
+        List<CoordinatorNode> leaders = cluster.leaders();
+        dice.pick(leaders.isEmpty() ? cluster.coordinators() : leaders).run(coordinator -> {
+            world.scheduler().note(() -> "OPERATOR " + words);
+            try {
+                var _ = call.apply(coordinator);
+            } catch (RefusedException refusal) {
+                world.scheduler().note(() -> "OPERATOR is refused: " + refusal.getMessage());
+            }
+        });
+    }
+}

@@ -1,0 +1,40 @@
+package dev.tidewater.sim.invariant;
+
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import java.util.HashMap;
+import java.util.Map;
+
+/// Without faults or overload nobody is fenced, and every handoff cuts at its agreed time: the old owner has sent
+/// all that comes before, and nothing else.
+public final class AgreedTimeHolds implements Invariant {
+    private final Map<Bin, Long> lastOutputMs = new HashMap<>();
+    private final Map<Bin, Long> lastCutMs = new HashMap<>();
+
+    @Override
+    public void onDecision(LaneId lane, LedgerRecord record, BinSet bins) {
+        if (record instanceof LedgerRecord.Fenced && !bins.isEmpty()) {
+            throw broken("bins " + bins + " of lane " + lane + " were taken over");
+        }
+        if (record instanceof LedgerRecord.Released released) {
+            long agreedMs = released.agreedMs();
+            for (int index : bins.toArray()) {
+                Bin bin = new Bin(lane, index);
+                lastCutMs.put(bin, agreedMs);
+                if (released.cuts().stream().anyMatch(cut -> cut.timeMs() != agreedMs)
+                        || lastOutputMs.getOrDefault(bin, 0L) > agreedMs) {
+                    throw broken(bin + " missed the time in " + released);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void onOutput(Sent output) {
+        lastOutputMs.put(output.bin(), output.position().timeMs());
+        if (output.position().timeMs() < lastCutMs.getOrDefault(output.bin(), 0L)) {
+            throw broken(output + " lies before the cut at " + lastCutMs.get(output.bin()));
+        }
+    }
+}

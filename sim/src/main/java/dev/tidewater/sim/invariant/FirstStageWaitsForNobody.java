@@ -1,0 +1,64 @@
+package dev.tidewater.sim.invariant;
+
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+
+import dev.tidewater.core.ledger.BinStatus;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.sim.cluster.Cluster;
+import dev.tidewater.sim.cluster.Node;
+import dev.tidewater.sim.cluster.WorkerNode;
+import dev.tidewater.sim.cluster.World;
+import dev.tidewater.sim.workload.Workload;
+import dev.tidewater.testkit.Output;
+import java.util.List;
+
+/// In steady state a first-stage bin waits for no other worker and no coordinator.
+public final class FirstStageWaitsForNobody implements Invariant {
+    private final Cluster cluster;
+    private final World world;
+    private final Ledgers ledgers;
+    private final OutputEqualsReference outputs;
+
+    public FirstStageWaitsForNobody(Cluster cluster, Ledgers ledgers, OutputEqualsReference outputs) {
+        this.cluster = cluster;
+        this.world = cluster.world();
+        this.ledgers = ledgers;
+        this.outputs = outputs;
+    }
+
+    /// Pauses all processes of a settled cluster but one worker, sends more input, and expects that worker's part.
+    public void probe(Workload workload) {
+        WorkerNode survivor = world.dice().pick(cluster.workers());
+        List<Node> others =
+                cluster.nodes().stream().filter(node -> !node.equals(survivor)).toList();
+        world.scheduler().note(() -> "PROBE pauses all but " + survivor.machine());
+        others.forEach(node -> node.machine().pause());
+        workload.feed(world, SECOND / 2);
+        world.scheduler().runFor(SECOND / 2);
+        List<Output> due = outputs.due();
+        world.scheduler().runFor(3 * SECOND);
+        for (Output output : outputs.due()) {
+            if (due.contains(output) && isSteadyOn(survivor, output)) {
+                throw broken(survivor.machine() + " has not sent " + output);
+            }
+        }
+        others.forEach(node -> node.machine().resume());
+    }
+
+    private boolean isSteadyOn(WorkerNode worker, Output output) {
+        Stage stage = world.layout().stage(output.lane().stage());
+        byte[] key = output.key();
+        if (stage.kind() != Stage.Kind.SOURCE || key == null || key.length == 0) {
+            return false;
+        }
+        BinStatus status = ledgers.of(new LaneId(stage.index(), output.lane().index()))
+                .status(stage.binOf(KeyHash.of(key, 0, key.length)));
+        Tenure head = status.head();
+        return head != null
+                && head.equals(status.newest())
+                && worker.threads().stream().anyMatch(thread -> thread.writer().equals(head.writer()));
+    }
+}

@@ -1,0 +1,157 @@
+package dev.tidewater.sim.invariant;
+
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.Origin;
+import dev.tidewater.core.wire.Signer;
+import dev.tidewater.sim.log.Brokers;
+import dev.tidewater.sim.log.Stored;
+import dev.tidewater.sim.log.Stored.Payload;
+import dev.tidewater.testkit.Input;
+import dev.tidewater.testkit.Lane;
+import dev.tidewater.testkit.Output;
+import dev.tidewater.testkit.Reference;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// Output is a pure function of the lanes' prefixes: at every moment, each key's records in each sink are a prefix
+/// of those that the single-machine reference makes of the same lanes, byte for byte and at the same times.
+public final class OutputEqualsReference implements Invariant {
+    /// The records whose order is promised.
+    private record Stream(String topic, Lane lane, @Nullable ByteBuffer key) {}
+
+    private record Fed(Lane lane, Input input) {}
+
+    private static final long END_OF_TIME_MS = 1L << 50;
+
+    private final Layout layout;
+    private final Signer signer;
+    private final Reference reference;
+    private final List<Fed> inputs = new ArrayList<>();
+    private final Map<Stream, Queue<Output>> due = new LinkedHashMap<>();
+    private final Map<LaneId, Long> bridgeTimesMs = new HashMap<>();
+    private long bridgeRejects;
+    private long matched;
+    private long total = -1;
+
+    public OutputEqualsReference(Layout layout, Brokers brokers) {
+        this.layout = layout;
+        this.signer = new Signer(layout.spec());
+        this.reference = newReference(this::expect);
+        for (LaneId lane : layout.lanes()) {
+            Stage stage = layout.stage(lane.stage());
+            if (stage.kind() == Stage.Kind.SOURCE) {
+                brokers.partition(stage.partition(lane.index())).observe(stored -> onInput(lane, stored));
+            } else if (stage.kind() == Stage.Kind.BRIDGE) {
+                brokers.partition(stage.partition(lane.index())).observe(stored -> onBridged(lane, stored));
+            }
+        }
+    }
+
+    private Reference newReference(Consumer<Output> onOutput) {
+        return new Reference(
+                layout.graph(),
+                layout.spec().lanes(),
+                (key, lanes) -> (KeyHash.of(key, 0, key.length) & Integer.MAX_VALUE) % lanes,
+                onOutput);
+    }
+
+    private void onInput(LaneId lane, Stored stored) {
+        Payload payload = stored.payload();
+        Origin origin = Origin.read(
+                Slice.of(payload.headers().get(Origin.HEADER)),
+                signer,
+                lane,
+                Slice.of(payload.key()),
+                Slice.of(payload.value()));
+        Input input = new Input(
+                stored.offset(),
+                stored.timestampMs(),
+                payload.key(),
+                payload.value(),
+                payload.headers().containsKey(Control.HEADER),
+                origin == null ? null : new Input.Origin(laneOf(origin.lane()), origin.offset()));
+        if (payload.key() != null || !input.control()) {
+            total = -1;
+        }
+        inputs.add(new Fed(laneOf(lane), input));
+        reference.accept(laneOf(lane), input);
+    }
+
+    /// The reference starts after the bridge, so what a bridge cannot forward is expected here.
+    private void onBridged(LaneId lane, Stored stored) {
+        long timeMs = bridgeTimesMs.merge(lane, stored.timestampMs(), Math::max);
+        Payload payload = stored.payload();
+        byte[] key = payload.key();
+        if (key == null ? !payload.headers().containsKey(Control.HEADER) : key.length == 0) {
+            expect(new Output(layout.graph().rejectsTopic(), laneOf(lane), timeMs, key, payload.value(), null));
+            bridgeRejects++;
+        }
+    }
+
+    private void expect(Output output) {
+        due.computeIfAbsent(streamOf(output), _ -> new ArrayDeque<>()).add(output);
+    }
+
+    @Override
+    public void onOutput(Sent output) {
+        Payload payload = output.record().payload();
+        Output actual = new Output(
+                output.partition().name().topic(),
+                laneOf(output.bin().lane()),
+                output.position().timeMs(),
+                payload.key(),
+                payload.value(),
+                null);
+        Queue<Output> queue = due.getOrDefault(streamOf(actual), new ArrayDeque<>());
+        Output expected = queue.poll();
+        if (!actual.equals(expected)) {
+            throw broken(output + " is " + actual + ", but the reference has " + expected);
+        }
+        if (queue.isEmpty()) {
+            due.remove(streamOf(actual));
+        }
+        matched++;
+    }
+
+    /// The next output of each key that the input so far has made due.
+    public List<Output> due() {
+        return due.values().stream().map(Queue::element).toList();
+    }
+
+    /// How many outputs the input so far has yet to give, including those of timers that nothing has made due.
+    public long outstanding() {
+        if (total < 0) {
+            total = 0;
+            Reference whole = newReference(_ -> total++);
+            inputs.forEach(fed -> whole.accept(fed.lane(), fed.input()));
+            whole.times().sourceLanes().forEach(lane -> whole.accept(lane, Input.tick(Long.MAX_VALUE, END_OF_TIME_MS)));
+        }
+        return total + bridgeRejects - matched;
+    }
+
+    public long matched() {
+        return matched;
+    }
+
+    private Lane laneOf(LaneId lane) {
+        return new Lane(lane.stage(), layout.stage(lane.stage()).kind() == Stage.Kind.EXCHANGE ? 0 : lane.index());
+    }
+
+    private static Stream streamOf(Output output) {
+        byte[] key = output.key();
+        return new Stream(output.topic(), output.lane(), key == null ? null : ByteBuffer.wrap(key));
+    }
+}

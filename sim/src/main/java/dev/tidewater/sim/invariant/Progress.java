@@ -1,0 +1,121 @@
+package dev.tidewater.sim.invariant;
+
+import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.ledger.BinStatus;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.plan.Step;
+import dev.tidewater.sim.cluster.Cluster;
+import dev.tidewater.sim.cluster.WorkerNode;
+import dev.tidewater.sim.cluster.WriterThread;
+import dev.tidewater.sim.state.SimBackend;
+import dev.tidewater.sim.world.Scheduler;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// Once faults stop, the cluster settles: all output arrives, every move completes or rolls back, each bin has one
+/// living owner, and nobody holds a bin or a pin that it has no use for.
+public final class Progress implements Invariant {
+    private static final long LOOK_EVERY_NS = 200 * Scheduler.MS;
+    private static final long LIMIT_NS = 90 * Scheduler.SECOND;
+
+    private final Cluster cluster;
+    private final Ledgers ledgers;
+    private final OutputEqualsReference outputs;
+    private final ForwardsHaveNoGap forwards;
+
+    public Progress(Cluster cluster, Ledgers ledgers, OutputEqualsReference outputs, ForwardsHaveNoGap forwards) {
+        this.cluster = cluster;
+        this.ledgers = ledgers;
+        this.outputs = outputs;
+        this.forwards = forwards;
+    }
+
+    /// Runs the world until it has settled, and `meanwhile` before each look at it.
+    public void await(Runnable meanwhile) {
+        Scheduler scheduler = cluster.world().scheduler();
+        long deadlineNs = scheduler.nowNs() + LIMIT_NS;
+        for (String lack; (lack = lack()) != null; scheduler.runFor(LOOK_EVERY_NS)) {
+            if (scheduler.nowNs() > deadlineNs) {
+                Coordinator leader = cluster.leader();
+                throw broken(lack
+                        + (leader == null
+                                ? ""
+                                : "; problems: " + leader.status().problems()));
+            }
+            meanwhile.run();
+        }
+    }
+
+    private @Nullable String lack() {
+        Coordinator leader = cluster.leader();
+        if (leader == null) {
+            return "there is no single leader";
+        }
+        String unowned = ownershipLack();
+        if (unowned != null) {
+            return unowned;
+        }
+        if (forwards.outstanding() > 0) {
+            return forwards.outstanding() + " records were not forwarded";
+        }
+        if (!outputs.due().isEmpty()) {
+            return "output is due, such as " + outputs.due().getFirst() + " in "
+                    + outputs.due().getFirst().lane();
+        }
+        if (outputs.outstanding() > 0) {
+            return "time stands still, and " + outputs.outstanding() + " outputs wait for it";
+        }
+        StatusView status = leader.status();
+        if (status.movesPending() > 0) {
+            return "moves are pending: "
+                    + leader.moves().stream()
+                            .filter(move -> move.state() == Step.State.PENDING)
+                            .toList();
+        }
+        if (cluster.workers().stream().anyMatch(WorkerNode::isLeaving)) {
+            return "a worker cannot leave";
+        }
+        return status.running() ? null : "status says that the job is not running";
+    }
+
+    private @Nullable String ownershipLack() {
+        Map<Long, Integer> pinned = new HashMap<>();
+        for (LaneId lane : cluster.world().layout().lanes()) {
+            LaneLedger ledger = ledgers.of(lane);
+            for (int bin : ledger.all().toArray()) {
+                BinStatus status = ledger.status(bin);
+                Tenure head = status.head();
+                if (head == null || !head.equals(status.newest()) || ledger.cut(bin) == null) {
+                    return "a bin has no settled owner: " + new Bin(lane, bin) + ", " + status;
+                }
+                if (status.pins().size()
+                        > 1 + cluster.world().setup().coordinator().standbys()) {
+                    return "a bin has too many followers: " + new Bin(lane, bin) + ", " + status;
+                }
+                for (long writer : status.pins().keySet()) {
+                    pinned.merge(writer, 1, Integer::sum);
+                    if (cluster.writer(writer) == null) {
+                        return "a dead writer holds a bin: #" + writer + ", " + new Bin(lane, bin);
+                    }
+                }
+            }
+            if (!ledger.unfenced().isEmpty()) {
+                return "evicted writers are not fenced: " + ledger.unfenced() + " in lane " + lane;
+            }
+        }
+        for (WorkerNode worker : cluster.workers()) {
+            for (WriterThread thread : worker.threads()) {
+                int wanted = pinned.getOrDefault(thread.writer().id(), 0);
+                if (thread.backend() instanceof SimBackend state && state.openBins() != wanted) {
+                    return "a writer has the wrong number of bins open: %s has %d for %d"
+                            .formatted(thread.writer(), state.openBins(), wanted);
+                }
+            }
+        }
+        return null;
+    }
+}

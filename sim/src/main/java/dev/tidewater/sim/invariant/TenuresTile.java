@@ -1,0 +1,74 @@
+package dev.tidewater.sim.invariant;
+
+import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/// A bin's tenures tile its time with no gap and no overlap, and anyone can read them in the ledger: generations
+/// rise, tenures end in order, cuts never go back, and each output lies in the tenure that its header names.
+public final class TenuresTile implements Invariant {
+    private final Map<Bin, List<Tenure>> unended = new HashMap<>();
+    private final Map<Bin, Integer> newest = new HashMap<>();
+    private final Map<Bin, Cut> cuts = new HashMap<>();
+
+    @Override
+    public void onDecision(LaneId lane, LedgerRecord record, BinSet bins) {
+        for (int index : bins.toArray()) {
+            Bin bin = new Bin(lane, index);
+            switch (record) {
+                case LedgerRecord.Assign assign -> begin(bin, assign.tenure());
+                case LedgerRecord.Released released -> {
+                    cut(bin, released.generation(), released.bins(), released.cuts());
+                    if (tenures(bin).removeFirst().generation() == newest.getOrDefault(bin, 0)) {
+                        throw broken(bin + " was released to nobody");
+                    }
+                }
+                case LedgerRecord.Scanned scanned -> cut(bin, scanned.generation(), scanned.bins(), scanned.cuts());
+                case LedgerRecord.Fenced fenced ->
+                    tenures(bin).removeIf(tenure -> tenure.writer().id() == fenced.writer());
+                default -> {}
+            }
+        }
+    }
+
+    private void begin(Bin bin, Tenure tenure) {
+        if (tenure.generation() <= newest.getOrDefault(bin, 0)) {
+            throw broken(bin + " got " + tenure + " after generation " + newest.get(bin));
+        }
+        newest.put(bin, tenure.generation());
+        tenures(bin).add(tenure);
+    }
+
+    private void cut(Bin bin, int generation, BinSet named, List<Cut> theirCuts) {
+        if (tenures(bin).isEmpty() || tenures(bin).getFirst().generation() != generation) {
+            throw broken("generation " + generation + " cut " + bin + ", whose tenures are " + tenures(bin));
+        }
+        Cut cut = theirCuts.get(named.intersect(BinSet.range(0, bin.index())).size());
+        Cut before = cuts.put(bin, cut);
+        for (int channel = 0; before != null && channel < cut.ordinals().size(); channel++) {
+            if (cut.ordinals().get(channel) < before.ordinals().get(channel) || cut.timeMs() < before.timeMs()) {
+                throw broken(bin + " went back from " + before + " to " + cut);
+            }
+        }
+    }
+
+    @Override
+    public void onOutput(Sent output) {
+        boolean named = tenures(output.bin()).stream()
+                .anyMatch(tenure -> tenure.generation() == output.position().generation()
+                        && tenure.writer().id() == output.record().producer());
+        if (!named) {
+            throw broken(output + " is in none of the unended tenures " + tenures(output.bin()));
+        }
+    }
+
+    private List<Tenure> tenures(Bin bin) {
+        return unended.computeIfAbsent(bin, _ -> new ArrayList<>());
+    }
+}

@@ -1,0 +1,111 @@
+package dev.tidewater.sim.log;
+
+import static dev.tidewater.sim.world.Scheduler.MS;
+import static dev.tidewater.sim.world.Scheduler.US;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Header;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.sim.log.Stored.Payload;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/// Sends one batch at a time over a connection of its own, and repeats it until it has an answer.
+final class SimAppender implements Appender {
+    private static final long CONFIRM_AGAIN_NS = 10 * MS;
+
+    private final SimLog log;
+    private final SimPartition partition;
+    private final Queue<Payload> unacknowledged = new ArrayDeque<>();
+    private long acknowledged;
+    private long backlogBytes;
+    private long waitingSinceNs = SimLog.NOT_WAITING;
+
+    /// When the broker closes the confirmed connection, unless it is used before.
+    private long connectedUntilNs;
+
+    SimAppender(SimLog log, SimPartition partition) {
+        this.log = log;
+        this.partition = partition;
+    }
+
+    @Override
+    public void append(Slice key, Slice value, Header... headers) {
+        Map<String, byte @Nullable []> copies = new HashMap<>(4);
+        for (Header header : headers) {
+            copies.put(new String(header.name(), UTF_8), copy(header.value()));
+        }
+        Payload payload = new Payload(copy(key), copy(value), copies);
+        unacknowledged.add(payload);
+        backlogBytes += payload.bytes();
+        if (unacknowledged.size() == 1) {
+            waitingSinceNs = log.nowNs();
+            // The linger lets a pause or a crash fall between the decision to send and the sending.
+            log.actor.postAfter(log.dice.between(0, 300) * US, this::sendNext);
+        }
+    }
+
+    private static byte @Nullable [] copy(Slice bytes) {
+        return bytes.isNull() ? null : bytes.toArray();
+    }
+
+    private void sendNext() {
+        send(unacknowledged.stream().limit(log.brokers.batchRecords()).toList());
+    }
+
+    private void send(List<Payload> batch) {
+        if (log.nowNs() >= connectedUntilNs && !log.isStillOwner()) {
+            log.actor.postAfter(CONFIRM_AGAIN_NS, () -> send(batch));
+            return;
+        }
+        connectedUntilNs = log.nowNs() + Brokers.IDLE_CONNECTION_NS;
+        long sequence = acknowledged;
+        Runnable retry = () -> {
+            connectedUntilNs = 0;
+            send(batch);
+        };
+        log.send(partition, retry, () -> {
+            boolean accepted = partition.append(log.producerId(), sequence, batch);
+            log.reply(partition, retry, accepted ? () -> onAcknowledged(batch) : this::onFenced);
+        });
+    }
+
+    private void onAcknowledged(List<Payload> batch) {
+        acknowledged += batch.size();
+        batch.forEach(_ -> backlogBytes -= unacknowledged.remove().bytes());
+        waitingSinceNs = unacknowledged.isEmpty() ? SimLog.NOT_WAITING : log.nowNs();
+        if (!unacknowledged.isEmpty()) {
+            sendNext();
+        }
+    }
+
+    /// The refused batch stays at the head of the queue, so nothing more is sent.
+    private void onFenced() {
+        waitingSinceNs = SimLog.NOT_WAITING;
+        log.fail("fenced on " + partition);
+    }
+
+    long waitingSinceNs() {
+        return waitingSinceNs;
+    }
+
+    @Override
+    public long appended() {
+        return acknowledged + unacknowledged.size();
+    }
+
+    @Override
+    public long acknowledged() {
+        return acknowledged;
+    }
+
+    @Override
+    public long backlogBytes() {
+        return backlogBytes;
+    }
+}

@@ -1,0 +1,138 @@
+package dev.tidewater.sim.log;
+
+import static dev.tidewater.sim.world.Scheduler.MS;
+
+import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.sim.world.Actor;
+import dev.tidewater.sim.world.Dice;
+import dev.tidewater.sim.world.Network;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/// One thread's client of the [Brokers]. Answers take effect only between that thread's duty cycles.
+public final class SimLog implements Log {
+    /// How long a client waits for an answer before it connects anew and asks again.
+    static final long TIMEOUT_NS = 300 * MS;
+
+    /// Stands for the start of a wait while there is none.
+    static final long NOT_WAITING = Long.MAX_VALUE;
+
+    final Brokers brokers;
+    final Actor actor;
+    final Dice dice;
+    private final long producerId;
+    private final Network network;
+    private final Map<Partition, SimAppender> appenders = new LinkedHashMap<>();
+    private final List<SimReader> readers = new ArrayList<>();
+    private BooleanSupplier stillOwner = () -> true;
+    private @Nullable String failure;
+
+    SimLog(Brokers brokers, long producerId, Actor actor, Network network, Dice dice) {
+        this.brokers = brokers;
+        this.producerId = producerId;
+        this.actor = actor;
+        this.network = network;
+        this.dice = dice;
+    }
+
+    @Override
+    public long producerId() {
+        return producerId;
+    }
+
+    @Override
+    public LogReader read(Partition partition, long offset, Isolation isolation) {
+        SimReader reader = new SimReader(this, brokers.partition(partition), offset, isolation);
+        readers.add(reader);
+        return reader;
+    }
+
+    @Override
+    public Appender appender(Partition partition) {
+        return appenders.computeIfAbsent(partition, _ -> new SimAppender(this, brokers.partition(partition)));
+    }
+
+    @Override
+    public void confirmConnectionsWith(BooleanSupplier confirmation) {
+        stillOwner = confirmation;
+    }
+
+    @Override
+    public CompletableFuture<Long> endOffset(Partition name) {
+        SimPartition partition = brokers.partition(name);
+        return ask(partition, () -> brokers.reportedEnd(partition, partition.end()), new CompletableFuture<>());
+    }
+
+    @Override
+    public CompletableFuture<Long> fence(Partition name, long zombie) {
+        SimPartition partition = brokers.partition(name);
+        return ask(partition, () -> partition.fence(zombie), new CompletableFuture<>());
+    }
+
+    @Override
+    public @Nullable String failure() {
+        return failure;
+    }
+
+    @Override
+    public long stalledMs() {
+        long sinceNs = nowNs();
+        for (SimAppender appender : appenders.values()) {
+            sinceNs = Math.min(sinceNs, appender.waitingSinceNs());
+        }
+        for (SimReader reader : readers) {
+            sinceNs = Math.min(sinceNs, reader.overdueSinceNs());
+        }
+        return (nowNs() - sinceNs) / MS;
+    }
+
+    private CompletableFuture<Long> ask(SimPartition partition, LongSupplier request, CompletableFuture<Long> answer) {
+        Runnable retry = () -> {
+            var _ = ask(partition, request, answer);
+        };
+        send(partition, retry, () -> {
+            long result = request.getAsLong();
+            reply(partition, retry, () -> answer.complete(result));
+        });
+        return answer;
+    }
+
+    /// Has the partition's leader run a request. If that is lost, this thread runs `retry` after its time-out.
+    void send(SimPartition partition, Runnable retry, Runnable request) {
+        if (!network.send(actor.machine(), partition, request)) {
+            actor.postAfter(TIMEOUT_NS, retry);
+        }
+    }
+
+    /// Has this thread take in an answer. If that is lost, it runs `retry` after its time-out.
+    void reply(SimPartition partition, Runnable retry, Runnable answer) {
+        if (!network.send(partition, actor.machine(), () -> actor.post(answer))) {
+            actor.postAfter(TIMEOUT_NS, retry);
+        }
+    }
+
+    boolean isStillOwner() {
+        return stillOwner.getAsBoolean();
+    }
+
+    void fail(String reason) {
+        failure = reason;
+    }
+
+    void forget(SimReader reader) {
+        readers.remove(reader);
+    }
+
+    long nowNs() {
+        return actor.machine().scheduler().nowNs();
+    }
+}

@@ -1,0 +1,194 @@
+package dev.tidewater.sim.log;
+
+import dev.tidewater.core.log.Log.Isolation;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.sim.log.Stored.Payload;
+import dev.tidewater.sim.world.Scheduler;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+
+/// The replicated part of one partition, with what its leader knows of each producer. An append that a failover
+/// would undo looks to a client like one that never arrived, so the unreplicated tail needs no model.
+public final class SimPartition {
+    private static final long NO_TRANSACTION = Long.MAX_VALUE;
+    private static final long MOST_STALE_MS = 10_000;
+
+    private final Partition name;
+    private final Scheduler scheduler;
+    private final long fenceMemoryNs;
+    private final List<Stored> records = new ArrayList<>();
+    private final Map<Long, Long> nextSequences = new HashMap<>();
+    private final Map<Long, Long> fencedAtNs = new HashMap<>();
+    private final List<Consumer<Stored>> observers = new ArrayList<>();
+    private final BitSet aborted = new BitSet();
+    private List<Runnable> waitingFetches = new ArrayList<>();
+    private LongUnaryOperator clock = LongUnaryOperator.identity();
+    private long start;
+    private long end;
+    private long transactionStart = NO_TRANSACTION;
+
+    SimPartition(Partition name, Scheduler scheduler, long fenceMemoryNs) {
+        this.name = name;
+        this.scheduler = scheduler;
+        this.fenceMemoryNs = fenceMemoryNs;
+    }
+
+    public Partition name() {
+        return name;
+    }
+
+    /// Every visible record that there has been, trimmed or not.
+    public List<Stored> records() {
+        return Collections.unmodifiableList(records);
+    }
+
+    public long start() {
+        return start;
+    }
+
+    public long end() {
+        return end;
+    }
+
+    /// Tells of each record at the moment when it becomes part of the log.
+    public void observe(Consumer<Stored> observer) {
+        observers.add(observer);
+    }
+
+    /// Sets what the leader's clock shows, given the true time.
+    public void setClock(LongUnaryOperator shownMs) {
+        clock = shownMs;
+    }
+
+    /// Appends for an outside producer.
+    public void produce(Payload payload) {
+        add(clock.applyAsLong(scheduler.wallMs()), Stored.OUTSIDER, payload);
+    }
+
+    /// Appends a record of an earlier log, at its own offset if that is still free.
+    public void replay(long offset, long timestampMs, Payload payload) {
+        end = Math.max(end, offset);
+        add(timestampMs, Stored.OUTSIDER, payload);
+    }
+
+    /// Uses up offsets, as markers and aborted records do.
+    public void skip(int offsets) {
+        end += offsets;
+        answerFetches();
+    }
+
+    /// Holds readers of committed records at an offset, as an open transaction does.
+    public void holdAt(long offset) {
+        transactionStart = offset;
+        answerFetches();
+    }
+
+    public boolean isHeld() {
+        return transactionStart != NO_TRANSACTION;
+    }
+
+    public void release() {
+        holdAt(NO_TRANSACTION);
+    }
+
+    /// Hides the records between two offsets from readers, as the abort of their transaction does.
+    public void abort(int from, int to) {
+        aborted.set(from, to);
+    }
+
+    boolean isAborted(Stored record) {
+        return aborted.get(Math.toIntExact(record.offset()));
+    }
+
+    public void trim(long offset) {
+        start = Math.max(start, offset);
+    }
+
+    /// Whether the producer was ever fenced here, even if the broker has forgotten.
+    public boolean wasFenced(long producer) {
+        return fencedAtNs.containsKey(producer);
+    }
+
+    /// Appends a batch unless it is a repeat. Returns false if its producer is fenced.
+    boolean append(long producer, long sequence, List<Payload> batch) {
+        Long fencedNs = fencedAtNs.get(producer);
+        if (fencedNs != null && scheduler.nowNs() - fencedNs < fenceMemoryNs) {
+            return false;
+        }
+        if (sequence >= nextSequences.getOrDefault(producer, 0L)) {
+            nextSequences.put(producer, sequence + batch.size());
+            long timestampMs = clock.applyAsLong(scheduler.wallMs());
+            batch.forEach(payload -> add(timestampMs, producer, payload));
+        }
+        return true;
+    }
+
+    /// Returns the marker's offset.
+    long fence(long producer) {
+        scheduler.note(() -> name + "@" + end + " fences #" + producer);
+        fencedAtNs.put(producer, scheduler.nowNs());
+        nextSequences.remove(producer);
+        skip(1);
+        return end - 1;
+    }
+
+    long end(Isolation isolation) {
+        return isolation == Isolation.COMMITTED ? Math.min(end, transactionStart) : end;
+    }
+
+    /// The end that the most outdated leader knows.
+    long oldEnd() {
+        long sinceMs = scheduler.wallMs() - MOST_STALE_MS;
+        for (int index = records.size() - 1; index >= 0; index--) {
+            if (records.get(index).timestampMs() < sinceMs) {
+                return records.get(index).offset() + 1;
+            }
+        }
+        return 0;
+    }
+
+    /// The index among [#records] of the first one at or after an offset.
+    int indexOf(long offset) {
+        int low = 0;
+        for (int high = records.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (records.get(middle).offset() < offset) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    /// Runs a fetch once more when the partition has changed.
+    void park(Runnable fetch) {
+        waitingFetches.add(fetch);
+    }
+
+    private void add(long timestampMs, long producer, Payload payload) {
+        Stored record = new Stored(end++, timestampMs, producer, payload);
+        records.add(record);
+        observers.forEach(observer -> observer.accept(record));
+        answerFetches();
+    }
+
+    private void answerFetches() {
+        if (!waitingFetches.isEmpty()) {
+            List<Runnable> due = waitingFetches;
+            waitingFetches = new ArrayList<>();
+            scheduler.after(0, () -> due.forEach(Runnable::run));
+        }
+    }
+
+    @Override
+    public String toString() {
+        return name.toString();
+    }
+}

@@ -1,0 +1,143 @@
+package dev.tidewater.sim.log;
+
+import dev.tidewater.core.log.Log.Isolation;
+import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.log.LogRecord;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// Keeps one fetch under way while it has room. A fetch that finds nothing new waits at the broker.
+final class SimReader implements LogReader {
+    private static final long NO_ANSWER = Long.MAX_VALUE;
+
+    private final SimLog log;
+    private final SimPartition partition;
+    private final List<Stored> records;
+    private final Isolation isolation;
+    private final RecordView view = new RecordView();
+    private long position;
+    private long fetchedTo;
+    private long reportedEnd = NO_ANSWER;
+
+    /// The indexes in `records` of the next one to show, and of the first that has not been fetched.
+    private int next;
+
+    private int fetchedIndex;
+    private long overdueSinceNs = SimLog.NOT_WAITING;
+    private boolean fetching;
+    private boolean closed;
+    private @Nullable String gap;
+
+    SimReader(SimLog log, SimPartition partition, long offset, Isolation isolation) {
+        this.log = log;
+        this.partition = partition;
+        this.records = partition.records();
+        this.isolation = isolation;
+        position = offset;
+        fetchedTo = offset;
+        next = partition.indexOf(offset);
+        fetchedIndex = next;
+        fetchIfRoom();
+    }
+
+    private void fetchIfRoom() {
+        if (!fetching && !closed && fetchedIndex - next <= log.brokers.batchRecords()) {
+            fetching = true;
+            log.send(partition, this::onTimeout, this::serve);
+        }
+    }
+
+    private void onTimeout() {
+        overdueSinceNs = Math.min(overdueSinceNs, log.nowNs());
+        fetching = false;
+        fetchIfRoom();
+    }
+
+    /// The broker's side of a fetch.
+    private void serve() {
+        if (closed || log.actor.isStopped()) {
+            return;
+        }
+        long end = partition.end(isolation);
+        if (fetchedTo < partition.start() || fetchedTo > partition.end()) {
+            String text = "%s holds offsets %d to %d, but %d is needed"
+                    .formatted(partition, partition.start(), partition.end(), fetchedTo);
+            log.reply(partition, this::onTimeout, () -> gap = text);
+        } else if (end <= fetchedTo && end == reportedEnd && overdueSinceNs == SimLog.NOT_WAITING) {
+            partition.park(this::serve);
+        } else {
+            long reported = Math.max(Math.min(fetchedTo, end), log.brokers.reportedEnd(partition, end));
+            int beyond = fetchedIndex + log.brokers.batchRecords();
+            long limit = beyond < records.size() ? records.get(beyond).offset() : reported;
+            log.reply(partition, this::onTimeout, () -> onFetched(Math.min(limit, reported), reported));
+        }
+    }
+
+    private void onFetched(long to, long end) {
+        fetchedTo = Math.max(fetchedTo, to);
+        fetchedIndex = partition.indexOf(fetchedTo);
+        reportedEnd = end;
+        overdueSinceNs = SimLog.NOT_WAITING;
+        fetching = false;
+        fetchIfRoom();
+    }
+
+    @Override
+    public @Nullable LogRecord peek() {
+        if (closed) {
+            throw new IllegalStateException("a closed reader of " + partition + " was used");
+        }
+        while (next < fetchedIndex && partition.isAborted(records.get(next))) {
+            advance();
+        }
+        if (next < fetchedIndex) {
+            return view.show(records.get(next));
+        }
+        if (gap != null) {
+            throw new LogGapException(gap);
+        }
+        position = fetchedTo;
+        return null;
+    }
+
+    @Override
+    public void advance() {
+        if (next >= fetchedIndex) {
+            throw new IllegalStateException("a reader of " + partition + " has no record to pass");
+        }
+        position = records.get(next++).offset() + 1;
+        view.spoil();
+        fetchIfRoom();
+    }
+
+    @Override
+    public long position() {
+        return position;
+    }
+
+    @Override
+    public boolean atEnd() {
+        return position >= reportedEnd;
+    }
+
+    @Override
+    public void preview(int limit, Consumer<LogRecord> visitor) {
+        for (int index = next; index < fetchedIndex && index - next < limit; index++) {
+            if (!partition.isAborted(records.get(index))) {
+                visitor.accept(view.show(records.get(index)));
+            }
+        }
+    }
+
+    long overdueSinceNs() {
+        return overdueSinceNs;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        log.forget(this);
+    }
+}

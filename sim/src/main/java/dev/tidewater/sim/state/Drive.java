@@ -1,0 +1,24 @@
+package dev.tidewater.sim.state;
+
+import dev.tidewater.core.state.StateBackend;
+import dev.tidewater.sim.world.Actor;
+
+/// A worker's disk, which outlives its process, and the state that the process keeps on it.
+public interface Drive {
+    StateBackend open(long writer, Actor thread);
+
+    void close(StateBackend backend);
+
+    /// The process has died, with whatever it had open.
+    void abandon();
+
+    void wipe();
+
+    /// Goes back to what it held when this was last called, as after restoring an old image.
+    void swapForOld();
+
+    void setFull(boolean full);
+
+    /// Spoils files under the running process.
+    void corrupt();
+}

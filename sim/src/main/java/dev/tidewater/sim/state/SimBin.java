@@ -1,0 +1,187 @@
+package dev.tidewater.sim.state;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.state.BinState;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.StateBackend.Urgency;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/// Changed cells over a stack of files, some of which may still be only in the store.
+final class SimBin implements BinState {
+    private final SimBackend backend;
+    private final LaneId lane;
+    private final List<SimFile> files;
+    private final List<SimFile> missing = new ArrayList<>();
+    private final Set<ByteBuffer> fetching = new HashSet<>();
+    private final Set<ByteBuffer> fetched = new HashSet<>();
+    private Map<ByteBuffer, byte[]> changed = new HashMap<>();
+    private Urgency urgency;
+    private boolean closed;
+    private @Nullable String damage;
+
+    SimBin(SimBackend backend, LaneId lane, List<SimFile> restored, Urgency urgency) {
+        this.backend = backend;
+        this.lane = lane;
+        this.files = new ArrayList<>(restored);
+        this.urgency = urgency;
+        restored.stream().filter(file -> !backend.disk.files.contains(file)).forEach(missing::add);
+        copyNext();
+    }
+
+    @Override
+    public Lookup get(Slice name, ByteWriter into) {
+        ByteBuffer cell = cell(name);
+        byte[] value = changed.get(cell);
+        if (value == null && !files.isEmpty() && isCold(cell)) {
+            return Lookup.COLD;
+        }
+        for (int i = files.size() - 1; value == null && i >= 0; i--) {
+            value = files.get(i).cells.get(cell);
+        }
+        if (value == null || SimFile.isRemoved(value)) {
+            return Lookup.ABSENT;
+        }
+        into.putBytes(value);
+        return Lookup.FOUND;
+    }
+
+    private boolean isCold(ByteBuffer cell) {
+        if (damage != null || fetching.contains(cell)) {
+            return true;
+        }
+        if (fetched.contains(cell) || (missing.isEmpty() && !backend.missesMemory())) {
+            return false;
+        }
+        fetching.add(cell);
+        Runnable arrive = () -> {
+            fetching.remove(cell);
+            fetched.add(cell);
+        };
+        if (missing.isEmpty()) {
+            backend.fromDisk(arrive);
+        } else {
+            backend.atStore(0, () -> {
+                missing.forEach(this::check);
+                arrive.run();
+            });
+        }
+        return true;
+    }
+
+    private void copyNext() {
+        if (missing.isEmpty() || closed || damage != null) {
+            return;
+        }
+        SimFile file = missing.getLast();
+        backend.atStore(urgency == Urgency.PACED ? file.bytes : 0, () -> {
+            if (missing.contains(file) && check(file)) {
+                missing.remove(file);
+                backend.disk.files.add(file);
+                copyNext();
+            }
+        });
+    }
+
+    private boolean check(SimFile file) {
+        boolean readable = backend.store.isReadable(lane, file);
+        if (!readable) {
+            damage("a file of " + file.writtenFor + " is corrupt or gone");
+        }
+        return readable;
+    }
+
+    void hurry() {
+        if (urgency == Urgency.PACED) {
+            urgency = Urgency.NOW;
+            copyNext();
+        }
+    }
+
+    void damage(String reason) {
+        damage = reason;
+    }
+
+    /// Turns the changed cells into a file, and returns all of the bin's files.
+    List<SimFile> seal(CheckpointId id, int mergeAtFiles) {
+        requireOpen();
+        Map<ByteBuffer, byte[]> cells = changed;
+        if (!cells.isEmpty()) {
+            changed = new HashMap<>();
+            if (files.size() >= mergeAtFiles && missing.isEmpty()) {
+                files.reversed().forEach(file -> file.cells.forEach(cells::putIfAbsent));
+                cells.values().removeIf(SimFile::isRemoved);
+                files.clear();
+            }
+            files.add(new SimFile(id, cells));
+            backend.disk.files.add(files.getLast());
+            fetched.clear();
+        }
+        return List.copyOf(files);
+    }
+
+    @Override
+    public void put(Slice name, Slice value) {
+        changed.put(cell(name), value.toArray());
+        backend.onWrite();
+    }
+
+    @Override
+    public void remove(Slice name) {
+        changed.put(cell(name), SimFile.REMOVED);
+        backend.onWrite();
+    }
+
+    private ByteBuffer cell(Slice name) {
+        requireOpen();
+        return ByteBuffer.wrap(name.toArray());
+    }
+
+    private void requireOpen() {
+        if (closed) {
+            throw new IllegalStateException("a closed bin of lane " + lane + " was used");
+        }
+    }
+
+    @Override
+    public long sizeBytes() {
+        return SimFile.bytesOf(changed) + bytes(files);
+    }
+
+    @Override
+    public long missingBytes() {
+        return bytes(missing) + missing.size();
+    }
+
+    private static long bytes(List<SimFile> files) {
+        long total = 0;
+        for (SimFile file : files) {
+            total += file.bytes;
+        }
+        return total;
+    }
+
+    @Override
+    public boolean isWarm() {
+        return missing.isEmpty();
+    }
+
+    @Override
+    public @Nullable String damage() {
+        return damage;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        backend.forget(this);
+    }
+}

@@ -1,0 +1,73 @@
+package dev.tidewater.sim.state;
+
+import dev.tidewater.core.state.StateBackend;
+import dev.tidewater.sim.world.Actor;
+import dev.tidewater.sim.world.Dice;
+import dev.tidewater.sim.world.Network;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/// The files of a [SimStore] that a worker has copies of.
+final class SimDrive implements Drive {
+    final Set<SimFile> files = new HashSet<>();
+    private final SimStore store;
+    private final Network network;
+    private final Dice dice;
+    private final StateHabits habits;
+    private final List<SimBackend> backends = new ArrayList<>();
+    private Set<SimFile> backup = Set.of();
+    private boolean full;
+
+    SimDrive(SimStore store, Network network, Dice dice, StateHabits habits) {
+        this.store = store;
+        this.network = network;
+        this.dice = dice;
+        this.habits = habits;
+    }
+
+    @Override
+    public StateBackend open(long writer, Actor thread) {
+        backends.add(new SimBackend(store, this, thread, network, dice, habits));
+        return backends.getLast();
+    }
+
+    @Override
+    public void close(StateBackend backend) {
+        backends.removeIf(backend::equals);
+    }
+
+    @Override
+    public void abandon() {
+        backends.clear();
+    }
+
+    @Override
+    public void wipe() {
+        files.clear();
+    }
+
+    @Override
+    public void swapForOld() {
+        Set<SimFile> old = backup;
+        backup = new HashSet<>(files);
+        files.clear();
+        files.addAll(old);
+    }
+
+    boolean isFull() {
+        return full;
+    }
+
+    @Override
+    public void setFull(boolean nowFull) {
+        full = nowFull;
+    }
+
+    @Override
+    public void corrupt() {
+        files.clear();
+        backends.forEach(SimBackend::damageOneBin);
+    }
+}

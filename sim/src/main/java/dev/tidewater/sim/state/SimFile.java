@@ -1,0 +1,37 @@
+package dev.tidewater.sim.state;
+
+import dev.tidewater.core.state.CheckpointId;
+import java.nio.ByteBuffer;
+import java.util.Map;
+
+/// An immutable file of one bin's cells. Real files pack several bins, which can only make them last longer.
+final class SimFile {
+    /// The value of a removed cell.
+    static final byte[] REMOVED = {};
+
+    final CheckpointId writtenFor;
+    final Map<ByteBuffer, byte[]> cells;
+    final long bytes;
+
+    /// Whether the store's copy fails its checksum.
+    boolean corrupt;
+
+    SimFile(CheckpointId writtenFor, Map<ByteBuffer, byte[]> cells) {
+        this.writtenFor = writtenFor;
+        this.cells = cells;
+        this.bytes = bytesOf(cells);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // An empty value is a value.
+    static boolean isRemoved(byte[] value) {
+        return value == REMOVED;
+    }
+
+    static long bytesOf(Map<ByteBuffer, byte[]> cells) {
+        long total = 0;
+        for (Map.Entry<ByteBuffer, byte[]> cell : cells.entrySet()) {
+            total += cell.getKey().remaining() + cell.getValue().length;
+        }
+        return total;
+    }
+}

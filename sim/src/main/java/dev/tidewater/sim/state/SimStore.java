@@ -1,0 +1,121 @@
+package dev.tidewater.sim.state;
+
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.Retained;
+import dev.tidewater.sim.world.Dice;
+import dev.tidewater.sim.world.Machine;
+import dev.tidewater.sim.world.Network;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/// A model of the checkpoint store: manifests, and the files that they name.
+public final class SimStore implements Store {
+    /// One bin of a manifest. Its files are listed oldest first.
+    record Image(List<SimFile> files, ByteBuffer extra) {}
+
+    private static final class Shelf {
+        final Map<CheckpointId, Map<Integer, Image>> manifests = new HashMap<>();
+        final Set<CheckpointId> corruptManifests = new HashSet<>();
+        final Set<SimFile> files = new HashSet<>();
+    }
+
+    private final Map<LaneId, Shelf> shelves = new HashMap<>();
+
+    private final Network network;
+    private final Dice dice;
+    private final StateHabits habits;
+
+    public SimStore(Network network, Dice dice, StateHabits habits) {
+        this.network = network;
+        this.dice = dice;
+        this.habits = habits;
+    }
+
+    @Override
+    public Drive newDrive(Machine machine) {
+        return new SimDrive(this, network, dice.split(), habits);
+    }
+
+    private Shelf shelf(LaneId lane) {
+        return shelves.computeIfAbsent(lane, _ -> new Shelf());
+    }
+
+    void put(LaneId lane, List<SimFile> files) {
+        shelf(lane).files.addAll(files);
+    }
+
+    void put(LaneId lane, CheckpointId id, Map<Integer, Image> manifest) {
+        if (shelf(lane).manifests.put(id, manifest) != null) {
+            throw new IllegalStateException(id + " of lane " + lane + " was written twice");
+        }
+    }
+
+    /// Null if it is corrupt or gone.
+    @Nullable
+    Map<Integer, Image> manifest(LaneId lane, CheckpointId id) {
+        Shelf shelf = shelf(lane);
+        return shelf.corruptManifests.contains(id) ? null : shelf.manifests.get(id);
+    }
+
+    boolean isReadable(LaneId lane, SimFile file) {
+        return !file.corrupt && shelf(lane).files.contains(file);
+    }
+
+    @Override
+    public boolean holds(LaneId lane, CheckpointId id, int bin) {
+        Shelf shelf = shelf(lane);
+        Image image = shelf.manifests.getOrDefault(id, Map.of()).get(bin);
+        return image != null && shelf.files.containsAll(image.files());
+    }
+
+    @Override
+    public void corruptManifest(LaneId lane, CheckpointId id) {
+        shelf(lane).corruptManifests.add(id);
+    }
+
+    @Override
+    public void corruptFiles(LaneId lane, CheckpointId id) {
+        Shelf shelf = shelf(lane);
+        Set<SimFile> own = new HashSet<>(shelf.files);
+        own.removeIf(file -> !file.writtenFor.equals(id));
+        shelf.manifests.forEach((other, manifest) -> {
+            if (!other.equals(id)) {
+                manifest.values().forEach(image -> image.files().forEach(own::remove));
+            }
+        });
+        own.forEach(file -> file.corrupt = true);
+    }
+
+    @Override
+    public void collect(LaneId lane, Retained retained) {
+        Shelf shelf = shelf(lane);
+        Set<SimFile> named = new HashSet<>();
+        for (Map.Entry<CheckpointId, BinSet> live : retained.live().entrySet()) {
+            shelf.manifests.getOrDefault(live.getKey(), Map.of()).forEach((bin, image) -> {
+                if (live.getValue().contains(bin)) {
+                    named.addAll(image.files());
+                }
+            });
+        }
+        shelf.files.removeIf(file -> !named.contains(file) && isDecided(file.writtenFor, retained));
+        shelf.manifests.keySet().removeIf(id -> !retained.live().containsKey(id) && isDecided(id, retained));
+    }
+
+    /// Whether the checkpoint has been published, or never will be.
+    private static boolean isDecided(CheckpointId id, Retained retained) {
+        return retained.evicted().contains(id.writer())
+                || retained.published().getOrDefault(id.writer(), 0L) >= id.sequence();
+    }
+
+    @Override
+    public String toString() {
+        return "the store";
+    }
+}

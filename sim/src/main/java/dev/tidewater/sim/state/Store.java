@@ -1,0 +1,22 @@
+package dev.tidewater.sim.state;
+
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.Retained;
+import dev.tidewater.sim.world.Machine;
+
+/// The checkpoint store, under either a model of keyed state or the real thing.
+public interface Store {
+    Drive newDrive(Machine machine);
+
+    /// Whether what a checkpoint needs for a bin was written and has not been deleted.
+    boolean holds(LaneId lane, CheckpointId id, int bin);
+
+    /// Deletes all that [Retained] allows to be deleted.
+    void collect(LaneId lane, Retained retained);
+
+    void corruptManifest(LaneId lane, CheckpointId id);
+
+    /// Corrupts the files that were written for a checkpoint, unless a later one builds on them.
+    void corruptFiles(LaneId lane, CheckpointId id);
+}

@@ -1,0 +1,120 @@
+package dev.tidewater.sim.workload;
+
+import static dev.tidewater.sim.world.Scheduler.MS;
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.Origin;
+import dev.tidewater.fleet.FleetJob;
+import dev.tidewater.sim.cluster.World;
+import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.log.Stored;
+import dev.tidewater.sim.log.Stored.Payload;
+import dev.tidewater.sim.world.Dice;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+
+/// Producers with uneven keys, who send in bursts, leave lanes idle, and sometimes send what they should not.
+///
+/// @param oddShare of the records that are bad, forged, replayed or in the wrong lane
+/// @param lullShare of the bursts that a long silence follows
+public record Traffic(Layout layout, Values values, int keys, int perSecond, double oddShare, double lullShare)
+        implements Workload {
+    /// Makes a valid value for one of a job's sources.
+    @FunctionalInterface
+    public interface Values {
+        byte[] next(Dice dice, long wallMs);
+    }
+
+    public static Traffic draw(Dice dice) {
+        boolean fleet = dice.chance(0.4);
+        Graph graph = fleet
+                ? Flow.graphOf(new FleetJob(), Map.of("window", dice.oneOf(300, 1_000) + "ms", "grace", "200ms"))
+                : OrderJob.graph();
+        int lanes = dice.between(1, 3);
+        int exchangeLanes = dice.between(1, 2);
+        JobSpec spec = new JobSpec(
+                lanes,
+                lanes * dice.oneOf(1, 2, 4, 8),
+                exchangeLanes,
+                exchangeLanes * dice.oneOf(1, 3),
+                "secret",
+                fleet ? Map.of() : Map.of(OrderJob.BRIDGED, Collections.nCopies(dice.between(1, 2), 0L)));
+        return new Traffic(
+                new Layout(graph, spec),
+                fleet ? FleetValues::next : OrderJob::value,
+                dice.oneOf(1, 3, 10, 30),
+                (int) dice.scale(3, 80),
+                dice.oneOf(0, 5, 30) / 100.0,
+                0.01);
+    }
+
+    @Override
+    public void feed(World world, long durationNs) {
+        Dice dice = world.dice().split();
+        List<Stage> sources = layout.stages().stream()
+                .filter(stage -> stage.kind() != Stage.Kind.EXCHANGE && !isFedByBridge(stage))
+                .toList();
+        for (long atNs = 0; atNs < durationNs; ) {
+            int burst = (int) dice.scale(1, 8);
+            world.scheduler().after(atNs, () -> {
+                for (int i = 0; i < burst; i++) {
+                    produce(world, dice.pick(sources), dice);
+                }
+            });
+            atNs += dice.chance(lullShare)
+                    ? dice.scale(100 * MS, 2 * SECOND)
+                    : dice.between(0, 2 * burst) * SECOND / perSecond;
+        }
+    }
+
+    private boolean isFedByBridge(Stage source) {
+        return layout.stages().stream()
+                .anyMatch(other -> other.index() > source.index() && other.root() == source.root());
+    }
+
+    private void produce(World world, Stage stage, Dice dice) {
+        byte[] key = ("k" + dice.scale(1, keys)).getBytes(UTF_8);
+        byte[] value = values.next(dice, world.scheduler().wallMs());
+        SimPartition home = world.input(new LaneId(stage.index(), stage.laneOf(KeyHash.of(key, 0, key.length))));
+        if (!dice.chance(oddShare)) {
+            home.produce(new Payload(key, value, Map.of()));
+            return;
+        }
+        SimPartition any = world.input(new LaneId(stage.index(), dice.below(stage.lanes())));
+        switch (dice.below(12)) {
+            case 0 -> any.produce(new Payload(null, value, Map.of()));
+            case 1 -> any.produce(new Payload(new byte[0], value, Map.of()));
+            case 2 -> any.produce(new Payload(key, null, Map.of()));
+            case 3 -> any.produce(new Payload(key, dice.bytes(5), Map.of()));
+            case 4 -> any.produce(new Payload(null, dice.bytes(24), Map.of(Control.HEADER, new byte[0])));
+            case 5 -> any.produce(new Payload(key, value, Map.of(Control.HEADER, new byte[0])));
+            case 6 -> any.produce(new Payload(key, value, Map.of(Origin.HEADER, dice.bytes(20))));
+            case 7 -> replayInto(dice.chance(0.7) ? home : any, home.records(), dice);
+            case 8 -> any.skip(dice.between(1, 5));
+            default -> any.produce(new Payload(key, value, Map.of()));
+        }
+    }
+
+    /// Sends again what is already in a lane, as a mirroring tool might. Tidewater's own records are well signed.
+    private static void replayInto(SimPartition lane, List<Stored> earlier, Dice dice) {
+        if (!earlier.isEmpty()) {
+            lane.produce(dice.pick(earlier).payload());
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "%s job, %s, %d keys, %d records/s, %.2f odd"
+                .formatted(layout.graph().name(), layout.spec(), keys, perSecond, oddShare);
+    }
+}

@@ -1,0 +1,77 @@
+package dev.tidewater.sim.world;
+
+import dev.tidewater.core.model.Clock;
+import java.util.ArrayList;
+import java.util.List;
+
+/// A host with its own clocks and one process, whose threads are [Actor]s.
+public final class Machine implements Clock {
+    private final String name;
+    private final Scheduler scheduler;
+    private final Dice dice;
+    private final long bootNs;
+    private final List<Actor> actors = new ArrayList<>();
+    private long skewMs;
+    private boolean paused;
+
+    public Machine(String name, Scheduler scheduler, Dice dice) {
+        this.name = name;
+        this.scheduler = scheduler;
+        this.dice = dice;
+        this.bootNs = dice.anyLong() >> 8;
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public Scheduler scheduler() {
+        return scheduler;
+    }
+
+    @Override
+    public long nowNs() {
+        return bootNs + scheduler.nowNs();
+    }
+
+    @Override
+    public long wallMs() {
+        return scheduler.wallMs() + skewMs;
+    }
+
+    public void setSkewMs(long newSkewMs) {
+        skewMs = newSkewMs;
+    }
+
+    public Actor newActor() {
+        Actor actor = new Actor(this, dice);
+        actors.add(actor);
+        return actor;
+    }
+
+    public boolean isPaused() {
+        return paused;
+    }
+
+    /// Like SIGSTOP. What the process has sent still arrives, and what is sent to it waits.
+    public void pause() {
+        paused = true;
+    }
+
+    public void resume() {
+        paused = false;
+        actors.forEach(Actor::wake);
+    }
+
+    /// Like SIGKILL. What the process has sent still arrives.
+    public void kill() {
+        actors.forEach(Actor::stop);
+        actors.clear();
+        paused = false;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

@@ -1,0 +1,99 @@
+package dev.tidewater.sim;
+
+import static dev.tidewater.sim.world.Scheduler.EPOCH_MS;
+import static dev.tidewater.sim.world.Scheduler.MS;
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.fleet.Golden;
+import dev.tidewater.sim.Simulation.Tally;
+import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.cluster.World;
+import dev.tidewater.sim.fault.Fault;
+import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.log.Stored.Payload;
+import dev.tidewater.sim.workload.Workload;
+import dev.tidewater.sim.world.Dice;
+import dev.tidewater.testkit.Input;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/// The fleet job's golden vectors, through the production workers and coordinators.
+class GoldenTest {
+    private static final Layout LAYOUT =
+            new Layout(Golden.graph(), new JobSpec(Golden.LANES, 12, 2, 4, "secret", Map.of()));
+    private static final long DURATION_NS = 8 * SECOND;
+    private static final List<Fault> FAULTS =
+            List.of(Fault.CRASH, Fault.CRASH_AND_LOSE_DISK, Fault.PAUSE, Fault.ZOMBIE, Fault.BAD_NETWORK);
+
+    /// The golden input, spread over the run. If `exact`, it is all in the log from the start and is committed bit
+    /// by bit, so every offset is kept. Otherwise the engine's own records land in between, and may shift some.
+    private record GoldenInput(Layout layout, boolean exact) implements Workload {
+        @Override
+        public void feed(World world, long durationNs) {
+            for (int index = 0; index < Golden.LANES; index++) {
+                SimPartition lane = world.input(new LaneId(0, index));
+                // The engine's own records must not move the lane's time.
+                lane.setClock(_ -> EPOCH_MS);
+                List<Input> inputs = Golden.input(index);
+                for (int i = 0; i < inputs.size(); i++) {
+                    Input input = inputs.get(i);
+                    long atNs = (durationNs - 100 * MS) * i / inputs.size();
+                    if (exact) {
+                        append(lane, input);
+                        assertThat(lane.records().getLast().offset()).isEqualTo(input.offset());
+                        world.scheduler().after(atNs, () -> lane.holdAt(input.offset()));
+                    } else {
+                        world.scheduler().after(atNs, () -> append(lane, input));
+                    }
+                }
+                world.scheduler().after(durationNs, lane::release);
+            }
+        }
+
+        private static void append(SimPartition lane, Input input) {
+            Map<String, byte[]> headers = input.control() ? Map.of(Control.HEADER, new byte[0]) : Map.of();
+            lane.replay(input.offset(), input.timestampMs(), new Payload(input.key(), input.value(), headers));
+        }
+    }
+
+    @Test
+    void passThroughAQuietCluster() {
+        Tally tally = check(
+                new Scenario(0, Setup.standard(3, 1), new GoldenInput(LAYOUT, true), List.of(), false, DURATION_NS));
+        assertThat(tally.outputs()).isEqualTo(1812 + 128 + 61 + 93 + 17);
+    }
+
+    @Test
+    void passThroughMovesAndCrashes() {
+        Tally tally = LongStream.range(0, 8)
+                .mapToObj(seed -> check(new Scenario(
+                        seed,
+                        Setup.draw(new Dice(seed)),
+                        new GoldenInput(LAYOUT, seed % 2 == 0),
+                        FAULTS,
+                        true,
+                        DURATION_NS)))
+                .reduce(Tally.NONE, Tally::plus);
+        assertThat(tally.handoffs()).isPositive();
+        assertThat(tally.takeovers()).isPositive();
+    }
+
+    private static Tally check(Scenario scenario) {
+        Simulation simulation = new Simulation(scenario, null);
+        Tally tally = simulation.run();
+        Golden.check(topic -> simulation.world().brokers().partitions().stream()
+                .filter(partition -> partition.name().topic().equals(topic))
+                .flatMap(partition -> partition.records().stream())
+                .map(record -> new Golden.Written(
+                        record.payload().key(), record.payload().value()))
+                .toList());
+        return tally;
+    }
+}

@@ -1,0 +1,33 @@
+package dev.tidewater.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SeedsTest {
+    @Test
+    void theFirstSeedsKeepEveryInvariant() {
+        Seeds seeds = Seeds.run(0, 300, Math.min(4, Runtime.getRuntime().availableProcessors()), 5);
+        assertThat(seeds.failures()).isEmpty();
+        assertThat(seeds.tally().handoffs()).isGreaterThan(300);
+        assertThat(seeds.tally().takeovers()).isGreaterThan(300);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void aSeedFixesTheWholeRun(long seed) {
+        assertThat(story(seed)).isEqualTo(story(seed)).contains("output");
+    }
+
+    private static String story(long seed) {
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        Simulation.Tally tally = new Simulation(Scenario.draw(seed), new PrintStream(text, false, UTF_8)).run();
+        // The first line describes the scenario.
+        return text.toString(UTF_8).split("\n", 2)[1] + tally;
+    }
+}
