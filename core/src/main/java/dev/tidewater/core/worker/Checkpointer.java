@@ -8,6 +8,7 @@ import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.DamagedCheckpointException;
 import dev.tidewater.core.state.StateBackend;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -76,11 +77,14 @@ final class Checkpointer {
             }
             case Storing(var record, var copies, var stored, Barrier sent)
             when stored.isDone() && sent.hasPassed() -> {
-                if (stored.isCompletedExceptionally()) {
+                if (!stored.isCompletedExceptionally()) {
+                    phase = new Publishing(record.checkpoint().id(), copies);
+                    return record;
+                }
+                if (!(stored.exceptionNow() instanceof DamagedCheckpointException)) {
                     throw new IllegalStateException("could not checkpoint lane " + lane, stored.exceptionNow());
                 }
-                phase = new Publishing(record.checkpoint().id(), copies);
-                return record;
+                phase = rest(); // The damaged bin is loaded again, and the others keep their bases.
             }
             case Resting _, Locating _, Storing _, Publishing _ -> {}
         }

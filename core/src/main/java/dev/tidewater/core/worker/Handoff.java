@@ -55,8 +55,10 @@ final class Handoff {
                 cursor.members().contains(holding) && !ownershipOf(holding).endAt(agreedMs, cursor.untouchedMs()));
     }
 
+    /// For a bridge, whose lane cannot take a handoff record. Its one bin's own time is the agreed one.
     void stopWhereTheyStand() {
         stop(_ -> true);
+        agreedMs = cuts.values().iterator().next().timeMs();
     }
 
     /// The time that the lane has to reach, or [Long#MAX_VALUE].
