@@ -105,6 +105,7 @@ public final class SimBackend implements StateBackend {
         atStore(0, () -> {
             if (bins.stream().anyMatch(bin -> bin.state().damage() != null)) {
                 checkpointing.remove(lane);
+                bins.forEach(bin -> ((SimBin) bin.state()).unseal(id));
                 result.completeExceptionally(new DamagedCheckpointException("a bin of " + id + " is damaged", null));
                 return;
             }

@@ -128,6 +128,13 @@ final class SimBin implements BinState {
         return List.copyOf(files);
     }
 
+    /// Takes back what was sealed for a checkpoint that has failed.
+    void unseal(CheckpointId id) {
+        if (!files.isEmpty() && files.getLast().writtenFor.equals(id)) {
+            files.removeLast().cells.forEach(changed::putIfAbsent);
+        }
+    }
+
     @Override
     public void put(Slice name, Slice value) {
         changed.put(cell(name), value.toArray());
