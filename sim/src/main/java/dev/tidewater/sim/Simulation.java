@@ -101,7 +101,7 @@ public final class Simulation {
         ledgers.watch(outputs);
         ledgers.watch(new CheckpointsCoverTheirPast(layout, world.brokers(), ledgers));
         ledgers.watch(new DiskIsOnlyACache(ledgers, world.store()));
-        AgreedTimeHolds agreedTime = new AgreedTimeHolds();
+        AgreedTimeHolds agreedTime = new AgreedTimeHolds(layout);
         if (calm) {
             ledgers.watch(agreedTime);
         }

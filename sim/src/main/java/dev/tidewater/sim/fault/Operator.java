@@ -29,14 +29,14 @@ public final class Operator {
     private final Cluster cluster;
     private final World world;
     private final Dice dice;
-    private final boolean stopsWorkers;
+    private final boolean reckless; private long namedMs;
 
-    /// With `stopsWorkers` it also sends SIGTERM, and names times that have passed.
-    public Operator(Cluster cluster, boolean stopsWorkers) {
+    /// A `reckless` one also stops workers, and names times that cannot be kept.
+    public Operator(Cluster cluster, boolean reckless) {
         this.cluster = cluster;
         this.world = cluster.world();
         this.dice = world.dice().split();
-        this.stopsWorkers = stopsWorkers;
+        this.reckless = reckless;
     }
 
     public void start(long durationNs) {
@@ -70,9 +70,9 @@ public final class Operator {
         long delayNs = 0;
         for (int hops = dice.oneOf(1, 1, 2, 3); hops > 0; hops--) {
             String to = dice.pick(cluster.workers()).machine().name();
-            int aheadMs = dice.chance(0.25) ? dice.between(stopsWorkers ? -500 : 1_000, 1_500) : 0;
+            boolean timed = dice.chance(0.25);
             world.scheduler().after(delayNs, () -> {
-                long plannedMs = aheadMs == 0 ? 0 : world.scheduler().wallMs() + aheadMs;
+                long plannedMs = timed ? nameATime() : 0;
                 Start start = plannedMs == 0 ? anyStart() : Start.NOW;
                 command(
                         "move bins %s of stage %d to %s at %d".formatted(bins, stage.index(), to, plannedMs),
@@ -82,7 +82,13 @@ public final class Operator {
         }
     }
 
-    private Start anyStart() {
+    private long nameATime() {
+long nowMs = world.scheduler().wallMs();
+namedMs = reckless ? nowMs + dice.between(-500, 1_500) : Math.max(nowMs, namedMs) + dice.between(700, 1_500);
+return namedMs;
+}
+
+private Start anyStart() {
         return switch (dice.below(12)) {
             case 0 -> Start.DRY_RUN;
             case 1 -> Start.SAVE;
@@ -97,7 +103,7 @@ public final class Operator {
                 ? 1
                 : plans.get(plans.size() - (int) dice.scale(1, plans.size())).id();
         return switch (dice.below(4)) {
-            case 0 -> leader.pause(id);
+            case 0 -> reckless || leader.plan(id).plannedMs() == 0 ? leader.pause(id) : leader.resume(id);
             case 1 -> leader.resume(id);
             case 2 -> leader.apply(id, 0);
             default -> leader.cancel(id);
@@ -110,7 +116,7 @@ public final class Operator {
     }
 
     private void addOrStop(WorkerNode node) {
-        if (stopsWorkers && dice.chance(0.6)) {
+        if (reckless && dice.chance(0.6)) {
             world.scheduler().note(() -> "OPERATOR stops " + node.machine());
             node.leave();
             world.scheduler().after(dice.scale(200 * MS, 4 * SECOND), node::start);

@@ -1,5 +1,9 @@
 package dev.tidewater.sim.invariant;
 
+import java.util.List;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
@@ -7,23 +11,31 @@ import java.util.HashMap;
 import java.util.Map;
 
 /// Without faults or overload nobody is fenced, and every handoff cuts at its agreed time: the old owner has sent
-/// all that comes before, and nothing else.
+/// all that comes before, and nothing else. A time that an operator names is the agreed one, except in a bridge.
 public final class AgreedTimeHolds implements Invariant {
     private final Map<Bin, Long> lastOutputMs = new HashMap<>();
     private final Map<Bin, Long> lastCutMs = new HashMap<>();
+private final Map<Bin, Long> plannedMs = new HashMap<>();
+private final Layout layout;
+
+public AgreedTimeHolds(Layout layout) { this.layout = layout; }
+
 
     @Override
     public void onDecision(LaneId lane, LedgerRecord record, BinSet bins) {
         if (record instanceof LedgerRecord.Fenced && !bins.isEmpty()) {
             throw broken("bins " + bins + " of lane " + lane + " were taken over");
         }
-        if (record instanceof LedgerRecord.Released released) {
+        if (record instanceof LedgerRecord.Assign assign && layout.stage(lane.stage()).kind() != Stage.Kind.BRIDGE) {
+bins.stream().forEach(bin -> plannedMs.put(new Bin(lane, bin), assign.tenure().plannedMs()));
+}
+if (record instanceof LedgerRecord.Released released) {
             long agreedMs = released.agreedMs();
             for (int index : bins.toArray()) {
                 Bin bin = new Bin(lane, index);
                 lastCutMs.put(bin, agreedMs);
                 if (released.cuts().stream().anyMatch(cut -> cut.timeMs() != agreedMs)
-                        || lastOutputMs.getOrDefault(bin, 0L) > agreedMs) {
+                        || lastOutputMs.getOrDefault(bin, 0L) > agreedMs || !List.of(Tenure.AT_ONCE, agreedMs).contains(plannedMs.getOrDefault(bin, agreedMs))) {
                     throw broken(bin + " missed the time in " + released);
                 }
             }

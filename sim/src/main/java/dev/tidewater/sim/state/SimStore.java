@@ -96,7 +96,10 @@ public final class SimStore implements Store {
     @Override
     public void collect(LaneId lane, Retained retained) {
         Shelf shelf = shelf(lane);
-        Set<SimFile> named = new HashSet<>();
+        if (retained.live().keySet().stream().anyMatch(id -> manifest(lane, id) == null)) {
+return; // It is corrupt, or a newer prefix of the ledger has been acted on. Nobody knows what it named.
+}
+Set<SimFile> named = new HashSet<>();
         for (Map.Entry<CheckpointId, BinSet> live : retained.live().entrySet()) {
             shelf.manifests.getOrDefault(live.getKey(), Map.of()).forEach((bin, image) -> {
                 if (live.getValue().contains(bin)) {
