@@ -1,5 +1,7 @@
 package dev.tidewater.sim.state;
 
+import java.util.Set;
+import java.util.HashSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;
@@ -20,7 +22,7 @@ import java.util.function.BooleanSupplier;
 /// A store in memory for the production state backend and collector.
 public final class RealStore implements Store {
     private final Map<String, Folder> folders = new HashMap<>();
-    private final Network network;
+    private final Set<String> copied = new HashSet<>(); private final Network network;
     private final Dice dice;
     private final StateHabits habits;
 
@@ -60,7 +62,7 @@ public final class RealStore implements Store {
     @Override
     public void corruptFiles(LaneId lane, CheckpointId id) {
         if (!holds(lane, new CheckpointId(id.writer(), id.sequence() + 1), 0)) {
-            folder(lane).corrupt(name -> name.startsWith(prefixOf(id) + "-"));
+            folder(lane).corrupt(name -> name.startsWith(prefixOf(id) + "-") && !copied.contains(name));
         }
     }
 
@@ -106,7 +108,7 @@ public final class RealStore implements Store {
 
             @Override
             public void read(String folder, String name, long offset, byte[] into, int length) throws IOException {
-                reach(folder).read(name, offset, into, length);
+                reach(folder).read(name, offset, into, length); copied.add(name);
             }
 
             @Override

@@ -92,7 +92,7 @@ final class SimBin implements BinState {
     }
 
     private boolean check(SimFile file) {
-        boolean readable = backend.store.isReadable(lane, file);
+        boolean readable = backend.store.read(lane, file);
         if (!readable) {
             damage("a file of " + file.writtenFor + " is corrupt or gone");
         }

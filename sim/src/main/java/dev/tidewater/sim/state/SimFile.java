@@ -16,6 +16,9 @@ final class SimFile {
     /// Whether the store's copy fails its checksum.
     boolean corrupt;
 
+/// Whether anyone has read it from the store.
+boolean copied;
+
     SimFile(CheckpointId writtenFor, Map<ByteBuffer, byte[]> cells) {
         this.writtenFor = writtenFor;
         this.cells = cells;

@@ -64,8 +64,8 @@ public final class SimStore implements Store {
         return shelf.corruptManifests.contains(id) ? null : shelf.manifests.get(id);
     }
 
-    boolean isReadable(LaneId lane, SimFile file) {
-        return !file.corrupt && shelf(lane).files.contains(file);
+    boolean read(LaneId lane, SimFile file) {
+        file.copied = true; return !file.corrupt && shelf(lane).files.contains(file);
     }
 
     @Override
@@ -84,7 +84,7 @@ public final class SimStore implements Store {
     public void corruptFiles(LaneId lane, CheckpointId id) {
         Shelf shelf = shelf(lane);
         Set<SimFile> own = new HashSet<>(shelf.files);
-        own.removeIf(file -> !file.writtenFor.equals(id));
+        own.removeIf(file -> !file.writtenFor.equals(id) || file.copied);
         shelf.manifests.forEach((other, manifest) -> {
             if (!other.equals(id)) {
                 manifest.values().forEach(image -> image.files().forEach(own::remove));

@@ -17,6 +17,7 @@ public interface Store {
 
     void corruptManifest(LaneId lane, CheckpointId id);
 
-    /// Corrupts the files that were written for a checkpoint, unless a later one builds on them.
+    /// Corrupts the files that were written for a checkpoint, unless a later one builds on them or another worker has
+    /// a copy to build on. A file that rots under both kept checkpoints is beyond the design.
     void corruptFiles(LaneId lane, CheckpointId id);
 }
