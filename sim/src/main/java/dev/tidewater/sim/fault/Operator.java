@@ -29,7 +29,8 @@ public final class Operator {
     private final Cluster cluster;
     private final World world;
     private final Dice dice;
-    private final boolean reckless; private long namedMs;
+    private final boolean reckless;
+    private long namedMs;
 
     /// A `reckless` one also stops workers, and names times that cannot be kept.
     public Operator(Cluster cluster, boolean reckless) {
@@ -83,12 +84,12 @@ public final class Operator {
     }
 
     private long nameATime() {
-long nowMs = world.scheduler().wallMs();
-namedMs = reckless ? nowMs + dice.between(-500, 1_500) : Math.max(nowMs, namedMs) + dice.between(700, 1_500);
-return namedMs;
-}
+        long nowMs = world.scheduler().wallMs();
+        namedMs = reckless ? nowMs + dice.between(-500, 1_500) : Math.max(nowMs, namedMs) + dice.between(700, 1_500);
+        return namedMs;
+    }
 
-private Start anyStart() {
+    private Start anyStart() {
         return switch (dice.below(12)) {
             case 0 -> Start.DRY_RUN;
             case 1 -> Start.SAVE;

@@ -1,13 +1,13 @@
 package dev.tidewater.sim.invariant;
 
-import java.util.List;
-import dev.tidewater.core.ledger.Tenure;
-import dev.tidewater.core.model.Layout;
-import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /// Without faults or overload nobody is fenced, and every handoff cuts at its agreed time: the old owner has sent
@@ -15,27 +15,32 @@ import java.util.Map;
 public final class AgreedTimeHolds implements Invariant {
     private final Map<Bin, Long> lastOutputMs = new HashMap<>();
     private final Map<Bin, Long> lastCutMs = new HashMap<>();
-private final Map<Bin, Long> plannedMs = new HashMap<>();
-private final Layout layout;
+    private final Map<Bin, Long> plannedMs = new HashMap<>();
+    private final Layout layout;
 
-public AgreedTimeHolds(Layout layout) { this.layout = layout; }
-
+    public AgreedTimeHolds(Layout layout) {
+        this.layout = layout;
+    }
 
     @Override
     public void onDecision(LaneId lane, LedgerRecord record, BinSet bins) {
         if (record instanceof LedgerRecord.Fenced && !bins.isEmpty()) {
             throw broken("bins " + bins + " of lane " + lane + " were taken over");
         }
-        if (record instanceof LedgerRecord.Assign assign && layout.stage(lane.stage()).kind() != Stage.Kind.BRIDGE) {
-bins.stream().forEach(bin -> plannedMs.put(new Bin(lane, bin), assign.tenure().plannedMs()));
-}
-if (record instanceof LedgerRecord.Released released) {
+        if (record instanceof LedgerRecord.Assign assign
+                && layout.stage(lane.stage()).kind() != Stage.Kind.BRIDGE) {
+            bins.stream()
+                    .forEach(bin ->
+                            plannedMs.put(new Bin(lane, bin), assign.tenure().plannedMs()));
+        }
+        if (record instanceof LedgerRecord.Released released) {
             long agreedMs = released.agreedMs();
             for (int index : bins.toArray()) {
                 Bin bin = new Bin(lane, index);
                 lastCutMs.put(bin, agreedMs);
                 if (released.cuts().stream().anyMatch(cut -> cut.timeMs() != agreedMs)
-                        || lastOutputMs.getOrDefault(bin, 0L) > agreedMs || !List.of(Tenure.AT_ONCE, agreedMs).contains(plannedMs.getOrDefault(bin, agreedMs))) {
+                        || lastOutputMs.getOrDefault(bin, 0L) > agreedMs
+                        || !List.of(Tenure.AT_ONCE, agreedMs).contains(plannedMs.getOrDefault(bin, agreedMs))) {
                     throw broken(bin + " missed the time in " + released);
                 }
             }

@@ -1,7 +1,5 @@
 package dev.tidewater.sim.state;
 
-import java.util.Set;
-import java.util.HashSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;
@@ -15,14 +13,17 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /// A store in memory for the production state backend and collector.
 public final class RealStore implements Store {
     private final Map<String, Folder> folders = new HashMap<>();
-    private final Set<String> copied = new HashSet<>(); private final Network network;
+    private final Set<String> copied = new HashSet<>();
+    private final Network network;
     private final Dice dice;
     private final StateHabits habits;
 
@@ -108,7 +109,8 @@ public final class RealStore implements Store {
 
             @Override
             public void read(String folder, String name, long offset, byte[] into, int length) throws IOException {
-                reach(folder).read(name, offset, into, length); copied.add(name);
+                reach(folder).read(name, offset, into, length);
+                copied.add(name);
             }
 
             @Override

@@ -16,8 +16,8 @@ final class SimFile {
     /// Whether the store's copy fails its checksum.
     boolean corrupt;
 
-/// Whether anyone has read it from the store.
-boolean copied;
+    /// Whether anyone has read it from the store.
+    boolean copied;
 
     SimFile(CheckpointId writtenFor, Map<ByteBuffer, byte[]> cells) {
         this.writtenFor = writtenFor;

@@ -65,7 +65,8 @@ public final class SimStore implements Store {
     }
 
     boolean read(LaneId lane, SimFile file) {
-        file.copied = true; return !file.corrupt && shelf(lane).files.contains(file);
+        file.copied = true;
+        return !file.corrupt && shelf(lane).files.contains(file);
     }
 
     @Override
@@ -97,9 +98,9 @@ public final class SimStore implements Store {
     public void collect(LaneId lane, Retained retained) {
         Shelf shelf = shelf(lane);
         if (retained.live().keySet().stream().anyMatch(id -> manifest(lane, id) == null)) {
-return; // It is corrupt, or a newer prefix of the ledger has been acted on. Nobody knows what it named.
-}
-Set<SimFile> named = new HashSet<>();
+            return; // It is corrupt, or a newer prefix of the ledger has been acted on. Nobody knows what it named.
+        }
+        Set<SimFile> named = new HashSet<>();
         for (Map.Entry<CheckpointId, BinSet> live : retained.live().entrySet()) {
             shelf.manifests.getOrDefault(live.getKey(), Map.of()).forEach((bin, image) -> {
                 if (live.getValue().contains(bin)) {
