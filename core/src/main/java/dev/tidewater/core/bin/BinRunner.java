@@ -114,8 +114,13 @@ public final class BinRunner {
     private void forward(Bin bin, LogRecord record, long timeMs) {
         Slice key = record.key();
         Slice value = record.value();
-        if (key.length() + value.length() > Topic.MAX_FORWARD_BYTES) {
-            reject(bin, timeMs, key, value, "too large to forward to " + home.topic());
+        step.begin(bin.cells, timeMs, key);
+        String rejection = stage.kind() == Stage.Kind.SOURCE ? program.checkKey() : null;
+        if (rejection == null && key.length() + value.length() > Topic.MAX_FORWARD_BYTES) {
+            rejection = "too large to forward to " + home.topic();
+        }
+        if (rejection != null) {
+            reject(bin, timeMs, key, value, rejection);
             return;
         }
         new Origin(lane, offset).write(scratch, signer, homeOf(key), key, value);

@@ -130,6 +130,12 @@ final class Program {
         return guarded(() -> operator.onTimer(tag));
     }
 
+    /// Why the key of the step that has begun cannot be decoded, or null.
+    @Nullable
+    String checkKey() {
+        return guarded(() -> {});
+    }
+
     /// The value states of the key of the step that has begun, as text.
     Map<String, String> describe() {
         Map<String, String> values = new TreeMap<>();
