@@ -1,5 +1,7 @@
 package dev.tidewater.sim.invariant;
 
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
@@ -45,8 +47,18 @@ public final class ForwardsHaveNoGap implements Invariant {
         LaneId home = new LaneId(source.index(), source.laneOf(KeyHash.of(key, 0, key.length)));
         if (stored.producer() != Stored.OUTSIDER) {
             onCopy(lane, stored);
-        } else if (!home.equals(lane)) {
+        } else if (lane.stage() != home.stage() || (!home.equals(lane) && isReadable(source, key))) {
             waiting(new Route(lane, home)).add(stored);
+        }
+    }
+
+    /// A source rejects a key that it cannot decode wherever it finds it.
+    private boolean isReadable(Stage source, byte[] key) {
+        try {
+            var _ = Codecs.decode(((Node.Source) layout.graph().nodes().get(source.root())).keyCodec(), key);
+            return true;
+        } catch (RuntimeException _) {
+            return false;
         }
     }
 

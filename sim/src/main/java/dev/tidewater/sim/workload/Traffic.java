@@ -91,7 +91,7 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
             return;
         }
         SimPartition any = world.input(new LaneId(stage.index(), dice.below(stage.lanes())));
-        switch (dice.below(12)) {
+        switch (dice.below(14)) {
             case 0 -> any.produce(new Payload(null, value, Map.of()));
             case 1 -> any.produce(new Payload(new byte[0], value, Map.of()));
             case 2 -> any.produce(new Payload(key, null, Map.of()));
@@ -101,6 +101,7 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
             case 6 -> any.produce(new Payload(key, value, Map.of(Origin.HEADER, dice.bytes(20))));
             case 7 -> replayInto(dice.chance(0.7) ? home : any, home.records(), dice);
             case 8 -> any.skip(dice.between(1, 5));
+            case 9 -> any.produce(new Payload(new byte[] {(byte) 0xff, key[1]}, value, Map.of()));
             default -> any.produce(new Payload(key, value, Map.of()));
         }
     }
