@@ -55,7 +55,9 @@ final class Decompressor {
                 close();
             }
             return out.toArray();
-        } catch (IOException | RuntimeException e) {
+        } catch (VirtualMachineError | LinkageError e) {
+            throw e;
+        } catch (IOException | RuntimeException | Error e) { // Snappy reports bad input with an Error of its own.
             throw new DamagedBatchException("it cannot be decompressed: " + e);
         }
     }

@@ -17,6 +17,8 @@ final class DirectMarkers {
     /// A leader that syncs does so once for each marker, and must still answer within the time-out.
     private static final int MARKERS_PER_REQUEST = 128;
 
+    private static final long READ_BACK_NS = LoopTime.SECOND;
+
     private record Key(long producerId, Partition partition) {}
 
     private final Routes routes;
@@ -85,7 +87,7 @@ final class DirectMarkers {
             Errors error =
                     errors.getOrDefault(new Key(fence.producerId, fence.route.partition), Errors.NETWORK_EXCEPTION);
             if (error == Errors.NONE) {
-                fence.onAccepted();
+                fence.onAccepted(READ_BACK_NS);
             } else if (Api.isTransient(error)) {
                 routes.refreshSoon();
                 fence.onUncertain();

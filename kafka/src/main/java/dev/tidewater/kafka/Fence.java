@@ -8,7 +8,6 @@ import org.apache.kafka.common.KafkaException;
 /// One producer id to be fenced on one partition. Its marker is asked for again and again until it has been read: an
 /// answer may come before the marker is written, and a written marker may be lost with its leader.
 final class Fence {
-    private static final long READ_BACK_NS = 1000 * MS;
     private static final long RETRY_NS = 50 * MS;
 
     final Route route;
@@ -33,8 +32,9 @@ final class Fence {
         return true;
     }
 
-    void onAccepted() {
-        askAgainAfter(READ_BACK_NS);
+    /// The marker should be read within `readBackNs`. If it is not, it was lost.
+    void onAccepted(long readBackNs) {
+        askAgainAfter(readBackNs);
     }
 
     void onUncertain() {

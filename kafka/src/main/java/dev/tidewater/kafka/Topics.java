@@ -32,6 +32,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -67,7 +68,7 @@ public final class Topics implements AutoCloseable {
         return new Topics(config);
     }
 
-    /// Waits until `count` brokers are up. Topics that are created sooner get fewer replicas than they could.
+    /// Waits until `count` brokers are up. A new cluster looks smaller than it is until all have joined.
     public void awaitBrokers(int count) {
         retrying(TIMEOUT, () -> {
             int up = brokers().size();
@@ -94,25 +95,7 @@ public final class Topics implements AutoCloseable {
 
     /// Creates the topics that do not exist, checks all, and returns when every partition's leader answers.
     public void create(List<Topic> topics, Durability durability) {
-        int replicas = Math.min(REPLICAS, brokers().size());
-        List<NewTopic> requests = topics.stream()
-                .map(topic -> new NewTopic(topic.name(), topic.partitions(), (short) replicas)
-                        .configs(TopicSettings.of(topic.use(), durability, replicas)))
-                .toList();
-        admin.createTopics(requests).values().forEach((name, created) -> {
-            try {
-                join(created);
-                if (replicas < REPLICAS) {
-                    LOG.warn(
-                            "Topic {} has {} of the usual {} replicas, as no more brokers are up",
-                            name,
-                            replicas,
-                            REPLICAS);
-                }
-            } catch (TopicExistsException e) {
-                LOG.debug("Topic {} exists", name, e);
-            }
-        });
+        createMissing(topics, durability, REPLICAS);
         retrying(TIMEOUT, () -> checkSettings(topics, durability));
         List<TopicPartition> all = topics.stream()
                 .flatMap(topic -> partitions(topic.name(), topic.partitions()))
@@ -218,6 +201,36 @@ public final class Topics implements AutoCloseable {
 
     KafkaConfig config() {
         return config;
+    }
+
+    /// Only the controller's refusal shows that a cluster is small. A count of live brokers would also be low during
+    /// an outage, and the topic would lack a replica for good.
+    private void createMissing(List<Topic> topics, Durability durability, int replicas) {
+        List<NewTopic> requests = topics.stream()
+                .map(topic -> new NewTopic(topic.name(), topic.partitions(), (short) replicas)
+                        .configs(TopicSettings.of(topic.use(), durability, replicas)))
+                .toList();
+        Map<String, KafkaFuture<Void>> results = admin.createTopics(requests).values();
+        for (Topic topic : topics) {
+            try {
+                join(requireNonNull(results.get(topic.name())));
+                if (replicas < REPLICAS) {
+                    LOG.warn(
+                            "Topic {} has {} of the usual {} replicas: the cluster has no more brokers",
+                            topic.name(),
+                            replicas,
+                            REPLICAS);
+                }
+            } catch (TopicExistsException e) {
+                LOG.debug("Topic {} exists", topic.name(), e);
+            } catch (InvalidReplicationFactorException e) {
+                if (replicas == 1) {
+                    throw e;
+                }
+                createMissing(topics, durability, replicas - 1);
+                return;
+            }
+        }
     }
 
     private List<Topic> checkSettings(List<Topic> topics, Durability durability) {

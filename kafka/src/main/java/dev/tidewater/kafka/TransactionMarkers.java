@@ -33,6 +33,9 @@ final class TransactionMarkers {
     /// Two fencers of one writer undo each other's steps, so each waits a random time before it starts again.
     private static final long MAX_BACK_OFF_NS = 200 * MS;
 
+    /// The coordinator answers first, then retries its markers until they are written, so asking soon adds only load.
+    private static final long READ_BACK_NS = 10 * SECOND;
+
     private final Routes routes;
     private final LoopTime time;
     private final DirectMarkers direct;
@@ -176,7 +179,7 @@ final class TransactionMarkers {
                     .setCommitted(false);
             call(coordinator, Api.END_TRANSACTION, request, answer -> {
                 if (succeeded(answer.errorCode())) {
-                    finish().forEach(Fence::onAccepted);
+                    finish().forEach(fence -> fence.onAccepted(READ_BACK_NS));
                 }
             });
         }

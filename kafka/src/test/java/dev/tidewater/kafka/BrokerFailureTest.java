@@ -139,6 +139,27 @@ class BrokerFailureTest {
                 .hasMessageContaining("lost records");
     }
 
+    @Test
+    void aTopicCreatedWhileABrokerIsDownStillGetsThreeReplicas() throws Exception {
+        brokers.cluster.kill(2);
+        rig.await(() -> brokers.admin
+                        .describeCluster()
+                        .nodes()
+                        .toCompletionStage()
+                        .toCompletableFuture()
+                        .join()
+                        .size()
+                == 2);
+        Partition partition = rig.partition();
+        rig.write(rig.open(), partition, "value");
+        var described = brokers.admin
+                .describeTopics(List.of(partition.topic()))
+                .allTopicNames()
+                .get();
+        assertThat(described.get(partition.topic()).partitions().getFirst().replicas())
+                .hasSize(3);
+    }
+
     private static Path segment(int broker, Partition partition) {
         return brokers.cluster.broker(broker).dir().resolve("data/" + partition + "/00000000000000000000.log");
     }

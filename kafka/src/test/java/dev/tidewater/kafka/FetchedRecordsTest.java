@@ -253,6 +253,11 @@ class FetchedRecordsTest {
         assertThat(Seen.of(records.peek())).isEqualTo(new Seen(1, 2, "68", "68", "absent"));
     }
 
+    @Example
+    void aSnappyChunkOfImpossibleSizeIsReportedAsDamage() {
+        nonsenseWithAValidChecksumStaysInBoundsOrIsReportedAsDamage(42187);
+    }
+
     private static FetchedRecords at(long offset) {
         return new FetchedRecords(offset, BufferSupplier.create(), null);
     }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
@@ -115,7 +116,8 @@ final class LogMeasurements {
     }
 
     private void stall(String fault, int id, IntConsumer cause, IntConsumer undo) {
-        brokers.topics.awaitBrokers(3);
+        // Time for the last broker that was frozen to rejoin.
+        LockSupport.parkNanos(2 * LoopTime.SECOND);
         List<Partition> partitions = partitions(6, Durability.SYNCED);
         try (KafkaLog log = KafkaLog.open(brokers.config)) {
             writeToAll(log, partitions);
