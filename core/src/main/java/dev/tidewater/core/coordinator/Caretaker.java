@@ -24,6 +24,9 @@ final class Caretaker {
 
     private static final long FORGIVE_MS = 6 * 3_600_000;
     private static final long REPLAN_MS = 1_000;
+    /// A survey looks at every bin, and frontiers wait meanwhile. So the more bins, the more rarely the autopilot
+    /// looks.
+    private static final int SURVEY_BINS_PER_MS = 10;
 
     private record Round(int number, long startMs, BinSet tried) {}
 
@@ -37,6 +40,7 @@ final class Caretaker {
     private final Every autopilotChecks = new Every(2_000);
     private final Map<LaneId, Round> rounds = new HashMap<>();
     private final Map<String, Long> emptiedMs = new HashMap<>();
+    private long nextSurveyMs;
 
     Caretaker(ClusterLedger ledger, Roster roster, Loads loads, Survey survey, Plans plans, Clock clock) {
         this.ledger = ledger;
@@ -72,6 +76,7 @@ final class Caretaker {
                 .filter(member -> hasUnplannedBins(member, promised.getOrDefault(member.slot(), List.of())))
                 .findFirst();
         if (first.isEmpty()) {
+            emptying.forEach(member -> emptiedMs.put(member.worker(), nowMs));
             return false;
         }
         String worker = first.get().worker();
@@ -166,9 +171,18 @@ final class Caretaker {
             autopilot.rest(nowMs);
             return;
         }
+        boolean lagging = takers.stream().anyMatch(loads::isLagging);
+        if (!lagging && nowMs < nextSurveyMs) {
+            return;
+        }
+        nextSurveyMs = nowMs
+                + takers.stream()
+                                .mapToInt(taker -> taker.count(Holding::newest))
+                                .sum()
+                        / SURVEY_BINS_PER_MS;
         Planner planner = survey.take(takers, Survey.Evacuees.NONE, true).planner();
-        boolean urgent = takers.stream()
-                .anyMatch(taker -> loads.isLagging(taker) || taker.holdings().isEmpty());
+        boolean urgent =
+                lagging || takers.stream().anyMatch(taker -> taker.holdings().isEmpty());
         if (autopilot.observe(planner.imbalance(), urgent, nowMs)) {
             plans.start(Plan.Kind.AUTOPILOT, "", planner.rebalance());
         }

@@ -70,7 +70,6 @@ final class Leader {
     private final Every sweeps = new Every(SWEEP_MS);
     private final Every seconds = new Every(1_000);
     private final Every movePasses = new Every(MOVES_MS);
-    private final Every schedulings = new Every(5 * MOVES_MS);
     /// The lanes whose terms have not been read back, those with new records, and those to look at for orphans and
     /// for followers once they are settled.
     private final SortedSet<LaneId> unopened = new TreeSet<>();
@@ -80,6 +79,10 @@ final class Leader {
     private final SortedSet<LaneId> toFollow = new TreeSet<>();
     private boolean movesDue;
     private boolean scheduleDue;
+    private long nextScheduleMs;
+    /// Whether the steps have been scheduled since the last lane opened. Until then, the followers of steps that an
+    /// earlier leader began would look unwanted.
+    private boolean scheduled;
 
     Leader(Base base) {
         this.base = base;
@@ -184,7 +187,7 @@ final class Leader {
         while (!toRefresh.isEmpty()) {
             Lane lane = lane(toRefresh.removeFirst());
             if (lane.refresh()) {
-                unopened.remove(lane.id());
+                scheduled &= !unopened.remove(lane.id());
                 fencer.onSettled(lane);
                 toPlace.add(lane.id());
                 toFollow.add(lane.id());
@@ -244,9 +247,11 @@ final class Leader {
     }
 
     private boolean runMoves(long nowMs) {
-        if (scheduleDue && schedulings.isDue(nowMs)) {
+        if (scheduleDue && nowMs >= nextScheduleMs) {
             scheduleDue = false;
+            scheduled = true;
             mover.schedule();
+            nextScheduleMs = nowMs + mover.scheduleGapMs();
             movesDue = true;
         }
         if (!movesDue || !movePasses.isDue(nowMs)) {
@@ -259,9 +264,8 @@ final class Leader {
         return !ended.isEmpty();
     }
 
-    /// Waits for the steps to be scheduled, or a new leader would drop the followers of those under way.
     private boolean adjustFollowers() {
-        if (toFollow.isEmpty() || scheduleDue || movesDue) {
+        if (toFollow.isEmpty() || !scheduled) {
             return false;
         }
         List<Lane> settled = takeSettled(toFollow).toList();

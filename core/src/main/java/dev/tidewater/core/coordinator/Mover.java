@@ -115,6 +115,11 @@ final class Mover {
         queued.removeIf(move -> move.phase() != Move.Phase.QUEUED);
     }
 
+    /// How long to leave between calls of [#schedule], so that a long queue takes no more of the leader's time.
+    long scheduleGapMs() {
+        return 10L + queued.size() / 100;
+    }
+
     /// Steps off workers that lag or want to stop come first.
     private List<Move> mostUrgentFirst() {
         Map<Slot, Boolean> urgent = new HashMap<>();
