@@ -71,8 +71,6 @@ public final class Backend implements StateBackend, AutoCloseable {
         }
     }
 
-    /// It fails with [DamagedCheckpointException] if one of the bins is damaged. A checkpoint that fails is no bin's
-    /// base.
     @Override
     public CompletableFuture<Void> checkpoint(LaneId lane, CheckpointId id, List<Capture> bins) {
         if (id.writer() != writer) {

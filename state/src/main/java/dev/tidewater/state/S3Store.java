@@ -6,8 +6,10 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
@@ -17,7 +19,7 @@ import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -28,6 +30,8 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /// profile file, in that order.
 final class S3Store implements CheckpointStore {
     private static final int RANGE_NOT_SATISFIABLE = 416;
+    /// Enough for every thread that uses the store.
+    private static final int MAX_CONNECTIONS = 128;
 
     private interface Call<T> {
         T run() throws IOException;
@@ -35,6 +39,13 @@ final class S3Store implements CheckpointStore {
 
     /// Lends its bytes to a request without a copy.
     private static final class Body extends ByteArrayOutputStream {
+        String checksum() {
+            return Base64.getEncoder()
+                    .encodeToString(ByteBuffer.allocate(Integer.BYTES)
+                            .putInt(Checksums.of(buf, 0, count))
+                            .array());
+        }
+
         RequestBody toRequestBody() {
             return RequestBody.fromContentProvider(
                     () -> new ByteArrayInputStream(buf, 0, count), count, "application/octet-stream");
@@ -65,9 +76,13 @@ final class S3Store implements CheckpointStore {
                         SystemPropertyCredentialsProvider.create(),
                         EnvironmentVariableCredentialsProvider.create(),
                         ProfileCredentialsProvider.create()))
-                .httpClientBuilder(UrlConnectionHttpClient.builder()
+                .httpClientBuilder(Apache5HttpClient.builder()
+                        .maxConnections(MAX_CONNECTIONS)
+                        .expectContinueEnabled(false)
                         .connectionTimeout(Duration.ofSeconds(3))
                         .socketTimeout(Duration.ofSeconds(15)))
+                // A body goes in one piece, with its checksum in a header.
+                .serviceConfiguration(settings -> settings.chunkedEncodingEnabled(false))
                 // Callers retry for ever, and report the trouble meanwhile.
                 .overrideConfiguration(settings -> settings.retryStrategy(AwsRetryStrategy.doNotRetry()));
         for (String parameter :
@@ -89,7 +104,9 @@ final class S3Store implements CheckpointStore {
     public void put(String folder, String name, Content content) throws IOException {
         Body body = new Body();
         content.writeTo(body);
-        call(() -> client.putObject(request -> request.bucket(bucket).key(key(folder, name)), body.toRequestBody()));
+        call(() -> client.putObject(
+                request -> request.bucket(bucket).key(key(folder, name)).checksumCRC32C(body.checksum()),
+                body.toRequestBody()));
     }
 
     @Override

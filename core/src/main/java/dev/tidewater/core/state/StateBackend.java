@@ -40,6 +40,8 @@ public interface StateBackend {
     ///
     /// For each bin, the manifest names only files that were written for this `id`, and files that the bin's base
     /// names for it. The base is the checkpoint that last captured the bin, or else the one it was restored from.
+    ///
+    /// It fails with [DamagedCheckpointException] if a captured bin turns out damaged, and is then no bin's base.
     CompletableFuture<Void> checkpoint(LaneId lane, CheckpointId id, List<Capture> bins);
 
     /// Limits paced copying.

@@ -1,0 +1,307 @@
+package dev.tidewater.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.state.BinState;
+import dev.tidewater.core.state.BinState.Lookup;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.DamagedCheckpointException;
+import dev.tidewater.core.state.Retained;
+import dev.tidewater.core.state.StateBackend.Capture;
+import dev.tidewater.core.state.StateBackend.Restored;
+import dev.tidewater.core.state.StateBackend.Urgency;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/// What the backend promises about cost, faults and clean-up, on fake time.
+class BackendTest {
+    private static final int MIB = 1 << 20;
+
+    private final FakeTime time = new FakeTime(1);
+    private final FakeFiles disk = new FakeFiles();
+    private final FakeFiles otherDisk = new FakeFiles();
+    private final FakeFiles store = new FakeFiles();
+    private final List<Driver> drivers = new ArrayList<>();
+
+    @AfterEach
+    void close() throws IOException {
+        for (Driver driver : drivers) {
+            driver.close();
+        }
+    }
+
+    @Test
+    void aFollowerSpillsWithinItsBudgetWhileTheStoreIsAway() throws IOException {
+        store.away = true;
+        Driver a = boot(disk, 2 * MIB);
+        BinState bin = a.filled(0, 20_000, 1_000);
+        a.pass(1_000);
+        assertThat(a.host.memoryUsedBytes()).isLessThanOrEqualTo(2 * MIB);
+        assertThat(a.backend.trouble()).isNull();
+
+        long reads = disk.reads;
+        a.assertFilled(bin, 2_000, 1_000);
+        assertThat(disk.reads - reads).as("reads for 2,000 cold cells").isBetween(1_500L, 2_100L);
+        long cold = IntStream.range(100_000, 110_000)
+                .filter(key -> bin.get(Driver.key(key), new ByteWriter()) != Lookup.ABSENT)
+                .count();
+        assertThat(cold).as("absent cells that needed a read").isLessThan(200);
+
+        CheckpointId id = a.nextId();
+        CompletableFuture<Void> stored = a.start(id, List.of(bin));
+        a.await(() -> a.backend.trouble() != null);
+        assertThat(a.backend.trouble()).contains("checkpoint store");
+        store.away = false;
+        a.await(stored);
+        assertThat(a.backend.trouble()).isNull();
+        Driver b = boot(otherDisk, 2 * MIB);
+        b.assertFilled(b.restore(id, 0, Urgency.NOW), 20_000, 1_000);
+    }
+
+    @Test
+    void aFullDiskHoldsInputBackUntilThereIsRoom() throws IOException {
+        disk.full = true;
+        Driver a = boot(disk, 2 * MIB);
+        BinState bin = a.backend.empty(Driver.LANE, 0);
+        int cells = 0;
+        for (; !a.backend.isFull(); cells++) {
+            a.put(bin, cells, Driver.value(cells, 1_000));
+            a.step();
+        }
+        a.pass(5_000);
+        assertThat(a.backend.isFull()).isTrue();
+        assertThat(a.backend.trouble()).contains("local disk", "No space");
+        disk.full = false;
+        a.await(() -> !a.backend.isFull() && a.backend.trouble() == null);
+        a.assertFilled(bin, cells, 1_000);
+    }
+
+    @Test
+    void aFetchedCellWaitsForItsReader() throws IOException {
+        Driver a = boot(disk, 2 * MIB);
+        BinState bin = a.filled(0, 10_000, 1_000);
+        assertThat(bin.get(Driver.key(1), new ByteWriter())).isEqualTo(Lookup.COLD);
+        a.filled(1, 10_000, 1_000);
+        assertThat(bin.get(Driver.key(1), new ByteWriter())).isEqualTo(Lookup.FOUND);
+    }
+
+    @Test
+    void holdsCellsOfFourMebibytes() throws IOException {
+        Driver a = boot(disk, 16 * MIB);
+        CheckpointId id = a.checkpoint(List.of(a.filled(0, 8, 4 * MIB)));
+        Driver b = boot(otherDisk, 16 * MIB);
+        b.assertFilled(b.restore(id, 0, Urgency.NOW), 8, 4 * MIB);
+    }
+
+    @Test
+    void manyBinsShareFilesAndAFollowerFetchesOnlyItsOwn() throws IOException {
+        Driver a = boot(disk, 8 * MIB);
+        List<BinState> bins = IntStream.range(0, 33_000)
+                .mapToObj(bin -> a.filled(bin, bin < 5_000 ? 1 : 0, 100))
+                .toList();
+        CheckpointId id = a.checkpoint(bins);
+        assertThat(store.puts).isLessThanOrEqualTo(5);
+        assertThat(disk.files).hasSizeLessThanOrEqualTo(5);
+        long puts = store.puts;
+        a.checkpoint(bins);
+        assertThat(store.puts).as("an idle checkpoint is one manifest").isEqualTo(puts + 1);
+
+        Driver b = boot(otherDisk, 8 * MIB);
+        List<Restored> some = b.await(b.backend.restore(Driver.LANE, id, BinSet.range(100, 200), Urgency.PACED));
+        b.await(() -> some.stream().allMatch(bin -> bin.state().isWarm()));
+        assertThat(store.reads).as("the manifest and one range").isEqualTo(2);
+        assertThat(otherDisk.bytes()).isLessThan(100 * 200);
+        some.forEach(bin -> b.assertFilled(bin.state(), 1, 100));
+    }
+
+    @Test
+    void aRestoreServesReadsAtOnceThenCopiesAtItsRateAndWarms() throws IOException {
+        Driver a = boot(disk, 32 * MIB);
+        CheckpointId id = a.checkpoint(List.of(a.filled(0, 10_000, 1_000)));
+        Driver b = boot(otherDisk, 32 * MIB);
+        b.backend.setCopyRate(MIB);
+        BinState bin = b.restore(id, 0, Urgency.PACED);
+        b.assertFilled(bin, 10, 1_000);
+        assertThat(store.bytesRead).isLessThan(MIB / 4);
+
+        b.pass(3_000);
+        assertThat(store.bytesRead).isBetween(2L * MIB, 4L * MIB);
+        assertThat(bin.missingBytes()).isBetween(5L * MIB, bin.sizeBytes() - MIB);
+        b.backend.hurry(bin);
+        b.pass(500);
+        assertThat(bin.isWarm()).isTrue();
+        assertThat(bin.missingBytes()).isZero();
+        assertThat(IntStream.range(0, 10_000).mapToObj(key -> bin.get(Driver.key(key), new ByteWriter())))
+                .containsOnly(Lookup.FOUND);
+    }
+
+    @Test
+    void aRestartReusesTheDiskAndRefetchesWhatIsCorrupt() throws IOException {
+        Driver a = boot(disk, 32 * MIB);
+        CheckpointId id = a.checkpoint(List.of(a.filled(0, 5_000, 1_000)));
+        a.close();
+        drivers.clear();
+        disk.files.firstEntry().getValue()[10] ^= 1;
+        Driver b = boot(disk, 2 * MIB);
+        BinState bin = b.restore(id, 0, Urgency.PACED);
+        b.await(bin::isWarm);
+        assertThat(store.bytesRead).isBetween(20_000L, 300_000L);
+
+        disk.files.values().forEach(file -> Arrays.fill(file, (byte) 7));
+        b.assertFilled(bin, 5_000, 1_000);
+        b.pass(1_000);
+        store.away = true;
+        b.assertFilled(bin, 5_000, 1_000);
+    }
+
+    @Test
+    void corruptLocalRunsAreNeverUploaded() throws IOException {
+        Driver a = boot(disk, 2 * MIB);
+        BinState bin = a.filled(0, 3_000, 1_000);
+        a.pass(1_000);
+        disk.files.values().forEach(file -> file[10] ^= 1);
+        assertThatThrownBy(() -> a.checkpoint(List.of(bin))).hasCauseInstanceOf(DamagedCheckpointException.class);
+        assertThat(bin.damage()).contains("local disk");
+        assertThat(store.files.keySet()).noneMatch(name -> name.endsWith(".manifest"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("dev.tidewater.state.ModelTest#seeds")
+    void corruptionInTheStoreIsReportedAndTheCheckpointRefused(int seed) throws IOException {
+        Driver a = boot(disk, 2 * MIB);
+        BinState bin = a.filled(0, 50, 1_000);
+        CheckpointId id = a.nextId();
+        a.await(a.backend.checkpoint(Driver.LANE, id, List.of(new Capture(0, bin, () -> new byte[5_000]))));
+        assertThat(store.files).hasSize(3);
+        store.corrupt(List.copyOf(store.files.keySet()).get(seed % 3), new Random(Cell.mix(seed)));
+
+        Driver b = boot(otherDisk, 2 * MIB);
+        CompletableFuture<List<Restored>> first = b.backend.restore(Driver.LANE, id, BinSet.of(0), Urgency.NOW);
+        b.await(first::isDone);
+        if (!first.isCompletedExceptionally()) {
+            BinState copy = first.join().getFirst().state();
+            b.await(() -> copy.damage() != null);
+            assertThat(copy.damage()).contains("checkpoint store");
+        }
+        assertThatThrownBy(() -> b.restore(id, 0, Urgency.NOW)).hasCauseInstanceOf(DamagedCheckpointException.class);
+    }
+
+    @Test
+    void aCapturedBinMayBeClosedAndACancelledRestoreFreesItsFiles() throws IOException {
+        Driver a = boot(disk, 8 * MIB);
+        BinState bin = a.filled(0, 3_000, 1_000);
+        CheckpointId id = a.nextId();
+        CompletableFuture<Void> stored = a.start(id, List.of(bin));
+        bin.close();
+        a.filled(1, 3_000, 900);
+        a.await(stored);
+
+        Driver b = boot(otherDisk, 8 * MIB);
+        CompletableFuture<List<Restored>> cancelled = b.backend.restore(Driver.LANE, id, BinSet.of(0), Urgency.NOW);
+        IntStream.range(0, 100).forEach(_ -> time.step(0));
+        assertThat(otherDisk.files).isNotEmpty();
+        assertThat(cancelled.cancel(false)).isTrue();
+        b.pass(LocalCache.SPARE_MS + 5_000);
+        assertThat(otherDisk.files).isEmpty();
+        b.assertFilled(b.restore(id, 0, Urgency.NOW), 3_000, 1_000);
+    }
+
+    @Test
+    void diskMemoryAndStoreLevelOffAsABinMovesBackAndForth() throws IOException {
+        List<Driver> both = List.of(boot(disk, 64 * MIB), boot(otherDisk, 64 * MIB));
+        Map<Long, Long> published = new HashMap<>();
+        Random random = new Random(1);
+        BinState bin = both.getFirst().filled(0, 1_000, 1_000);
+        for (int move = 0; move < 200; move++) {
+            Driver from = both.get(move % 2);
+            Driver to = both.get(1 - move % 2);
+            for (int key : random.ints(200, 0, 1_000).toArray()) {
+                from.put(bin, key, Driver.value(key, 1_000));
+            }
+            CheckpointId id = from.checkpoint(List.of(bin));
+            published.put(id.writer(), id.sequence());
+            Collector.collect(store, Driver.LANE, new Retained(Map.of(id, BinSet.of(0)), published, Set.of()));
+            bin.close();
+            from.pass(1_000);
+            bin = to.restore(id, 0, Urgency.PACED);
+            to.await(bin::isWarm);
+            to.pass(1_000);
+            assertThat(List.of(disk.bytes(), otherDisk.bytes())).allMatch(bytes -> bytes < 10 * MIB);
+            assertThat(store.bytes()).isLessThan(6 * MIB);
+            assertThat(to.host.memoryUsedBytes()).isLessThan(3 * MIB);
+        }
+        both.getFirst().assertFilled(bin, 1_000, 1_000);
+    }
+
+    @Test
+    void removedCellsLeaveTheStore() throws IOException {
+        Driver a = boot(disk, 32 * MIB);
+        BinState bin = a.filled(0, 5_000, 1_000);
+        a.checkpoint(List.of(bin));
+        IntStream.range(0, 5_000).forEach(key -> bin.remove(Driver.key(key)));
+        a.checkpoint(List.of(bin));
+        a.pass(1_000);
+        CheckpointId id = a.checkpoint(List.of(bin));
+        Collector.collect(
+                store,
+                Driver.LANE,
+                new Retained(Map.of(id, BinSet.of(0)), Map.of(id.writer(), id.sequence()), Set.of()));
+        assertThat(store.files).hasSize(1);
+        assertThat(disk.files).isEmpty();
+    }
+
+    @Test
+    void theCollectorKeepsWhatMayStillBeNeeded() throws IOException {
+        Driver a = boot(disk, 8 * MIB);
+        List<BinState> bins = List.of(a.filled(0, 100, 1_000), a.filled(1, 100, 1_000));
+        CheckpointId first = a.checkpoint(bins);
+        CheckpointId unpublished = a.checkpoint(List.of(a.filled(0, 10, 1_000)));
+        store.files.put("lane-0-3/notes.txt", new byte[1]);
+        Map<CheckpointId, BinSet> live = Map.of(first, BinSet.of(1));
+        Map<Long, Long> published = Map.of(first.writer(), first.sequence());
+
+        assertThat(Collector.collect(store, Driver.LANE, new Retained(live, published, Set.of())))
+                .as("bin 0's file")
+                .isEqualTo(1);
+        Retained evicted = new Retained(live, published, Set.of(unpublished.writer()));
+        byte[] manifest = store.files.get("lane-0-3/" + StoreFile.manifestName(first));
+        manifest[9] ^= 1;
+        assertThatThrownBy(() -> Collector.collect(store, Driver.LANE, evicted))
+                .isInstanceOf(DamagedCheckpointException.class);
+        manifest[9] ^= 1;
+        assertThat(Collector.collect(store, Driver.LANE, evicted))
+                .as("the unpublished file and manifest")
+                .isEqualTo(2);
+        assertThat(store.files).containsKey("lane-0-3/notes.txt");
+        Driver b = boot(otherDisk, 8 * MIB);
+        b.assertFilled(b.restore(first, 1, Urgency.NOW), 100, 1_000);
+    }
+
+    /// 300,000 keys hold about ten pairs with the same 32-bit hash.
+    @Test
+    void keysWithOneHashStayApartThroughMerges() throws IOException {
+        Driver a = boot(disk, 4 * MIB);
+        a.assertFilled(a.filled(0, 300_000, 8), 300_000, 8);
+    }
+
+    private Driver boot(FakeFiles local, long memoryBytes) throws IOException {
+        Driver driver = new Driver(time, local, store, memoryBytes, time.nowNs() + drivers.size());
+        drivers.add(driver);
+        return driver;
+    }
+}

@@ -1,0 +1,45 @@
+package dev.tidewater.state;
+
+import dev.tidewater.core.model.Clock;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Random;
+
+/// Runs background tasks on the caller's thread, in a seeded order, on a clock that moves only as they do.
+final class FakeTime implements Scheduler, Clock {
+    private record Task(long dueNs, long order, Runnable action) {}
+
+    private final PriorityQueue<Task> tasks =
+            new PriorityQueue<>(Comparator.comparingLong(Task::dueNs).thenComparingLong(Task::order));
+    private final Random random;
+    private long nowNs;
+    private long scheduled;
+
+    FakeTime(long seed) {
+        random = new Random(seed);
+    }
+
+    @Override
+    public void schedule(Pool pool, long delayNs, Runnable task) {
+        tasks.add(new Task(nowNs + delayNs + random.nextInt(200_000), scheduled++, task));
+    }
+
+    /// Lets 50 microseconds pass, or up to `idleNs` if nothing is due sooner.
+    void step(long idleNs) {
+        long untilDueNs = tasks.isEmpty() ? idleNs : tasks.peek().dueNs() - nowNs;
+        nowNs += Math.max(50_000, Math.min(idleNs, untilDueNs));
+        while (!tasks.isEmpty() && tasks.peek().dueNs() <= nowNs) {
+            tasks.remove().action().run();
+        }
+    }
+
+    @Override
+    public long nowNs() {
+        return nowNs;
+    }
+
+    @Override
+    public long wallMs() {
+        return nowMs();
+    }
+}
