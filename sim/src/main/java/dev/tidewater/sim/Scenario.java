@@ -38,6 +38,11 @@ public record Scenario(
         List<Fault> faults = Stream.generate(() -> dice.pick(usual))
                 .limit(dice.oneOf(2, 4, 6, 20))
                 .toList();
-        return new Scenario(seed, Setup.draw(dice), workload, faults, dice.chance(0.9), durationNs);
+        Setup setup = Setup.draw(dice);
+if (dice.chance(0.005)) {
+// Long and busy enough for ledgers to be summarised, and for new readers to start from a summary.
+return new Scenario(seed, setup.withRestlessCheckpoints(), workload, faults, true, 30 * SECOND);
+}
+return new Scenario(seed, setup, workload, faults, dice.chance(0.9), durationNs);
     }
 }
