@@ -20,6 +20,7 @@ import dev.tidewater.sim.workload.FleetValues;
 import dev.tidewater.sim.workload.Traffic;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
+import java.lang.management.ManagementFactory;
 import java.util.Map;
 
 /// Counts what a large cluster costs in control traffic, in steady state and while one worker is drained and another
@@ -27,7 +28,7 @@ import java.util.Map;
 public final class Scale {
     private static final int LANES = 128;
     private static final int EVENTS_PER_SECOND = 5_000;
-    private static final int PHASE_SECONDS = 10;
+    private static final int PHASE_SECONDS = 5;
 
     private final World world;
     private final Traffic traffic;
@@ -71,11 +72,15 @@ public final class Scale {
     private void measure(String phase) {
         CoordinatorNode leader = cluster.leaders().getFirst();
         long realNs = leader.realNs();
+        long startNs = System.nanoTime();
+        long cpuNs = threadCpuNs();
         messages = 0;
         messageBytes = 0;
         ledgerRecords = 0;
         traffic.feed(world, PHASE_SECONDS * SECOND);
         world.scheduler().runFor(PHASE_SECONDS * SECOND);
+        // The leader's share of the elapsed time is taken as its share of the thread's CPU time.
+        double leaderShare = (double) (leader.realNs() - realNs) / (System.nanoTime() - startNs);
         int workers = world.setup().workers();
         double workerSeconds = (double) workers * PHASE_SECONDS;
         System.out.printf(
@@ -85,7 +90,11 @@ public final class Scale {
                 messages / workerSeconds,
                 messageBytes / workerSeconds / 1_000,
                 ledgerRecords / workerSeconds,
-                (double) (leader.realNs() - realNs) / (PHASE_SECONDS * SECOND));
+                leaderShare * (double) (threadCpuNs() - cpuNs) / (PHASE_SECONDS * SECOND));
+    }
+
+    private static long threadCpuNs() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     public static void main(String[] args) {

@@ -39,10 +39,10 @@ public record Scenario(
                 .limit(dice.oneOf(2, 4, 6, 20))
                 .toList();
         Setup setup = Setup.draw(dice);
-if (dice.chance(0.005)) {
-// Long and busy enough for ledgers to be summarised, and for new readers to start from a summary.
-return new Scenario(seed, setup.withRestlessCheckpoints(), workload, faults, true, 30 * SECOND);
-}
-return new Scenario(seed, setup, workload, faults, dice.chance(0.9), durationNs);
+        if (dice.chance(0.005)) {
+            // Long and busy enough for ledgers to be summarised, and for new readers to start from a summary.
+            return new Scenario(seed, setup.withRestlessCheckpoints(), workload, faults, true, 30 * SECOND);
+        }
+        return new Scenario(seed, setup, workload, faults, dice.chance(0.9), durationNs);
     }
 }

@@ -18,6 +18,12 @@ class SeedsTest {
         assertThat(seeds.tally().takeovers()).isGreaterThan(300);
     }
 
+    /// It once left a bin with a corrupt file under both of its kept checkpoints.
+    @Test
+    void aSeedThatFoundABugPasses() {
+        assertThat(Seeds.run(7674, 1, 1, 1).failures()).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void aSeedFixesTheWholeRun(long seed) {

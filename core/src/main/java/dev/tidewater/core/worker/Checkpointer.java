@@ -131,12 +131,15 @@ final class Checkpointer {
                 .orElse(null);
     }
 
+    /// A bin's files are checked as they are copied. A checkpoint taken before that could build on a corrupt one, and
+    /// push out the last checkpoint that does not.
     private static boolean canCapture(Holding holding) {
         Holding.Copy copy = holding.copy;
         return copy != null
                 && holding.ownership != null
                 && holding.ownership.isLevelWith(copy.bin)
                 && copy.cursor.position() >= holding.checkpointOffset
+                && copy.bin.cells().missingBytes() == 0
                 && copy.bin.cells().damage() == null;
     }
 

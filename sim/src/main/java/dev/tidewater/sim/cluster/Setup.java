@@ -35,12 +35,19 @@ public record Setup(
     }
 
     /// The same, with one checkpoint straight after another.
-public Setup withRestlessCheckpoints() {
-WorkerSettings restless = new WorkerSettings(worker.heartbeatMs(), 2, worker.heldBytes(), worker.backlogBytes(), worker.agendaBytes(), worker.handoffBoundMs(), worker.sliceItems());
-return new Setup(workers, threads, coordinators, restless, coordinator, StateHabits.BRISK, 500, batchRecords);
-}
+    public Setup withRestlessCheckpoints() {
+        WorkerSettings restless = new WorkerSettings(
+                worker.heartbeatMs(),
+                2,
+                worker.heldBytes(),
+                worker.backlogBytes(),
+                worker.agendaBytes(),
+                worker.handoffBoundMs(),
+                worker.sliceItems());
+        return new Setup(workers, threads, coordinators, restless, coordinator, StateHabits.BRISK, 500, batchRecords);
+    }
 
-/// Any setup, down to limits so small that every input meets them.
+    /// Any setup, down to limits so small that every input meets them.
     public static Setup draw(Dice dice) {
         int workers = dice.between(2, 4);
         WorkerSettings usual = WorkerSettings.DEFAULT;

@@ -54,8 +54,10 @@ public final class FirstStageWaitsForNobody implements Invariant {
         if (stage.kind() != Stage.Kind.SOURCE || key == null || key.length == 0) {
             return false;
         }
-        BinStatus status = ledgers.of(new LaneId(stage.index(), output.lane().index()))
-                .status(stage.binOf(KeyHash.of(key, 0, key.length)));
+        int hash = KeyHash.of(key, 0, key.length);
+        int lane = output.lane().index();
+        BinStatus status = ledgers.of(new LaneId(stage.index(), lane))
+                .status(stage.laneOf(hash) == lane ? stage.binOf(hash) : Stage.HOUSEKEEPING_BIN);
         Tenure head = status.head();
         return head != null
                 && head.equals(status.newest())
