@@ -20,6 +20,7 @@ final class BacklogTrial {
     private final Rig rig;
     private final Case spec;
     private final Engine engine;
+    private volatile boolean started;
 
     BacklogTrial(Rig rig, Case spec, Engine engine) {
         this.rig = rig;
@@ -38,6 +39,7 @@ final class BacklogTrial {
         try (Tasks<Map<String, Double>> measuring = new Tasks<>("measure", 1)) {
             measuring.start(() -> measure(from, (long) (events * TO)));
             Processors.confining(spec.cores, rig.dir().resolve("taskset.log"), engine::start);
+            started = true;
             figures = measuring.join().getFirst();
         }
         Rig.progress("checking every output");
@@ -83,7 +85,7 @@ final class BacklogTrial {
                         Processors.cpuSeconds(rig.brokers().pids()),
                         Processors.diskReadBytes(pids));
             }
-            if (now > scores) {
+            if (now > scores || !started) {
                 scores = now;
                 progressNs = nowNs;
             } else if (nowNs - progressNs > rig.traffic().patience().toNanos()) {

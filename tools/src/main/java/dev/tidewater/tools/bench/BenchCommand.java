@@ -117,6 +117,10 @@ public final class BenchCommand implements Callable<Integer> {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(data)));
         try {
             runAll(cases, data);
+        } catch (RuntimeException e) {
+            System.err.println(
+                    keep ? "The benchmark failed." : "The benchmark failed. With --keep, the nodes' logs stay.");
+            throw e;
         } finally {
             if (!results.isEmpty()) {
                 save(cases);

@@ -174,8 +174,12 @@ final class TenureCheck {
         if (run.first.ordinal() < span.fromOrdinals().get(sink) || (run.first.timeMs() < span.fromMs() && !fillsIn)) {
             return "but its tenure starts at #" + span.fromOrdinals().get(sink) + ", time " + span.fromMs();
         }
-        if (toOrdinals != null && toMs != null && (run.lastOrdinal >= toOrdinals.get(sink) || run.lastMs > toMs)) {
-            return "but its tenure ends before #" + toOrdinals.get(sink) + ", at time " + toMs;
+        if (toMs != null && run.lastMs > toMs) {
+            return "but its tenure ends at time " + toMs;
+        }
+        // A scan starts at the checkpoint and does not count what that covers, so only a release gives exact ordinals.
+        if (span.ending() == Ending.RELEASED && toOrdinals != null && run.lastOrdinal >= toOrdinals.get(sink)) {
+            return "but its tenure ends before #" + toOrdinals.get(sink);
         }
         return null;
     }

@@ -87,6 +87,21 @@ final class FinishedRun {
                         1, BinSet.of(1), agreedMs, List.of(new Cut(cutMs, cut, Collections.nCopies(cut.size(), 0)))));
     }
 
+    /// Ends it by a takeover instead, whose scan found nothing after the checkpoint.
+    void fence(long cutMs) {
+        int channels = cut.size();
+        record(MOVED, new LedgerRecord.Evicted(1, 1, "silent"));
+        record(
+                MOVED,
+                new LedgerRecord.Fenced(1, Collections.nCopies(source.sinks(0).size(), 0L)));
+        record(
+                MOVED,
+                new LedgerRecord.Scanned(
+                        2,
+                        BinSet.of(1),
+                        List.of(new Cut(cutMs, Collections.nCopies(channels, 0L), Collections.nCopies(channels, 0)))));
+    }
+
     private void record(LaneId lane, LedgerRecord record) {
         LedgerCodec.append(logs.appender(layout.ledger(lane), 0), record);
     }

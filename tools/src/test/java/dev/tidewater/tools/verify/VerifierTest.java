@@ -197,6 +197,26 @@ class VerifierTest {
     }
 
     @Test
+    void letsASuccessorFillInEarlierTimesAfterATakeoverOnly() throws InterruptedException {
+        List<Entry> ledger = run.logs.entries(run.layout.ledger(FinishedRun.MOVED));
+        ledger.removeLast();
+        run.release(0, CUT_MS + 1000);
+        assertThat(firstFinding().toString()).startsWith("two owners").contains("its tenure starts");
+
+        ledger.removeLast();
+        run.fence(CUT_MS + 1000);
+        assertThat(check().findings()).isEmpty();
+    }
+
+    @Test
+    void namesAFencedWriterThatWroteOn() throws InterruptedException {
+        run.logs.entries(run.layout.ledger(FinishedRun.MOVED)).removeLast();
+        run.fence(CUT_MS - 1000);
+
+        assertThat(firstFinding().toString()).startsWith("two owners").contains("its tenure ends at time");
+    }
+
+    @Test
     void countsAHandoffThatFellBack() throws InterruptedException {
         run.logs.entries(run.layout.ledger(FinishedRun.MOVED)).removeLast();
         run.release(0, CUT_MS);
