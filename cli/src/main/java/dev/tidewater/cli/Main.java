@@ -2,6 +2,7 @@ package dev.tidewater.cli;
 
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.tools.bench.BenchCommand;
+import dev.tidewater.tools.chaos.ChaosCommand;
 import dev.tidewater.tools.load.LoadCommand;
 import dev.tidewater.tools.verify.VerifyCommand;
 import java.io.IOException;
@@ -38,6 +39,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             LoadCommand.class,
             VerifyCommand.class,
             BenchCommand.class,
+            ChaosCommand.class,
             CreateCommand.class,
             ForegroundCommand.Worker.class,
             ForegroundCommand.Coordinator.class,

@@ -134,8 +134,12 @@ public final class LocalCluster {
     /// Changes a setting for one node, or with [ConfigFile#ALL] for all, from its next start. Setting a node's
     /// `coordinators`, `kafka.tidewater.routes` or `store-route` puts a proxy in its way.
     public synchronized void configure(String node, Setting<?> setting, String value) {
-        directory.locked(
-                () -> directory.readConfig().with(node, setting.name(), value).write());
+        configure(node, setting.name(), value);
+    }
+
+    /// The same, for any name that the configuration file takes.
+    public synchronized void configure(String node, String name, String value) {
+        directory.locked(() -> directory.readConfig().with(node, name, value).write());
     }
 
     private NodeProcess process(String node) {

@@ -1,0 +1,62 @@
+package dev.tidewater.tools.chaos;
+
+import java.util.Locale;
+
+/// A kind of fault. [Injector] says what each does.
+enum Fault {
+    KILL_WORKER(Scope.WORKER, 6),
+    PAUSE_WORKER(Scope.WORKER, 7),
+    TERMINATE_WORKER(Scope.WORKER, 3),
+    ISOLATE_WORKER(Scope.WORKER, 4),
+    WORKER_FROM_COORDINATORS(Scope.WORKER, 4),
+    WORKER_FROM_KAFKA(Scope.WORKER, 4),
+    WORKER_FROM_ONE_BROKER(Scope.WORKER, 3),
+    WORKER_FROM_STORE(Scope.WORKER, 3),
+    WORKER_ONE_WAY(Scope.WORKER, 6),
+    RESET_CONNECTIONS(Scope.WORKER, 3),
+    KILL_SOURCE_MID_COPY(Scope.WORKER, 4),
+    KILL_TARGET_MID_COPY(Scope.WORKER, 4),
+    KILL_SOURCE_MID_HANDOFF(Scope.WORKER, 5),
+    KILL_TARGET_MID_HANDOFF(Scope.WORKER, 5),
+    TAKEOVER_CHAIN(Scope.MOST_WORKERS, 2),
+    EMPTY_DISK(Scope.WORKER, 3),
+    OLD_DISK(Scope.WORKER, 3),
+    CORRUPT_DISK(Scope.WORKER, 3),
+    FULL_DISK(Scope.WORKER, 3),
+    CORRUPT_CHECKPOINT(Scope.WORKER, 3),
+    STORE_AWAY(Scope.STORE, 3),
+    KILL_COORDINATOR(Scope.COORDINATORS, 4),
+    PAUSE_COORDINATOR(Scope.COORDINATORS, 4),
+    COORDINATOR_FROM_KAFKA(Scope.COORDINATORS, 3),
+    COORDINATOR_FROM_WORKERS(Scope.COORDINATORS, 3),
+    KILL_BROKER(Scope.BROKER, 3),
+    PAUSE_BROKER(Scope.BROKER, 3),
+    KILL_EVERYTHING(Scope.EVERYTHING, 1);
+
+    /// What a fault has to itself while it lasts.
+    enum Scope {
+        WORKER,
+        /// All workers but one.
+        MOST_WORKERS,
+        /// All of them, since which one leads is not known beforehand.
+        COORDINATORS,
+        /// One broker, and no other fails meanwhile.
+        BROKER,
+        STORE,
+        EVERYTHING
+    }
+
+    final Scope scope;
+    /// How often it is drawn, relative to the others.
+    final int weight;
+
+    Fault(Scope scope, int weight) {
+        this.scope = scope;
+        this.weight = weight;
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,190 @@
+package dev.tidewater.tools.chaos;
+
+import dev.tidewater.node.Waits;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.node.local.LocalCluster;
+import dev.tidewater.tools.chaos.Proxy.Cut;
+import dev.tidewater.tools.chaos.Wiring.Way;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.apache.kafka.common.KafkaException;
+
+/// Carries out one incident, and repairs it: on return its nodes run, and the ways that it cut are whole.
+final class Injector {
+    private static final List<String> STORE = List.of(Wiring.STORE);
+    private static final Duration REFILL = Duration.ofMillis(50);
+
+    private final Rig rig;
+    private final LocalCluster local;
+    private final Nodes nodes;
+    private final Incident incident;
+    private final String node;
+    private final Random random;
+    private Fault landed;
+
+    Injector(Rig rig, Incident incident) {
+        this.rig = rig;
+        this.incident = incident;
+        local = rig.local();
+        nodes = rig.nodes();
+        node = incident.target();
+        random = new Random(incident.seed());
+        landed = incident.fault();
+    }
+
+    /// Returns what the fault turned out to be. One that missed its moment or found nothing to damage is a plain kill.
+    Fault run() {
+        List<String> self = List.of(node);
+        List<Way> allWays = Stream.of(nodes.brokers(), nodes.coordinators(), STORE)
+                .flatMap(peers -> Wiring.between(self, peers).stream())
+                .toList();
+        Runnable fault = switch (incident.fault()) {
+            case KILL_WORKER, KILL_BROKER -> () -> crash(node);
+            case PAUSE_WORKER, PAUSE_BROKER -> () -> pause(node);
+            case KILL_COORDINATOR -> () -> crash(coordinator());
+            case PAUSE_COORDINATOR -> () -> pause(coordinator());
+            case TERMINATE_WORKER -> this::terminate;
+            case ISOLATE_WORKER -> () -> cut(allWays, Cut.BOTH);
+            case WORKER_FROM_COORDINATORS -> () -> cut(Wiring.between(self, nodes.coordinators()), Cut.BOTH);
+            case WORKER_FROM_KAFKA -> () -> cut(Wiring.between(self, nodes.brokers()), Cut.BOTH);
+            case WORKER_FROM_ONE_BROKER -> () -> cut(Wiring.between(self, List.of(any(nodes.brokers()))), Cut.BOTH);
+            case WORKER_FROM_STORE -> () -> cut(Wiring.between(self, STORE), Cut.BOTH);
+            case WORKER_ONE_WAY ->
+                () -> cut(
+                        any(List.of(
+                                allWays,
+                                Wiring.between(self, nodes.brokers()),
+                                Wiring.between(self, nodes.coordinators()))),
+                        any(List.of(Cut.REQUESTS, Cut.ANSWERS)));
+            case RESET_CONNECTIONS -> () -> repeat(() -> rig.wiring().reset(allWays), Duration.ofMillis(300));
+            case COORDINATOR_FROM_KAFKA -> () -> cut(Wiring.between(List.of(coordinator()), nodes.brokers()), anyCut());
+            case COORDINATOR_FROM_WORKERS ->
+                () -> cut(Wiring.between(nodes.workers(), List.of(coordinator())), anyCut());
+            case STORE_AWAY -> () -> cut(Wiring.between(nodes.engine(), STORE), Cut.BOTH);
+            case KILL_SOURCE_MID_COPY -> () -> midMove(true, false);
+            case KILL_TARGET_MID_COPY -> () -> midMove(false, false);
+            case KILL_SOURCE_MID_HANDOFF -> () -> midMove(true, true);
+            case KILL_TARGET_MID_HANDOFF -> () -> midMove(false, true);
+            case TAKEOVER_CHAIN -> this::chain;
+            case EMPTY_DISK ->
+                () -> crashAnd(() -> {
+                    rig.disks().empty(node);
+                    return true;
+                });
+            case OLD_DISK -> () -> crashAnd(() -> rig.disks().age(node));
+            case CORRUPT_DISK -> () -> crashAnd(() -> rig.disks().corrupt(node, random) > 0);
+            case CORRUPT_CHECKPOINT -> () -> crashAnd(() -> StoreRot.strike(rig, node, random));
+            case FULL_DISK -> this::fillDisk;
+            case KILL_EVERYTHING -> this::blackout;
+        };
+        fault.run();
+        return landed;
+    }
+
+    private void crash(String victim) {
+        local.kill(victim);
+        Waits.sleep(incident.hold().dividedBy(2));
+        local.start(victim);
+    }
+
+    private void crashAnd(Attempt damage) {
+        local.kill(node);
+        attempt(damage);
+        crash(node);
+    }
+
+    private void midMove(boolean atSource, boolean inHandoff) {
+        attempt(() -> new MidMove(rig, node, random).strike(atSource, inHandoff));
+        crash(node);
+    }
+
+    /// Something that may miss, or be prevented by another fault.
+    private interface Attempt {
+        boolean lands() throws IOException;
+    }
+
+    private void attempt(Attempt attempt) {
+        try {
+            landed = attempt.lands() ? landed : Fault.KILL_WORKER;
+        } catch (IOException | UserError | KafkaException prevented) {
+            landed = Fault.KILL_WORKER;
+        }
+    }
+
+    private void pause(String victim) {
+        local.pause(victim);
+        Waits.sleep(incident.hold());
+        local.resume(victim);
+    }
+
+    private void terminate() {
+        local.stop(node);
+        local.start(node);
+    }
+
+    /// Half of the cuts end with what they held arriving late, and half with it lost.
+    private void cut(List<Way> ways, Cut cut) {
+        rig.wiring().cut(ways, cut);
+        Waits.sleep(incident.hold());
+        if (random.nextBoolean()) {
+            rig.wiring().reset(ways);
+        }
+        rig.wiring().heal(ways, cut);
+    }
+
+    /// Each worker fails at about the time when it takes over from the one before.
+    private void chain() {
+        for (String worker : incident.nodes()) {
+            if (random.nextBoolean()) {
+                local.kill(worker);
+            } else {
+                local.pause(worker);
+            }
+            Waits.sleep(Duration.ofMillis(random.nextInt(1_400, 1_900)));
+        }
+        incident.nodes().forEach(local::resume);
+        restart(incident.nodes());
+    }
+
+    private void fillDisk() {
+        repeat(() -> rig.disks().fill(node), REFILL);
+        rig.disks().free(node);
+    }
+
+    private void blackout() {
+        nodes.all().parallelStream().forEach(local::kill);
+        restart(nodes.all());
+    }
+
+    private void restart(List<String> some) {
+        some.forEach(local::startInBackground);
+        some.forEach(local::start);
+    }
+
+    private void repeat(Runnable action, Duration interval) {
+        Waits.until(incident.hold(), interval, () -> {
+            action.run();
+            return false;
+        });
+    }
+
+    /// The leader, if one answers.
+    private String coordinator() {
+        try {
+            return rig.cluster().operator().status().leader();
+        } catch (UserError none) {
+            return node;
+        }
+    }
+
+    private Cut anyCut() {
+        return any(List.of(Cut.BOTH, Cut.REQUESTS, Cut.ANSWERS));
+    }
+
+    private <T> T any(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}
