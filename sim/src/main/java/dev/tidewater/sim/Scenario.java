@@ -29,7 +29,7 @@ public record Scenario(
             return new Scenario(seed, setup, workload, List.of(), true, durationNs);
         }
         List<Fault> usual = Arrays.stream(Fault.values())
-                .filter(fault -> fault != Fault.HIBERNATION)
+                .filter(fault -> fault != Fault.HIBERNATION && fault != Fault.FINAL_ERROR)
                 .toList();
         if (dice.chance(0.02)) {
             List<Fault> faults = List.of(Fault.HIBERNATION, dice.pick(usual), dice.pick(usual));
@@ -43,6 +43,10 @@ public record Scenario(
             // Long and busy enough for ledgers to be summarised, and for new readers to start from a summary.
             return new Scenario(seed, setup.withRestlessCheckpoints(), workload, faults, true, 30 * SECOND);
         }
-        return new Scenario(seed, setup, workload, faults, dice.chance(0.9), durationNs);
+        boolean operated = dice.chance(0.9);
+        if (dice.chance(0.05)) {
+            faults = List.of(Fault.FINAL_ERROR, faults.getFirst());
+        }
+        return new Scenario(seed, setup, workload, faults, operated, durationNs);
     }
 }

@@ -8,7 +8,7 @@ public enum Fault {
     /// Every process dies at once.
     FULL_RESTART,
     PAUSE,
-    /// A pause so long that the brokers forget the fence.
+    /// A pause so long that the brokers forget the fence. On waking, the process hears of its eviction only late.
     HIBERNATION,
     /// A process is cut off from everything.
     ISOLATION,
@@ -29,5 +29,7 @@ public enum Fault {
     STORE_AWAY,
     FULL_DISK,
     CORRUPT_DISK,
-    CORRUPT_CHECKPOINT
+    CORRUPT_CHECKPOINT,
+    /// A sink refuses a writer for good, although nobody has evicted it.
+    FINAL_ERROR
 }

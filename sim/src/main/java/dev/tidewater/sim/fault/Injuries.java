@@ -1,5 +1,7 @@
 package dev.tidewater.sim.fault;
 
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+
 import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.LaneId;
@@ -47,9 +49,15 @@ final class Injuries {
             case FULL_RESTART -> {
                 List<Runnable> starts =
                         cluster.nodes().stream().map(Injuries::crash).toList();
-                yield () -> starts.forEach(start -> world.scheduler().after(dice.scale(1, 1_000_000_000), start));
+                yield () -> starts.forEach(start -> world.scheduler().after(dice.scale(1, SECOND), start));
             }
-            case PAUSE, HIBERNATION -> {
+            case HIBERNATION -> hibernate(machine);
+            case FINAL_ERROR -> {
+                SimPartition sink = sinkOf(lane);
+                worker.threads().forEach(thread -> sink.fence(thread.writer().id()));
+                yield () -> {};
+            }
+            case PAUSE -> {
                 machine.pause();
                 yield machine::resume;
             }
@@ -104,6 +112,20 @@ final class Injuries {
         Runnable restart = crash(node);
         harm.accept(node.drive());
         return restart;
+    }
+
+    private Runnable hibernate(Machine machine) {
+        String ledger = world.layout().clusterLedger().topic();
+        Runnable heal = world.network()
+                .cut((from, to) -> to.equals(machine)
+                        && (from instanceof Machine
+                                || (from instanceof SimPartition partition
+                                        && partition.name().topic().equals(ledger))));
+        machine.pause();
+        return () -> {
+            machine.resume();
+            world.scheduler().after(SECOND, heal);
+        };
     }
 
     private Runnable cut(Predicate<Object> one, Predicate<Object> other) {

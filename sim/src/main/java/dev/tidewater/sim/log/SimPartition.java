@@ -130,7 +130,7 @@ public final class SimPartition {
     }
 
     /// Returns the marker's offset.
-    long fence(long producer) {
+    public long fence(long producer) {
         scheduler.note(() -> name + "@" + end + " fences #" + producer);
         fencedAtNs.put(producer, scheduler.nowNs());
         nextSequences.remove(producer);
