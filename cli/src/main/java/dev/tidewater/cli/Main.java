@@ -23,7 +23,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
         versionProvider = Main.Version.class,
         scope = ScopeType.INHERIT,
         subcommands = {
-            UpCommand.class,
+            DemoCommand.class,
+UpCommand.class,
             DownCommand.class,
             NodeCommand.class,
             StatusCommand.class,

@@ -23,6 +23,14 @@ final class StatusCommand extends ClusterAction {
                 : "is waiting for owners of %d of its %d bins".formatted(status.binsWaiting(), status.bins());
         lines.add("Job %s %s. %s leads, and autopilot is %s."
                 .formatted(status.job(), state, status.leader(), status.autopilot() ? "on" : "off"));
+        lines.add(workers(status).toString());
+        lines.add("Moves: %d pending, %d completed, of which %d missed their agreed time."
+                .formatted(status.movesPending(), status.handoffs(), status.handoffsFellBack()));
+        status.problems().forEach(problem -> lines.add("Problem: " + Table.plain(problem)));
+        return lines.toString();
+    }
+
+    static Table workers(StatusView status) {
         Table workers = new Table("WORKER", "STATE", "BINS", "FOLLOWS", "SIZE", "EVENTS/S", "BUSY", "P99", "LAG");
         for (WorkerView worker : status.workers()) {
             workers.row(
@@ -36,12 +44,8 @@ final class StatusCommand extends ClusterAction {
                     String.format(Locale.ROOT, "%.1f ms", worker.p99Us() / 1e3),
                     worker.lagMs() + " ms");
         }
-        lines.add(workers.toString());
-        lines.add("Moves: %d pending, %d completed, of which %d missed their agreed time."
-                .formatted(status.movesPending(), status.handoffs(), status.handoffsFellBack()));
-        status.problems().forEach(problem -> lines.add("Problem: " + Table.plain(problem)));
-        return lines.toString();
-    }
+return workers;
+}
 
     private static String stateOf(WorkerView worker) {
         if (!worker.alive()) {

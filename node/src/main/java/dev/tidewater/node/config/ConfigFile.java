@@ -122,7 +122,7 @@ public final class ConfigFile {
             int last = section.entries.values().stream()
                     .mapToInt(Entry::line)
                     .max()
-                    .orElse(section.heading);
+                    .orElse(sections.size() == 1 ? lines.size() - 1 : section.heading);
             edited.add(last + 1, name + " = " + value);
         }
         return new ConfigFile(path, edited);
