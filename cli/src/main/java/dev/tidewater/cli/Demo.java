@@ -63,13 +63,16 @@ final class Demo {
     }
 
     Outcome run(Ports ports) throws IOException, InterruptedException {
-        tell.accept("The demo's data is thrown away, so its Kafka runs 'replicated' and does not sync each record to disk");
+        tell.accept(
+                "The demo's data is thrown away, so its Kafka runs 'replicated' and does not sync each record to disk");
         Cluster cluster = local.up(Blueprint.DEFAULT
                 .withPorts(ports)
                 .withWorkers(size.workers)
                 .withParam("window", "5s")
                 .with(Setting.DURABILITY, "replicated")
-                .with(Setting.BROKER_CORES, Integer.toString(Math.min(4, Runtime.getRuntime().availableProcessors()))));
+                .with(
+                        Setting.BROKER_CORES,
+                        Integer.toString(Math.min(4, Runtime.getRuntime().availableProcessors()))));
         try (StockKafka kafka = new StockKafka(cluster.kafka().clientProperties());
                 Spool spool = new FileSpool(local.dir())) {
             Path log = local.dir().resolve("latencies.hlog");
@@ -81,11 +84,12 @@ final class Demo {
     }
 
     private void drive(Cluster cluster, StockKafka kafka, Path log) throws IOException, InterruptedException {
-        Load load = new Load(
+        StockClient client = new StockClient(kafka, "none");
+Load load = new Load(
                 kafka,
                 Output.Route.FLEET,
                 new Traffic(1, size.vehicles, FLEETS, CELLS, Set.of(Shape.NORMAL)),
-                new Load.Settings(new StockClient(kafka, "none"), Shard.ALL, 1, Duration.ofMillis(1), PATIENCE));
+                new Load.Settings(client, client, Shard.ALL, 1, Duration.ofMillis(1), PATIENCE));
         tell.accept(String.format(Locale.ROOT, "Building the state of %,d vehicles", size.vehicles));
         load.prefillAndWait();
         Cohorts cohorts = Cohorts.read(new Ledgers(cluster.layout(), new KafkaLogs(kafka)), Shard.ALL, List.of());
@@ -93,7 +97,8 @@ final class Demo {
             disturb(cluster.operator(), run);
             Load.Totals totals = run.finish();
             if (!totals.allAnswered()) {
-                throw new UserError("Only %d of %d scores arrived.".formatted(totals.scoresReceived(), totals.scoresDue()));
+                throw new UserError(
+                        "Only %d of %d scores arrived.".formatted(totals.scoresReceived(), totals.scoresDue()));
             }
         }
     }
@@ -101,7 +106,11 @@ final class Demo {
     private void disturb(Operator operator, Load.Run run) throws InterruptedException {
         String added = Role.WORKER.node(size.workers);
         String killed = Role.WORKER.node(0);
-        tell.accept(String.format(Locale.ROOT, "Sending %,d events a second. Adding %s while the JVMs warm up", size.eventsPerSecond, added));
+        tell.accept(String.format(
+                Locale.ROOT,
+                "Sending %,d events a second. Adding %s while the JVMs warm up",
+                size.eventsPerSecond,
+                added));
         local.start(added);
         run.continueFor(size.phase);
 
@@ -125,6 +134,7 @@ final class Demo {
         opening.run();
         run.continueFor(Duration.between(Instant.now(), from.plus(size.phase).minusMillis(500)));
         tell.accept(StatusCommand.workers(operator.status()).toString());
-        phases.add(new Latencies.Phase(name, from.getEpochSecond(), Instant.now().getEpochSecond() + 1));
+        phases.add(
+                new Latencies.Phase(name, from.getEpochSecond(), Instant.now().getEpochSecond() + 1));
     }
 }

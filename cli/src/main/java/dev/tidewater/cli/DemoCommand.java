@@ -34,7 +34,8 @@ final class DemoCommand extends Action {
 
     @Override
     public void run() {
-        Demo.Size size = Demo.Size.forCores(Runtime.getRuntime().availableProcessors(), parse("--phase", phase, Values::duration));
+        Demo.Size size = Demo.Size.forCores(
+                Runtime.getRuntime().availableProcessors(), parse("--phase", phase, Values::duration));
         Ports ports = basePort == null ? Ports.free() : new Ports(basePort);
         LocalCluster local = LocalCluster.attached(scratch(), this::tell);
         Thread onInterrupt = new Thread(() -> {
@@ -47,14 +48,20 @@ final class DemoCommand extends Action {
             Demo.Outcome outcome = new Demo(local, size, this::tell).run(ports);
             say("\n" + outcome.latencies() + "\n" + outcome.verdict().report());
             if (!outcome.verdict().passed()) {
-                throw new UserError("The output is wrong. That is a fault in Tidewater; please report it with these logs.");
+                throw new UserError(
+                        "The output is wrong. That is a fault in Tidewater; please report it with these logs.");
             }
             discard(local);
         } catch (IOException | InterruptedException | RuntimeException e) {
             local.destroy();
             if (!interrupted) {
                 local.nodes().forEach(node -> Directory.delete(Path.of(node.data())));
-                throw new UserError("The demo failed: %s%nThe nodes' logs are in %s.".formatted(e instanceof UserError ? e.getMessage() : e, local.dir().resolve("logs")), e);
+                throw new UserError(
+                        "The demo failed: %s%nThe nodes' logs are in %s."
+                                .formatted(
+                                        e instanceof UserError ? e.getMessage() : e,
+                                        local.dir().resolve("logs")),
+                        e);
             }
         } finally {
             ShutdownHooks.remove(onInterrupt);

@@ -24,7 +24,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         scope = ScopeType.INHERIT,
         subcommands = {
             DemoCommand.class,
-UpCommand.class,
+            UpCommand.class,
             DownCommand.class,
             NodeCommand.class,
             StatusCommand.class,

@@ -44,8 +44,8 @@ final class StatusCommand extends ClusterAction {
                     String.format(Locale.ROOT, "%.1f ms", worker.p99Us() / 1e3),
                     worker.lagMs() + " ms");
         }
-return workers;
-}
+        return workers;
+    }
 
     private static String stateOf(WorkerView worker) {
         if (!worker.alive()) {

@@ -1,0 +1,90 @@
+package dev.tidewater.cli;
+
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ArchitectureTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("dev.tidewater");
+
+    /// Each module may use only modules that come before it, so there is no cycle.
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            api     | api
+            fleet   | api
+            testkit | api
+            core    | api
+            state   | api core
+            broker  | broker
+            kafka   | api core
+            node    | api core state broker kafka
+            tools   | api fleet testkit core state broker kafka node
+            cli     | api testkit core kafka node tools
+            """)
+    void aModuleUsesOnly(String module, String others) {
+        String[] allowed = Stream.of((module + " " + others).split(" "))
+                .map(ArchitectureTest::packageOf)
+                .toArray(String[]::new);
+        noClasses()
+                .that()
+                .resideInAPackage(packageOf(module))
+                .should()
+                .dependOnClassesThat(
+                        resideInAnyPackage("dev.tidewater..").and(DescribedPredicate.not(resideInAnyPackage(allowed))))
+                .check(CLASSES);
+    }
+
+    /// The simulator can replay the core only if it has no way out but the interfaces that it is given.
+    @Test
+    void theCoreHasNoIoAndNoThreads() {
+        noClasses()
+                .that()
+                .resideInAPackage(packageOf("core"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "java.net..",
+                        "java.nio.file..",
+                        "java.nio.channels..",
+                        "java.util.concurrent.locks..",
+                        "org.apache.kafka..",
+                        "io.netty..")
+                .orShould()
+                .dependOnClassesThat()
+                .haveNameMatching(
+                        "java\\.io\\.(File.*|RandomAccessFile)|java\\.lang\\.(Thread|Process.*|Runtime)|java\\.util\\.Timer"
+                                + "|java\\.util\\.concurrent\\.(.*Executor.*|ForkJoin.*|ThreadLocalRandom)|java\\.security\\.SecureRandom")
+                .orShould()
+                .callMethodWhere(target(nameMatching(".*Async|parallel|parallelStream|orTimeout|completeOnTimeout")))
+                .check(CLASSES);
+    }
+
+    @Test
+    void theCoreReadsNoSystemClock() {
+        assertThat(CLASSES.that(resideInAnyPackage(packageOf("core"))))
+                .isNotEmpty()
+                .flatExtracting(JavaClass::getCodeUnitAccessesFromSelf)
+                .extracting(access -> access.getTarget().getFullName())
+                .noneMatch(
+                        name -> name.matches(
+                                "java\\.lang\\.System\\.(nanoTime|currentTimeMillis)\\(.*|java\\.time\\.\\w+\\.(now|system\\w*)\\(.*"));
+    }
+
+    private static String packageOf(String module) {
+        return "dev.tidewater." + module + "..";
+    }
+}

@@ -1,0 +1,54 @@
+package dev.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import picocli.CommandLine;
+
+class CommandLineTest {
+    static Stream<String> commands() {
+        return below(Main.commandLine()).map(command -> command.getCommandSpec().qualifiedName());
+    }
+
+    private static Stream<CommandLine> below(CommandLine parent) {
+        return parent.getSubcommands().values().stream()
+                .flatMap(child -> Stream.concat(Stream.of(child), below(child)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("commands")
+    void everyCommandHasHelp(String command) {
+        Run run = Run.of((command.substring("tidewater ".length()) + " --help").split(" "));
+
+        assertThat(run.status()).isZero();
+        assertThat(run.out()).contains("Usage: " + command);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            status --dir D                      | tidewater up --dir
+            down --dir D                        | There is no cluster
+            node start worker-9 --dir D         | There is no cluster
+            stauts                              | Did you mean: tidewater status
+            up --dir D --workers 0              | from 1 to 1000
+            up --dir D --lanes 8 --bins 4       | lanes <= bins
+            up --dir D --job fleat              | one of [fleet]
+            up --dir D --job absent.jar         | Cannot load a job
+            up --dir D --worker-memory lots     | a size such as 300m
+            up --dir D --param window=soon      | positive duration
+            create --config D                   | Cannot read the configuration
+            """)
+    void aMistakeIsExplained(String command, String advice, @TempDir Path dir) {
+        Run run = Run.of(Stream.of(command.split(" "))
+                .map(word -> word.equals("D") ? dir.toString() : word)
+                .toArray(String[]::new));
+
+        assertThat(run.status()).isNotZero();
+        assertThat(run.err()).contains(advice).doesNotContain("\tat ");
+    }
+}

@@ -1,0 +1,180 @@
+package dev.tidewater.node.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.message.CoordinatorMessage.Directions;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.message.WorkerMessage.KeyState;
+import dev.tidewater.node.Certificates;
+import dev.tidewater.node.Waits;
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.Tls;
+import dev.tidewater.node.config.Token;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class LinkTest {
+    private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+    private static final Token TOKEN = Token.random();
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final long WRITER = 7;
+
+    private final List<AutoCloseable> opened = new ArrayList<>();
+    private final Queue<WorkerMessage> inbox = new ConcurrentLinkedQueue<>();
+
+    @AfterEach
+    void close() throws Exception {
+        for (AutoCloseable each : opened) {
+            each.close();
+        }
+    }
+
+    @Test
+    void theLeaderIsWhoeverSentTheHighestTerm() {
+        Queue<WorkerMessage> otherInbox = new ConcurrentLinkedQueue<>();
+        LinkServer old = server(Config.empty(), 0, inbox);
+        LinkServer current = server(Config.empty(), 0, otherInbox);
+        WriterLink link = link(Config.empty(), old.port(), current.port());
+        eventually(() -> greets(link, inbox) && greets(link, otherInbox));
+
+        current.send(WRITER, directions(2));
+        eventually(() -> directions(2).equals(link.poll()));
+        old.send(WRITER, directions(1));
+        eventually(() -> directions(1).equals(link.poll()));
+        link.sendToLeader(message(1));
+        link.sendToAll(message(2));
+
+        eventually(() -> inbox.contains(message(2)) && otherInbox.contains(message(2)));
+        assertThat(otherInbox).contains(message(1));
+        assertThat(inbox).doesNotContain(message(1));
+    }
+
+    @Test
+    void aWriterFindsARestartedCoordinator() {
+        LinkServer first = server(Config.empty(), 0, inbox);
+        int port = first.port();
+        WriterLink link = link(Config.empty(), port);
+        eventually(() -> greets(link, inbox));
+        first.send(WRITER, directions(1));
+        eventually(() -> link.hearsLeader(PATIENCE));
+
+        first.close();
+        eventually(() -> !link.hearsLeader(PATIENCE));
+        Queue<WorkerMessage> again = new ConcurrentLinkedQueue<>();
+        server(Config.empty(), port, again);
+
+        eventually(() -> greets(link, again));
+    }
+
+    @Test
+    void aConnectionThatDoesNotStartWithTheRightHelloIsClosedUnheard() throws IOException {
+        LinkServer server = server(Config.empty(), 0, inbox);
+        List<byte[]> openings = List.of(
+                Frames.encode(new Hello(Hello.VERSION, Token.random().reveal(), "job", WRITER)),
+                Frames.encode(new Hello(Hello.VERSION, TOKEN.reveal(), "another job", WRITER)),
+                Frames.encode(new Hello(Hello.VERSION + 1, TOKEN.reveal(), "job", WRITER)),
+                Frames.encode(message(1)),
+                new byte[] {0, 0, 0, 0},
+                new byte[] {0, 16, 0, 0});
+        byte[] next = Frames.encode(message(2));
+        for (byte[] opening : openings) {
+            try (Socket socket = new Socket(LOOPBACK, server.port())) {
+                socket.getOutputStream()
+                        .write(ByteBuffer.allocate(opening.length + next.length)
+                                .put(opening)
+                                .put(next)
+                                .array());
+                // A slow server may ping before it has read the opening.
+                assertThat(new BigInteger(1, socket.getInputStream().readAllBytes()))
+                        .isZero();
+            }
+        }
+        assertThat(inbox).isEmpty();
+    }
+
+    @Test
+    void aCoordinatorThatReadsNothingBlocksNoWriterAndIsDialledAgain() throws IOException {
+        try (ServerSocket deaf = new ServerSocket(0, 8, LOOPBACK)) {
+            WriterLink link = link(Config.empty(), deaf.getLocalPort());
+            opened.add(deaf.accept());
+            KeyState large = new KeyState(1, Map.of("value", "x".repeat(100_000)));
+            for (int i = 0; i < 1_000; i++) {
+                link.sendToAll(large);
+            }
+            try (Socket second = deaf.accept()) {
+                assertThat(second.getInputStream().readNBytes(Integer.BYTES)).hasSize(Integer.BYTES);
+            }
+        }
+    }
+
+    @Test
+    void tlsLinksOnlyToTheCertifiedHost(@TempDir Path dir) throws Exception {
+        Config ours = Config.empty().with(Certificates.settings(dir, "127.0.0.1"));
+        Config otherHost = Config.empty().with(Certificates.settings(dir, "127.0.0.2"));
+        Queue<WorkerMessage> unheard = new ConcurrentLinkedQueue<>();
+        List<WriterLink> refused = List.of(
+                link(otherHost, server(otherHost, 0, unheard).port()),
+                link(otherHost, server(ours, 0, unheard).port()),
+                link(Config.empty(), server(ours, 0, unheard).port()));
+        WriterLink good = link(ours, server(ours, 0, inbox).port());
+
+        eventually(() -> greets(good, inbox));
+        assertThat(Waits.until(
+                        Duration.ofSeconds(1),
+                        Duration.ofMillis(20),
+                        () -> refused.stream().anyMatch(link -> greets(link, unheard))))
+                .isFalse();
+    }
+
+    private LinkServer server(Config config, int port, Queue<WorkerMessage> into) {
+        LinkServer server =
+                new LinkServer(new InetSocketAddress(LOOPBACK, port), Tls.server(config), TOKEN, "job", into::add);
+        opened.add(server);
+        return server;
+    }
+
+    private WriterLink link(Config config, int... ports) {
+        List<InetSocketAddress> addresses = IntStream.of(ports)
+                .mapToObj(port -> InetSocketAddress.createUnresolved("127.0.0.1", port))
+                .toList();
+        LinkClient client = new LinkClient(addresses, Tls.client(config), TOKEN, "job");
+        opened.add(client);
+        return client.open(WRITER, () -> {});
+    }
+
+    private static boolean greets(WriterLink link, Queue<WorkerMessage> heard) {
+        link.sendToAll(message(0));
+        return !heard.isEmpty();
+    }
+
+    private static KeyState message(long number) {
+        return new KeyState(number, Map.of());
+    }
+
+    private static Directions directions(long term) {
+        return new Directions(term, List.of(), false, 1, 1);
+    }
+
+    private static void eventually(BooleanSupplier condition) {
+        assertThat(Waits.until(PATIENCE, Duration.ofMillis(10), condition)).isTrue();
+    }
+}

@@ -1,0 +1,81 @@
+package dev.tidewater.node.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.node.Role;
+import dev.tidewater.node.config.ConfigFile;
+import dev.tidewater.node.config.Setting;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalClusterTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void downLeavesAloneAProcessThatHasANodesOldPid() throws IOException {
+        Process stranger = new ProcessBuilder("sleep", "600").start();
+        try {
+            new Directory(dir)
+                    .write(new Directory.Listing(
+                            1, "", "", List.of(new Directory.Node("worker-0", "worker", stranger.pid(), "", ""))));
+
+            LocalCluster.at(dir, _ -> {}).down();
+
+            assertThat(stranger.isAlive()).isTrue();
+        } finally {
+            stranger.destroyForcibly();
+        }
+    }
+
+    @Test
+    void aFailedFirstStartLeavesNoProcessAndNoCluster() throws IOException {
+        Ports ports = Ports.free();
+        LocalCluster local = LocalCluster.attached(dir, _ -> {});
+        try (ServerSocket taken = new ServerSocket(ports.broker(1), 1, InetAddress.getLoopbackAddress())) {
+            assertThatThrownBy(() -> local.up(Blueprint.DEFAULT.withPorts(ports)))
+                    .hasMessageContaining("broker-1 needs port " + taken.getLocalPort());
+        }
+
+        assertThat(ProcessHandle.allProcesses())
+                .noneMatch(process -> process.info()
+                        .commandLine()
+                        .orElse("")
+                        .contains(local.dir().toString()));
+        assertThat(new Directory(dir).holdsCluster()).isFalse();
+        assertThat(dir.resolve("broker-0")).doesNotExist();
+    }
+
+    @Test
+    void aMisspeltParameterIsRefusedBeforeAnythingStarts() {
+        assertThatThrownBy(() -> LocalCluster.attached(dir, _ -> {}).up(Blueprint.DEFAULT.withParam("windwo", "1s")))
+                .hasMessageContaining("windwo");
+        assertThat(new Directory(dir).holdsCluster()).isFalse();
+    }
+
+    @Test
+    void resumingTakesWhatMayChangeAndRefusesTheRest() {
+        Blueprint first = Blueprint.DEFAULT.withWorkers(2).withParam("window", "10s");
+        ConfigFile file = LocalConfig.fresh(new Directory(dir), first);
+
+        ConfigFile grown = LocalConfig.resumed(file, first.withWorkers(3).with(Setting.WORKER_MEMORY, "300m"));
+
+        assertThat(LocalConfig.nodes(grown, Role.WORKER)).containsExactly("worker-0", "worker-1", "worker-2");
+        assertThat(grown.config("worker-0").get(Setting.WORKER_MEMORY)).isEqualTo(300L << 20);
+        assertThat(LocalConfig.nodes(LocalConfig.resumed(grown, first), Role.WORKER))
+                .hasSize(3);
+        for (Blueprint other : List.of(
+                first.withParam("window", "5s"),
+                first.withPorts(new Ports(9000)),
+                first.with(Setting.KAFKA, "127.0.0.1:1"),
+                first.with(Setting.STORE, "/other"))) {
+            assertThatThrownBy(() -> LocalConfig.resumed(file, other)).hasMessageContaining("cannot change");
+        }
+    }
+}
