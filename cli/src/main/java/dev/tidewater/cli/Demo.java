@@ -85,7 +85,7 @@ final class Demo {
 
     private void drive(Cluster cluster, StockKafka kafka, Path log) throws IOException, InterruptedException {
         StockClient client = new StockClient(kafka, "none");
-Load load = new Load(
+        Load load = new Load(
                 kafka,
                 Output.Route.FLEET,
                 new Traffic(1, size.vehicles, FLEETS, CELLS, Set.of(Shape.NORMAL)),

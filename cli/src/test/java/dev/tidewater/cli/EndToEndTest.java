@@ -103,7 +103,7 @@ class EndToEndTest {
     private void underLoad(Cluster cluster, long seed, Runnable story) throws Exception {
         try (StockKafka kafka = new StockKafka(cluster.kafka().clientProperties())) {
             StockClient client = new StockClient(kafka, "none");
-Load load = new Load(
+            Load load = new Load(
                     kafka,
                     Output.Route.FLEET,
                     new Traffic(seed, 200, 10, 2, Set.of(Shape.BAD_RECORDS, Shape.WRONG_PARTITION)),
