@@ -24,7 +24,7 @@ public final class NodeMain {
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
     private static final Duration POLL = Duration.ofMillis(20);
-    private static final Duration FOREVER = ChronoUnit.FOREVER.getDuration();
+    
     private static final Duration LOCK_TIME = Duration.ofSeconds(5);
 
     private NodeMain() {}
@@ -45,7 +45,7 @@ public final class NodeMain {
             Thread warmUp = Thread.ofPlatform().name("warm-up").start(WarmUp::run);
             Cluster cluster = awaitJob(config);
             warmUp.join();
-            Waits.until(FOREVER, POLL, start(launch, cluster, data));
+            Waits.until(Waits.FOREVER, POLL, start(launch, cluster, data));
             Files.writeString(data.resolve(READY_FILE), "");
             LOG.info("{} has joined the job {}", launch.name(), cluster.job().name());
             Thread.currentThread().join();

@@ -60,7 +60,8 @@ final class Startup {
         Runtime.getRuntime().addShutdownHook(onInterrupt);
         try {
             start(file, Role.BROKER);
-            Config asked = file.config(ALL).with(wanted.settings());
+            watching(() -> Waits.until(Waits.FOREVER, POLL, () -> areReady(file)));
+Config asked = file.config(ALL).with(wanted.settings());
             watching(() -> JobCreation.ensure(asked, progress));
             disposable = false;
             start(file, Role.COORDINATOR);
@@ -129,7 +130,7 @@ final class Startup {
     private void awaitOwners(ConfigFile file) {
         Operator operator = new Cluster(file.config(ALL)).operator();
         waitingFor = "a leading coordinator";
-        watching(() -> Waits.until(LIMIT.plus(LIMIT), POLL, () -> isRunning(operator, file)));
+        watching(() -> Waits.until(Waits.FOREVER, POLL, () -> isRunning(operator, file)));
     }
 
     private boolean isRunning(Operator operator, ConfigFile file) {
@@ -150,7 +151,7 @@ final class Startup {
                             status.problems());
             return status.running()
                     && alive.containsAll(workers)
-                    && started.keySet().stream().allMatch(node -> processes.isReady(file, node));
+                    && areReady(file);
         } catch (Unavailable e) {
             return false;
         }
@@ -175,7 +176,11 @@ final class Startup {
         }
     }
 
-    private boolean allAlive() {
+    private boolean areReady(ConfigFile file) {
+return started.keySet().stream().allMatch(node -> processes.isReady(file, node));
+}
+
+private boolean allAlive() {
         return started.values().stream().allMatch(NodeProcess::isAlive);
     }
 
