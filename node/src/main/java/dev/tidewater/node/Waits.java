@@ -1,15 +1,15 @@
 package dev.tidewater.node;
 
-import java.time.temporal.ChronoUnit;
 import dev.tidewater.node.config.UserError;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.function.BooleanSupplier;
 
 /// Polling, for commands that wait on other processes.
 public final class Waits {
     public static final Duration FOREVER = ChronoUnit.FOREVER.getDuration();
 
-private Waits() {}
+    private Waits() {}
 
     /// Returns whether the condition came true in time.
     public static boolean until(Duration limit, Duration interval, BooleanSupplier condition) {

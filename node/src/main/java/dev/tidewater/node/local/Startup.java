@@ -61,7 +61,7 @@ final class Startup {
         try {
             start(file, Role.BROKER);
             watching(() -> Waits.until(Waits.FOREVER, POLL, () -> areReady(file)));
-Config asked = file.config(ALL).with(wanted.settings());
+            Config asked = file.config(ALL).with(wanted.settings());
             watching(() -> JobCreation.ensure(asked, progress));
             disposable = false;
             start(file, Role.COORDINATOR);
@@ -149,9 +149,7 @@ Config asked = file.config(ALL).with(wanted.settings());
                             workers.size(),
                             status.binsWaiting(),
                             status.problems());
-            return status.running()
-                    && alive.containsAll(workers)
-                    && areReady(file);
+            return status.running() && alive.containsAll(workers) && areReady(file);
         } catch (Unavailable e) {
             return false;
         }
@@ -177,10 +175,10 @@ Config asked = file.config(ALL).with(wanted.settings());
     }
 
     private boolean areReady(ConfigFile file) {
-return started.keySet().stream().allMatch(node -> processes.isReady(file, node));
-}
+        return started.keySet().stream().allMatch(node -> processes.isReady(file, node));
+    }
 
-private boolean allAlive() {
+    private boolean allAlive() {
         return started.values().stream().allMatch(NodeProcess::isAlive);
     }
 
