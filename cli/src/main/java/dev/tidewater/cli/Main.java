@@ -28,6 +28,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DownCommand.class,
             NodeCommand.class,
             StatusCommand.class,
+            DashboardCommand.class,
             RebalanceCommand.class,
             DrainCommand.class,
             UndrainCommand.class,

@@ -81,6 +81,16 @@ public final class ApiClient {
         return call(request).as(answer);
     }
 
+    /// The first address at which a coordinator answers for the leader.
+    public URI workingAddress() {
+        try {
+            return patiently(this::findLeader);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new UserError("Interrupted while looking for the leader", e);
+        }
+    }
+
     /// Passes on a call and its answer as they are.
     Reply forward(Request request) throws InterruptedException {
         return send(findLeader(), request);

@@ -38,6 +38,7 @@ public final class ApiHandler implements HttpHandler {
         this.routes = new ArrayList<>(routes);
         this.routes.add(new Route(
                 "GET", ApiClient.LEADER_PATH, Route.Access.LEADER, Set.of(), _ -> Reply.json(Map.of("leader", name))));
+        this.routes.addAll(Dashboard.routes());
         this.token = token;
         this.leads = leads;
         this.peers = new ApiClient(config, token, true);
@@ -50,6 +51,7 @@ public final class ApiHandler implements HttpHandler {
             Headers headers = exchange.getResponseHeaders();
             headers.set("Content-Type", reply.contentType());
             headers.set("X-Content-Type-Options", "nosniff");
+            headers.set("Content-Security-Policy", Dashboard.POLICY);
             headers.set("Cache-Control", "no-store");
             if (reply.status() == HTTP_UNAUTHORIZED) {
                 headers.set("WWW-Authenticate", "Bearer");

@@ -1,0 +1,23 @@
+package dev.tidewater.cli;
+
+import dev.tidewater.node.ClusterOptions;
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.Token;
+import dev.tidewater.node.http.ApiClient;
+import dev.tidewater.node.http.Dashboard;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/// Starts no browser, since that would put the token on a command line, which other users can read.
+@Command(name = "dashboard", description = "Prints a link that opens the dashboard. It holds the cluster's token.")
+final class DashboardCommand extends Action {
+    @Mixin
+    final ClusterOptions cluster = new ClusterOptions();
+
+    @Override
+    public void run() {
+        Config config = cluster.open().config();
+        Token token = Token.of(config);
+        say(Dashboard.link(new ApiClient(config, token).workingAddress(), token).toString());
+    }
+}

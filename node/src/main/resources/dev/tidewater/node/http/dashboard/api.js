@@ -1,0 +1,33 @@
+// Calls to the HTTP API. The token stays in this tab, and leaves it only in the Authorization header.
+
+const TOKEN = 'token';
+const READ_TIMEOUT_MS = 10_000;
+
+export class Unauthorized extends Error {}
+
+export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
+export const keepToken = token => sessionStorage.setItem(TOKEN, token);
+export const forgetToken = () => sessionStorage.removeItem(TOKEN);
+
+// Takes the token out of a link, so that it does not stay in the address bar.
+export function takeTokenFromLink() {
+  const token = new URLSearchParams(location.hash.slice(1)).get(TOKEN);
+  if (token !== null) {
+    keepToken(token);
+    history.replaceState(null, '', location.pathname);
+  }
+}
+
+export const get = (path, query = {}) => call('GET', path, query, AbortSignal.timeout(READ_TIMEOUT_MS));
+export const post = (path, query = {}) => call('POST', path, query, null);
+
+async function call(method, path, query, signal) {
+  const token = sessionStorage.getItem(TOKEN) ?? '';
+  if (!/^[!-~]+$/.test(token)) throw new Unauthorized();
+  const headers = {Authorization: `Bearer ${token}`};
+  const response = await fetch(`api/${path}?${new URLSearchParams(query)}`, {method, headers, signal});
+  if (response.status === 401) throw new Unauthorized();
+  const answer = await response.json();
+  if (!response.ok) throw new Error(answer.error);
+  return answer;
+}

@@ -1,0 +1,195 @@
+package dev.tidewater.node.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.core.plan.Plan;
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.Token;
+import dev.tidewater.node.local.Ports;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Keys;
+
+/// The dashboard in a real browser, served by the real HTTP layer, over a made-up cluster.
+class DashboardTest {
+    private static final Token TOKEN = new Token("a+token&with=odd#characters%");
+    private static Browser browser;
+
+    private final ScriptedLeader leader = new ScriptedLeader();
+    private final URI address = URI.create("http://127.0.0.1:" + Ports.free().base());
+    private ApiServer server;
+
+    @BeforeAll
+    static void startBrowser() {
+        browser = new Browser();
+    }
+
+    @AfterAll
+    static void stopBrowser() {
+        if (browser != null) {
+            browser.close();
+        }
+    }
+
+    @BeforeEach
+    void serve() {
+        Config config = Config.empty().with(Map.of("api", address.toString(), "api-port", "" + address.getPort()));
+        server = ApiServer.start(config, new ApiHandler("coordinator-0", config, TOKEN, () -> true, leader.routes()));
+    }
+
+    @AfterEach
+    void leave() {
+        browser.run("sessionStorage.clear()");
+        browser.driver.get("about:blank");
+        browser.errors();
+        server.close();
+    }
+
+    @Test
+    void theTokenIsAskedForOnce() {
+        browser.driver.get(address.toString());
+        browser.type("#token", Token.random().reveal(), Keys.ENTER);
+        browser.expect("#refused");
+        assertThat(browser.isShown("#cluster")).isFalse();
+
+        browser.type("#token", TOKEN.reveal(), Keys.ENTER);
+        browser.expect("#job", "fleet");
+        browser.driver.navigate().refresh();
+        browser.expect("#job", "fleet");
+
+        browser.click("#sign-out");
+        browser.driver.navigate().refresh();
+        browser.expect("#sign-in");
+    }
+
+    @Test
+    void aDrainIsPreviewedThenFollowedPausedAndCancelled() {
+        open();
+        assertThat(browser.driver.getCurrentUrl()).isEqualTo(address + "/");
+        browser.click("[data-worker=worker-3]");
+        browser.click("#drain");
+        browser.expect("#preview", "300 bins with 3 GiB", "42 s", "300 → 0", "95% → 0%");
+        assertThat(leader.commands).containsExactly("drain {dryRun=true, worker=worker-3}");
+
+        browser.click("#preview-start");
+        browser.expect("#plan", "Drain worker-3", "100 of 300 steps done", "and 100 more");
+        browser.expect("#plan-steps tbody tr:first-child", "waits for a copy of fleet");
+        browser.expect("[data-worker=worker-3]", "draining");
+        browser.click("#pause");
+        browser.expect("#plan-state", "paused");
+        browser.click("#resume");
+        browser.expect("#plan-state", "running");
+        browser.click("#cancel");
+        browser.expect("#plan-state", "cancelled");
+        browser.click("#undrain");
+        browser.expect("#worker-state", "up");
+
+        assertThat(leader.commands)
+                .containsExactly(
+                        "drain {dryRun=true, worker=worker-3}",
+                        "drain {worker=worker-3}",
+                        "plan/pause {id=7}",
+                        "plan/resume {id=7}",
+                        "plan/cancel {id=7}",
+                        "undrain {worker=worker-3}");
+        assertThat(browser.errors()).isEmpty();
+    }
+
+    @Test
+    void closingAPreviewStartsNothingAndOtherCommandsArrive() {
+        leader.planState = Plan.State.SAVED;
+        open();
+        browser.click("#rebalance");
+        browser.click("#preview-close");
+        browser.click("#apply");
+        browser.expect("#plan-state", "running");
+        browser.click("#autopilot");
+        browser.expect("#autopilot[aria-checked=true]");
+        browser.click("#rebalance");
+        browser.click("#preview-start");
+        browser.click("#autopilot");
+        browser.expect("#autopilot[aria-checked=false]");
+
+        assertThat(leader.commands)
+                .containsExactlyInAnyOrder(
+                        "rebalance {dryRun=true}",
+                        "plan/apply {id=7}",
+                        "autopilot {on=true}",
+                        "rebalance {dryRun=true}",
+                        "rebalance {}",
+                        "autopilot {on=false}");
+    }
+
+    @Test
+    void aThousandWorkersFitOnOneScreen() throws Exception {
+        leader.workers = 1_000;
+        leader.planState = Plan.State.RUNNING;
+        open();
+        browser.expect("#totals", "997 of 1,000");
+
+        assertThat(browser.count("#heat-map button")).isEqualTo(1_000);
+        assertThat(browser.count("#heat-map .bad")).isEqualTo(3);
+        assertThat((Number) browser.run("return document.querySelector('#heat-map').offsetHeight"))
+                .matches(height -> height.intValue() < 400);
+        assertThat(colour("worker-100")).isEqualTo(colour("worker-3")).isNotEqualTo(colour("worker-4"));
+        assertThat(browser.count("#chart rect.moving")).isEqualTo(2);
+        assertThat(browser.count("#chart .takeover")).isEqualTo(1);
+        browser.expect("#exchanges", "5 s behind");
+        browser.click("[data-worker=worker-100]");
+        browser.screenshot(Path.of("target", "dashboard-1000.png"));
+
+        browser.type("#find", "worker-973");
+        browser.expect("#worker", "worker-973", "95%");
+        assertThat(browser.count("#heat-map button:not(.unwanted)")).isEqualTo(1);
+    }
+
+    @Test
+    void usersTextStaysText() {
+        String markup = "<img id=injected src=x>&amp;\"";
+        leader.usersText = markup;
+        leader.planState = Plan.State.RUNNING;
+        leader.refuses = true;
+        open();
+        browser.type("#key", markup + " é&stage=1", Keys.ENTER);
+        browser.expect("#key-answer pre", markup + " é&stage=1");
+        browser.expect("#key-answer", "77", "worker-1");
+        browser.click("#rebalance");
+
+        for (String place : new String[] {"#job", "#problems", "#exchanges", "#plan", "#key-answer h3", "#failure"}) {
+            browser.expect(place, markup);
+        }
+        assertThat(browser.count("#injected")).isZero();
+        assertThatThrownBy(() -> browser.run("document.body.innerHTML = 'x'")).hasMessageContaining("TrustedHTML");
+    }
+
+    @Test
+    void figuresAreMarkedStaleUntilALeaderAnswersAgain() {
+        open();
+        leader.answers = false;
+        browser.expect("#offline", "An election is under way.");
+        browser.expect("#cluster.stale");
+
+        leader.workers = 5;
+        leader.answers = true;
+        browser.expect("#cluster:not(.stale) [data-worker=worker-4]");
+        assertThat(browser.isShown("#offline")).isFalse();
+    }
+
+    private void open() {
+        browser.driver.get(Dashboard.link(address, TOKEN).toString());
+        browser.expect("#cluster");
+    }
+
+    private static Object colour(String worker) {
+        return browser.run(
+                "return getComputedStyle(document.querySelector(arguments[0])).backgroundColor",
+                "[data-worker=" + worker + "]");
+    }
+}

@@ -1,0 +1,199 @@
+package dev.tidewater.node.http;
+
+import dev.tidewater.core.coordinator.view.KeyView;
+import dev.tidewater.core.coordinator.view.LatencySample;
+import dev.tidewater.core.coordinator.view.MoveView;
+import dev.tidewater.core.coordinator.view.PlanView;
+import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.plan.Plan;
+import dev.tidewater.core.plan.Step;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/// The API of a made-up cluster of any size, with one plan at most. It records the commands that it gets.
+final class ScriptedLeader {
+    static final int STEPS = 300;
+    private static final long NOW_MS = 1_800_000_000_000L;
+
+    final List<String> commands = new CopyOnWriteArrayList<>();
+    volatile int workers = 4;
+    /// Stands wherever the API passes on text that a user wrote.
+    volatile String usersText = "fleet";
+
+    volatile boolean answers = true;
+    volatile boolean refuses;
+    volatile Plan.State planState = Plan.State.PREVIEW;
+    private volatile String drained = "";
+    private volatile boolean autopilot;
+
+    List<Route> routes() {
+        return List.of(
+                get("status", _ -> status()),
+                get("latency", _ -> latency()),
+                get("plans", _ -> planState == Plan.State.PREVIEW ? List.of() : List.of(plan())),
+                get("plan", _ -> plan(), "id"),
+                get("key", this::key, "key", "stage"),
+                post("rebalance", this::start, "dryRun"),
+                post("drain", this::start, "worker", "dryRun"),
+                post("undrain", _ -> statusAfter(() -> drained = ""), "worker"),
+                post("autopilot", call -> statusAfter(() -> autopilot = call.need("on", Boolean::valueOf)), "on"),
+                post("plan/apply", _ -> become(Plan.State.RUNNING), "id"),
+                post("plan/pause", _ -> become(Plan.State.PAUSED), "id"),
+                post("plan/resume", _ -> become(Plan.State.RUNNING), "id"),
+                post("plan/cancel", _ -> become(Plan.State.CANCELLED), "id"));
+    }
+
+    private StatusView statusAfter(Runnable change) {
+        change.run();
+        return status();
+    }
+
+    private StatusView status() {
+        Random random = new Random(1);
+        return new StatusView(
+                usersText,
+                "coordinator-0",
+                1,
+                true,
+                131 * workers,
+                0,
+                IntStream.range(0, workers)
+                        .mapToObj(n -> worker(n, n % 97 == 3 ? 0.95 : 0.2 + 0.4 * random.nextDouble()))
+                        .toList(),
+                0,
+                12,
+                1,
+                autopilot,
+                List.of(new StatusView.ExchangeView(1, usersText, NOW_MS - 5_000)),
+                List.of("worker-2, lane 0: " + usersText));
+    }
+
+    private WorkerView worker(int number, double busy) {
+        String name = "worker-" + number;
+        boolean alive = number % 400 != 2;
+        return new WorkerView(
+                name,
+                alive,
+                131,
+                6L << 30,
+                5_000 * busy,
+                4,
+                0,
+                busy,
+                4_000,
+                12_000,
+                3,
+                name.equals(drained),
+                false,
+                64 << 20);
+    }
+
+    /// Two runs of moves and one takeover in ten minutes.
+    private static List<LatencySample> latency() {
+        Random random = new Random(2);
+        return IntStream.range(0, 600)
+                .mapToObj(second -> new LatencySample(
+                        NOW_MS - (599 - second) * 1000L,
+                        2e6,
+                        4_000 + random.nextInt(500),
+                        11_000 + random.nextInt(2_000),
+                        second == 300 ? 2_000_000 : 25_000 + random.nextInt(9_000),
+                        3,
+                        second % 300 >= 200 && second % 300 < 260 ? 8 : 0,
+                        second == 300 ? 1 : 0))
+                .toList();
+    }
+
+    private KeyView key(Request call) {
+        return new KeyView(
+                call.need("stage", Integer::valueOf),
+                3,
+                77,
+                "worker-1",
+                9,
+                Map.of(usersText, call.query().get("key")));
+    }
+
+    private PlanView start(Request call) {
+        if (call.query().containsKey("dryRun")) {
+            return plan();
+        }
+        drained = call.query().getOrDefault("worker", drained);
+        return become(Plan.State.RUNNING);
+    }
+
+    private PlanView become(Plan.State state) {
+        planState = state;
+        return plan();
+    }
+
+    private PlanView plan() {
+        Plan.LoadChange change =
+                new Plan.LoadChange("worker-3", new Plan.Load(300, 3L << 30, 0.95), new Plan.Load(0, 0, 0));
+        return new PlanView(
+                7,
+                drained.isEmpty() ? Plan.Kind.REBALANCE : Plan.Kind.DRAIN,
+                drained,
+                planState,
+                NOW_MS,
+                0,
+                0,
+                STEPS,
+                3L << 30,
+                1L << 30,
+                42_000,
+                STEPS - 100,
+                100,
+                0,
+                List.of(change),
+                IntStream.range(0, STEPS).mapToObj(this::step).toList());
+    }
+
+    /// The first hundred are done, and only the last is under way.
+    private MoveView step(int index) {
+        boolean done = index < 100;
+        boolean started = index == STEPS - 1;
+        return new MoveView(
+                7,
+                index,
+                0,
+                0,
+                BinSet.of(index),
+                "worker-3",
+                "worker-" + index % 2,
+                10 << 20,
+                done ? Step.State.COMPLETED : Step.State.PENDING,
+                null,
+                done ? NOW_MS : null,
+                false,
+                done || started ? NOW_MS : null,
+                null,
+                "waits for " + (started ? "a copy of " + usersText : "its turn"));
+    }
+
+    private Route get(String path, Function<Request, Object> answer, String... arguments) {
+        return new Route("GET", "/api/" + path, Route.Access.LEADER, Set.of(arguments), call -> {
+            if (!answers) {
+                throw new Unavailable("An election is under way.");
+            }
+            return Reply.json(answer.apply(call));
+        });
+    }
+
+    private Route post(String path, Function<Request, Object> answer, String... arguments) {
+        return new Route("POST", "/api/" + path, Route.Access.LEADER, Set.of(arguments), call -> {
+            if (refuses) {
+                throw new IllegalArgumentException("No worker could take " + usersText);
+            }
+            commands.add(path + " " + call.query());
+            return Reply.json(answer.apply(call));
+        });
+    }
+}
