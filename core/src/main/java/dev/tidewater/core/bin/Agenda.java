@@ -7,13 +7,11 @@ import dev.tidewater.core.wire.ByteReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /// A bin's future: its timers and, in a later stage, the records that wait for the frontier.
 ///
@@ -21,19 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class Agenda {
     static final long NEVER = Long.MAX_VALUE;
     private static final int PAGE_BYTES = 8 << 10;
+    private static final int PAGES_PER_STEP = 8;
+    private static final int ENTRIES_PER_PAGE = 128;
     private static final int ENTRY_OVERHEAD_BYTES = 24;
     private static final int MOMENT_OVERHEAD_BYTES = 128;
-
-    /// The entries for one time. They are sorted when the time comes, after which none is added.
-    private static final class Moment {
-        final List<byte[]> entries = new ArrayList<>();
-        boolean sorted;
-        int next;
-
-        List<byte[]> rest() {
-            return entries.subList(next, entries.size());
-        }
-    }
 
     private record Page(long firstMs, long number) implements Comparable<Page> {
         @Override
@@ -57,6 +46,10 @@ final class Agenda {
     private long heapBytes;
     private long spillAtBytes;
     private long nextMs = NEVER;
+    /// Every entry up to this time is on the heap and sorted.
+    private long preparedThroughMs = -1;
+    /// Entries up to this time are due soon, and stay on the heap.
+    private long keptThroughMs = -1;
 
     Agenda(BinState cells, int limitBytes) {
         this.cells = cells;
@@ -82,35 +75,56 @@ final class Agenda {
             moment = new Moment();
             moments.put(timeMs, moment);
             heapBytes += MOMENT_OVERHEAD_BYTES;
-        } else if (moment.sorted) {
-            throw new AssertionError("an entry for " + timeMs + " came after that time had begun");
         }
-        moment.entries.add(entry);
+        moment.add(entry);
+        preparedThroughMs = Math.min(preparedThroughMs, timeMs - 1);
         heapBytes += entry.length + ENTRY_OVERHEAD_BYTES;
         nextMs = Math.min(nextMs, timeMs);
     }
 
-    /// The entries left at [#nextMs], in order, or null while a page with some of them is being read.
-    @Nullable
-    List<byte[]> due() {
-        if (!loadPages()) {
-            return null;
-        }
-        Moment moment = moments.firstEntry().getValue();
-        if (!moment.sorted) {
-            moment.entries.sort(Arrays::compareUnsigned);
-            moment.sorted = true;
-        }
-        return moment.rest();
+    boolean isPreparedThrough(long timeMs) {
+        return preparedThroughMs >= timeMs;
     }
 
-    /// Removes the first `count` of the [#due] entries.
-    void remove(int count) {
-        Moment moment = moments.firstEntry().getValue();
-        for (int i = 0; i < count; i++) {
-            heapBytes -= moment.entries.get(moment.next++).length + ENTRY_OVERHEAD_BYTES;
+    /// Takes a bounded step towards having the entries up to `timeMs` on the heap and sorted. Returns how many entries
+    /// it handled, which is 0 if there were none or a page is still being read.
+    int prepareThrough(long timeMs) {
+        if (isPreparedThrough(timeMs)) {
+            return 0;
         }
-        if (moment.next == moment.entries.size()) {
+        keptThroughMs = Math.max(keptThroughMs, timeMs);
+        if (!pages.isEmpty() && pages.first().firstMs() <= timeMs) {
+            return loadPages(timeMs) * ENTRIES_PER_PAGE;
+        }
+        int handled = 0;
+        for (Moment moment :
+                moments.subMap(preparedThroughMs, false, timeMs, true).values()) {
+            handled += moment.sortStep();
+            if (!moment.isSorted()) {
+                return handled;
+            }
+        }
+        preparedThroughMs = timeMs;
+        return handled;
+    }
+
+    /// The entries for [#nextMs], which must have been prepared.
+    Moment first() {
+        return moments.firstEntry().getValue();
+    }
+
+    /// The entries up to `timeMs`, which must have been prepared, by time.
+    Map<Long, Moment> through(long timeMs) {
+        return moments.headMap(timeMs, true);
+    }
+
+    /// Removes `count` entries from the start of the [#first] moment.
+    void remove(int count) {
+        Moment moment = first();
+        for (int i = 0; i < count; i++) {
+            heapBytes -= moment.removeFirst().length + ENTRY_OVERHEAD_BYTES;
+        }
+        if (moment.isEmpty()) {
             moments.pollFirstEntry();
             heapBytes -= MOMENT_OVERHEAD_BYTES;
             spillAtBytes = Math.min(spillAtBytes, heapBytes + limitBytes);
@@ -120,42 +134,41 @@ final class Agenda {
         }
     }
 
-    private boolean loadPages() {
-        if (pages.isEmpty() || pages.first().firstMs() > nextMs) {
-            return true;
-        }
-        boolean complete = true;
+    /// Brings back some of the pages that start by `timeMs`, and returns how many.
+    private int loadPages(long timeMs) {
+        int loaded = 0;
         ByteWriter bytes = new ByteWriter();
-        for (Page page : List.copyOf(pages.headSet(new Page(nextMs, Long.MAX_VALUE)))) {
+        for (Page page : pages.headSet(new Page(timeMs, Long.MAX_VALUE)).stream()
+                .limit(PAGES_PER_STEP)
+                .toList()) {
             bytes.truncate(0);
             switch (cells.get(page.cell(), bytes)) {
-                case COLD -> complete = false;
+                case COLD -> {}
                 case ABSENT -> throw new AssertionError(page + " is missing");
                 case FOUND -> {
                     readEntries(new ByteReader().reset(bytes.array(), 0, bytes.length()));
                     cells.remove(page.cell());
                     pages.remove(page);
+                    loaded++;
                 }
             }
         }
-        return complete;
+        return loaded;
     }
 
-    /// Moves the latest entries to pages, until half of the limit is left or only a time that has begun.
+    /// Moves the latest entries to pages, until half of the limit is left or only what is due soon.
     private void spill() {
         ArrayDeque<Map.Entry<Long, Moment>> leaving = new ArrayDeque<>();
-        while (heapBytes > limitBytes / 2
-                && !moments.isEmpty()
-                && !moments.lastEntry().getValue().sorted) {
+        while (heapBytes > limitBytes / 2 && !moments.isEmpty() && moments.lastKey() > keptThroughMs) {
             Map.Entry<Long, Moment> last = moments.pollLastEntry();
             leaving.addFirst(last);
             heapBytes -= MOMENT_OVERHEAD_BYTES;
-            last.getValue().entries.forEach(entry -> heapBytes -= entry.length + ENTRY_OVERHEAD_BYTES);
+            last.getValue().rest().forEach(entry -> heapBytes -= entry.length + ENTRY_OVERHEAD_BYTES);
         }
         ByteWriter bytes = new ByteWriter();
         long firstMs = 0;
         for (Map.Entry<Long, Moment> moment : leaving) {
-            for (byte[] entry : moment.getValue().entries) {
+            for (byte[] entry : moment.getValue().rest()) {
                 firstMs = bytes.length() == 0 ? moment.getKey() : firstMs;
                 writeEntry(bytes, moment.getKey(), entry);
                 if (bytes.length() >= PAGE_BYTES) {

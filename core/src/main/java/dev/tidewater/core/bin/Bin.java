@@ -45,6 +45,11 @@ public final class Bin implements AutoCloseable {
         return agenda.nextMs();
     }
 
+    /// Takes a step towards having what is due by `timeMs` sorted. Returns how many entries it handled.
+    public int prepareThrough(long timeMs) {
+        return agenda.nextMs() > timeMs ? 0 : agenda.prepareThrough(timeMs);
+    }
+
     /// How many records it has produced for a channel.
     public long produced(int channel) {
         return produced[channel];

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class BinRunner {
     private static final byte[] ORIGIN_HEADER = Origin.HEADER.getBytes(UTF_8);
     private static final int REHEARSED_ENTRIES = 256;
+    /// Sorting an entry costs about this much less than applying it.
+    private static final int SORTED_PER_ITEM = 4;
 
     private final LaneId lane;
     private final Stage stage;
@@ -49,6 +51,8 @@ public final class BinRunner {
     private long offset;
 
     private byte[] rehearsedFrom = {};
+    /// Takes the output of a timer that runs ahead of its turn.
+    private @Nullable ByteWriter postponed;
 
     public BinRunner(Layout layout, LaneId lane, Signer signer) {
         this.lane = lane;
@@ -85,12 +89,67 @@ public final class BinRunner {
         } else if (number == Stage.HOUSEKEEPING_BIN && !homeOf(key).equals(lane)) {
             forward(bin, record, timeMs);
         } else {
-            return event(bin, record, timeMs);
+            return event(bin, record, timeMs, false);
         }
         return true;
     }
 
-    private boolean event(Bin bin, LogRecord record, long timeMs) {
+    /// Whether timers can produce for a channel. Only the other channels can run ahead of them.
+    public boolean isTimed(int channel) {
+        return program.isTimed(channel);
+    }
+
+    /// Applies an event of a source although the bin has timers due, if that changes no channel's order. The key's own
+    /// timers run first, and their output waits for their turn. Returns false if the event has to wait instead.
+    public boolean applyAhead(Bin bin, LogRecord record, long timeMs) {
+        Slice key = record.key();
+        if (isKeyless(key) || !homeOf(key).equals(lane)) {
+            return false;
+        }
+        scratch.truncate(0);
+        Entries.writeTimerPrefix(scratch, stage.index(), key);
+        if (!runEarly(bin, scratch.toArray(), timeMs)) {
+            return false;
+        }
+        offset = record.offset();
+        return event(bin, record, timeMs, true);
+    }
+
+    private boolean runEarly(Bin bin, byte[] prefix, long throughMs) {
+        search:
+        while (true) {
+            bin.agenda.prepareThrough(throughMs);
+            if (!bin.agenda.isPreparedThrough(throughMs)) {
+                return false;
+            }
+            for (Map.Entry<Long, Moment> moment : bin.agenda.through(throughMs).entrySet()) {
+                byte[] timer = moment.getValue().firstWaiting(prefix);
+                if (timer != null) {
+                    ByteWriter kept = new ByteWriter();
+                    postponed = kept;
+                    boolean ran = finish(bin, run(bin, moment.getKey(), timer), entry.value);
+                    postponed = null;
+                    if (!ran) {
+                        return false;
+                    }
+                    moment.getValue().ranEarly(timer, kept.toArray());
+                    continue search; // It may have set another that is due.
+                }
+            }
+            return true;
+        }
+    }
+
+    private boolean hasTimedOutput() {
+        for (int i = 0; i < step.effects.outputs.size(); i++) {
+            if (isTimed(step.effects.outputs.number(i))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean event(Bin bin, LogRecord record, long timeMs, boolean aheadOfTimers) {
         Slice header = record.header(ORIGIN_HEADER);
         Origin origin = header == null ? null : Origin.read(header, signer, lane, record.key(), record.value());
         if (origin != null && !bin.isFirstCopy(origin)) {
@@ -98,7 +157,8 @@ public final class BinRunner {
         }
         step.begin(bin.cells, timeMs, record.key());
         step.cause = eventCause;
-        if (!finish(bin, program.runRecord(record.value()), record.value())) {
+        String rejection = program.runRecord(record.value());
+        if ((aheadOfTimers && (rejection != null || hasTimedOutput())) || !finish(bin, rejection, record.value())) {
             return false;
         }
         if (origin != null) {
@@ -154,18 +214,23 @@ public final class BinRunner {
     }
 
     /// Applies up to `limit` of the timers and records that wait for [Bin#nextDueMs], which the record at
-    /// `laneOffset` has made due. Returns how many, which is 0 only if a cell is cold.
+    /// `laneOffset` has made due. Returns the work done, in items, which is 0 only if a cell is cold.
     public int applyDue(Bin bin, long laneOffset, int limit) {
         offset = laneOffset;
         long timeMs = bin.agenda.nextMs();
-        List<byte[]> due = bin.agenda.due();
-        if (due == null) {
-            return 0;
+        int sorted = Math.ceilDiv(bin.agenda.prepareThrough(timeMs), SORTED_PER_ITEM);
+        if (!bin.agenda.isPreparedThrough(timeMs)) {
+            return sorted;
         }
+        Moment moment = bin.agenda.first();
+        List<byte[]> due = moment.rest();
         int done = 0;
         while (done < Math.min(limit, due.size())) {
             byte[] next = due.get(done);
-            if (!finish(bin, run(bin, timeMs, next), entry.value)) {
+            byte[] early = moment.earlyOutput(next);
+            if (early != null) {
+                producePostponed(bin, timeMs, early);
+            } else if (!finish(bin, run(bin, timeMs, next), entry.value)) {
                 if (done == 0) {
                     rehearse(bin, timeMs, due.subList(0, Math.min(due.size(), REHEARSED_ENTRIES)));
                 }
@@ -177,6 +242,13 @@ public final class BinRunner {
         }
         bin.agenda.remove(done);
         return done;
+    }
+
+    private void producePostponed(Bin bin, long timeMs, byte[] kept) {
+        for (in.reset(kept, 0, kept.length); in.remaining() > 0; ) {
+            output.readContent(in);
+            produce(bin, output.channel, timeMs);
+        }
     }
 
     private @Nullable String run(Bin bin, long timeMs, byte[] due) {
@@ -273,6 +345,10 @@ public final class BinRunner {
         output.channel = channel;
         output.timeMs = timeMs;
         output.offset = offset;
-        bin.produce(output);
+        if (postponed == null) {
+            bin.produce(output);
+        } else {
+            output.writeContent(postponed);
+        }
     }
 }

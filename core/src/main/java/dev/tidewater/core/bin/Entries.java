@@ -36,12 +36,17 @@ final class Entries {
         out.putLong(offset);
     }
 
-    static void writeTimer(ByteWriter out, int stage, Slice key, int node, long tag) {
+    /// Writes what all of a key's timer entries start with.
+    static void writeTimerPrefix(ByteWriter out, int stage, Slice key) {
         out.putByte(TIMER);
         out.putByte(TIMER);
         out.putInt(stage);
         out.putInt(key.length());
         key.copyTo(out);
+    }
+
+    static void writeTimer(ByteWriter out, int stage, Slice key, int node, long tag) {
+        writeTimerPrefix(out, stage, key);
         out.putInt(~node);
         out.putLong(tag ^ Long.MIN_VALUE);
     }

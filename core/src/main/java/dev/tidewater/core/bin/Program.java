@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codec;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Channel;
@@ -11,6 +13,7 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.ByteReader;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +37,7 @@ final class Program {
     private final Codec<Object> keyCodec;
     private final Codec<Object> valueCodec;
     private final Consumer<Object> first;
+    private final BitSet timedChannels = new BitSet();
 
     Program(Layout layout, Stage stage) {
         this.layout = layout;
@@ -41,35 +45,64 @@ final class Program {
         Node root = layout.graph().nodes().get(stage.root());
         keyCodec = root instanceof Node.Source source ? source.keyCodec() : ((Node.Exchange) root).keyCodec();
         valueCodec = root instanceof Node.Source source ? source.valueCodec() : ((Node.Exchange) root).valueCodec();
-        first = stage.kind() == Stage.Kind.BRIDGE ? _ -> {} : readersOf(stage.root());
+        timedChannels.set(Stage.REJECTS);
+        first = stage.kind() == Stage.Kind.BRIDGE
+                ? _ -> {}
+                : readersOf(stage.root(), stage.kind() == Stage.Kind.EXCHANGE);
         Map<Integer, String> numbers = new HashMap<>(Map.of(Effects.AGENDA_STATE, "the engine's timers"));
         keyed.values().forEach(operator -> operator.claimNumbers(numbers));
     }
 
-    private Consumer<Object> readersOf(int input) {
+    /// Whether anything in the agenda can produce for a channel.
+    boolean isTimed(int channel) {
+        return timedChannels.get(channel);
+    }
+
+    private static boolean hasTimers(Node.Keyed node) {
+        try {
+            return !node.function()
+                    .getClass()
+                    .getMethod("onTimer", long.class, Context.class)
+                    .getDeclaringClass()
+                    .equals(KeyedFunction.class);
+        } catch (NoSuchMethodException e) {
+            throw new LinkageError(e.getMessage(), e);
+        }
+    }
+
+    private int channelFor(Channel target, boolean timed) {
+        int channel = stage.channels().indexOf(target);
+        timedChannels.set(channel, timed || isTimed(channel));
+        return channel;
+    }
+
+    /// Joins up the nodes that read a node. `timed` says whether its values can come from the agenda.
+    private Consumer<Object> readersOf(int input, boolean timed) {
         List<Consumer<Object>> readers = new ArrayList<>();
         for (Node node : layout.graph().nodes()) {
             switch (node) {
-                case Node.Transform transform when transform.input() == input -> readers.add(transform(transform));
+                case Node.Transform transform
+                when transform.input() == input -> readers.add(transform(transform, timed));
                 case Node.Keyed function
                 when function.input() == input -> {
-                    KeyedOperator operator = new KeyedOperator(function, stage.index(), step, readersOf(function.id()));
+                    KeyedOperator operator = new KeyedOperator(
+                            function, stage.index(), step, readersOf(function.id(), timed || hasTimers(function)));
                     keyed.put(function.id(), operator);
                     readers.add(operator);
                 }
-                case Node.Sink sink when sink.input() == input -> readers.add(sink(sink));
+                case Node.Sink sink when sink.input() == input -> readers.add(sink(sink, timed));
                 case Node.Exchange exchange ->
                     exchange.feeds().stream()
                             .filter(feed -> feed.input() == input)
-                            .forEach(feed -> readers.add(send(exchange, feed)));
+                            .forEach(feed -> readers.add(send(exchange, feed, timed)));
                 case Node.Source _, Node.Transform _, Node.Keyed _, Node.Sink _ -> {}
             }
         }
         return readers.stream().reduce(Consumer::andThen).orElse(_ -> {});
     }
 
-    private Consumer<Object> transform(Node.Transform node) {
-        Consumer<Object> next = readersOf(node.id());
+    private Consumer<Object> transform(Node.Transform node, boolean timed) {
+        Consumer<Object> next = readersOf(node.id(), timed);
         return value -> {
             Object result = node.function().apply(step.key, value);
             if (result != null) {
@@ -78,8 +111,8 @@ final class Program {
         };
     }
 
-    private Consumer<Object> sink(Node.Sink node) {
-        int channel = stage.channels().indexOf(new Channel.Sink(node.topic()));
+    private Consumer<Object> sink(Node.Sink node, boolean timed) {
+        int channel = channelFor(new Channel.Sink(node.topic()), timed);
         ByteWriter bytes = step.effects.bytes;
         return value -> {
             int keyAt = bytes.length();
@@ -90,8 +123,8 @@ final class Program {
         };
     }
 
-    private Consumer<Object> send(Node.Exchange exchange, Node.Feed feed) {
-        int channel = stage.channels().indexOf(new Channel.Exchange(layout.stageOf(exchange.id())));
+    private Consumer<Object> send(Node.Exchange exchange, Node.Feed feed, boolean timed) {
+        int channel = channelFor(new Channel.Exchange(layout.stageOf(exchange.id())), timed);
         ByteWriter bytes = step.effects.bytes;
         return value -> {
             int keyAt = bytes.length();

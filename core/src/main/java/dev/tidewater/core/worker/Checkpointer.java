@@ -69,7 +69,7 @@ final class Checkpointer {
                 Cursor cursor = mostDue();
                 if (cursor == null || sinkEnds.stream().anyMatch(CompletableFuture::isCompletedExceptionally)) {
                     phase = rest();
-                } else if (!cursor.isMidRecord()) {
+                } else if (cursor.isSettled()) {
                     phase = capture(
                             cursor,
                             sinkEnds.stream().map(CompletableFuture::resultNow).toList());

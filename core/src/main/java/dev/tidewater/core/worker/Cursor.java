@@ -18,12 +18,16 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /// A place in a lane, with the bins that have applied exactly the records before it.
 ///
 /// Bins loaded from a checkpoint start on a cursor of their own, so that their catching up and their cold reads hold
 /// up no others. Warm cursors merge when they meet.
+///
+/// Millions of timers can fall due in one millisecond. While a source's cursor is level with the present, it lets
+/// events pass them and works them off in between. No channel's order changes, so this need not be deterministic.
 final class Cursor implements AutoCloseable {
     private static final byte[] CONTROL_HEADER = Control.HEADER.getBytes(UTF_8);
     /// Passing over a record costs about this much less than applying one.
@@ -31,6 +35,14 @@ final class Cursor implements AutoCloseable {
 
     private static final int BYTES_PER_SKIP = 128;
     private static final int REHEARSED_RECORDS = 1024;
+    /// Events pass timers only if they are fresher than this. In a backlog, that would be work for nothing.
+    private static final long FRESH_MS = 1_000;
+
+    private static final long LONGEST_DEFERRAL_MS = 5_000;
+    /// Timers are sorted this long before their time, so that a key's can be found at once.
+    private static final long PREPARE_MS = 1_000;
+
+    private static final int BINS_CHECKED_PER_SLICE = 16;
 
     /// Hears of the handoff records that a cursor meets.
     interface Listener {
@@ -55,6 +67,9 @@ final class Cursor implements AutoCloseable {
     private final Set<Holding> members = new LinkedHashSet<>();
     private final PriorityQueue<Alarm> alarms = new PriorityQueue<>();
 
+    /// While work is due: each value that [#untouchedMs] has taken, with the offset of the record that brought it.
+    private final TreeMap<Long, Long> triggers = new TreeMap<>();
+
     private @Nullable LogReader reader;
     private long position;
     /// The lane's time: in a source the largest timestamp, and in an exchange the largest frontier, so far.
@@ -66,6 +81,8 @@ final class Cursor implements AutoCloseable {
 
     private long rehearsedThrough = -1;
     private int budget;
+    private boolean mayDefer;
+    private int preparing;
     private boolean isWarm;
     private @Nullable String gap;
     private @Nullable BinSet sending;
@@ -91,12 +108,33 @@ final class Cursor implements AutoCloseable {
             reader = host.log().read(stage.partition(lane.index()), position, Log.Isolation.COMMITTED);
         }
         budget = items * SKIPS_PER_ITEM;
+        mayDefer = stage.kind() == Stage.Kind.SOURCE
+                && host.clock().wallMs() - timeMs < FRESH_MS
+                && timeMs - frontierMs < LONGEST_DEFERRAL_MS;
         try {
             read(reader, limit);
         } catch (LogGapException e) {
             gap = e.getMessage();
         }
-        return budget < items * SKIPS_PER_ITEM;
+        boolean worked = budget < items * SKIPS_PER_ITEM;
+        if (mayDefer || !isMidRecord) {
+            int spare = Math.ceilDiv(items, 2) * SKIPS_PER_ITEM;
+            budget = spare;
+            worked |= (applyDue() && mayDefer && prepare()) || budget < spare;
+        }
+        return worked;
+    }
+
+    /// Sorts a few of the timers that are about to fall due, and returns whether there were any.
+    private boolean prepare() {
+        for (int i = 0; i < BINS_CHECKED_PER_SLICE; i++) {
+            Holding holding = byNumber[preparing];
+            if (holding != null && binOf(holding).prepareThrough(timeMs + PREPARE_MS) > 0) {
+                return true;
+            }
+            preparing = (preparing + 1) % byNumber.length;
+        }
+        return false;
     }
 
     private void read(LogReader records, long limit) {
@@ -123,23 +161,20 @@ final class Cursor implements AutoCloseable {
             control = Control.read(record.value(), host.signer(), lane);
         }
         if (stage.kind() != Stage.Kind.EXCHANGE) {
-            timeMs = Math.max(timeMs, record.timestampMs());
+            moveTime(record.timestampMs());
         } else if (control instanceof Control.Frontier(long passedMs)) {
-            timeMs = Math.max(timeMs, passedMs);
+            moveTime(passedMs);
         }
-        if (frontierMs < timeMs) {
-            if (!applyDue()) {
-                return false;
-            }
-            frontierMs = timeMs;
+        if (!mayDefer && !applyDue()) {
+            return false;
         }
         if (control instanceof Control.Handoff handoff) {
             listener.onHandoff(this, handoff);
         }
         Holding holding = control == null ? byNumber[runner.binOf(record.key())] : null;
         if (holding != null) {
-            if (!runner.apply(binOf(holding), holding.number, record, timeMs)) {
-                rehearse(records);
+            if (!applyTo(holding, records, record)) {
+                setAlarm(holding);
                 return false;
             }
             holding.events++;
@@ -149,22 +184,61 @@ final class Cursor implements AutoCloseable {
         return true;
     }
 
-    private boolean applyDue() {
-        long untouchedMs = untouchedMs();
-        for (Alarm alarm; (alarm = nextAlarm()) != null && alarm.timeMs() < untouchedMs; ) {
-            Holding holding = alarm.holding();
-            Bin bin = binOf(holding);
-            while (bin.nextDueMs() < untouchedMs) {
-                int done = budget > 0 ? runner.applyDue(bin, position, Math.ceilDiv(budget, SKIPS_PER_ITEM)) : 0;
-                if (done == 0) {
-                    return false;
-                }
-                charge(holding, done);
+    private void moveTime(long toMs) {
+        if (toMs > timeMs) {
+            timeMs = toMs;
+            if (triggers.isEmpty() && nextDueMs() >= untouchedMs()) {
+                frontierMs = timeMs;
+            } else {
+                triggers.put(untouchedMs(), position);
             }
-            alarms.remove();
-            holding.alarmMs = Long.MAX_VALUE;
-            setAlarm(holding);
         }
+    }
+
+    private boolean applyTo(Holding holding, LogReader records, LogRecord record) {
+        Bin bin = binOf(holding);
+        if (bin.nextDueMs() < untouchedMs()) {
+            if (runner.applyAhead(bin, record, timeMs)) {
+                return true;
+            }
+            if (!applyDue(holding)) {
+                return false;
+            }
+        }
+        if (runner.apply(bin, holding.number, record, timeMs)) {
+            return true;
+        }
+        rehearse(records);
+        return false;
+    }
+
+    /// Works off what is due, as far as the budget and warm cells allow, and returns whether all of it is done.
+    private boolean applyDue() {
+        if (frontierMs == timeMs) {
+            return true;
+        }
+        for (Alarm alarm; (alarm = nextAlarm()) != null && alarm.timeMs() < untouchedMs(); ) {
+            if (!applyDue(alarm.holding())) {
+                return false;
+            }
+        }
+        triggers.clear();
+        frontierMs = timeMs;
+        return true;
+    }
+
+    private boolean applyDue(Holding holding) {
+        Bin bin = binOf(holding);
+        while (bin.nextDueMs() < untouchedMs()) {
+            long trigger = triggers.higherEntry(bin.nextDueMs()).getValue();
+            int done = budget > 0 ? runner.applyDue(bin, trigger, Math.ceilDiv(budget, SKIPS_PER_ITEM)) : 0;
+            if (done == 0) {
+                return false;
+            }
+            charge(holding, done);
+        }
+        holding.alarmMs = Long.MAX_VALUE;
+        setAlarm(holding);
         return true;
     }
 
@@ -227,9 +301,13 @@ final class Cursor implements AutoCloseable {
 
     /// Takes over the bins of a cursor that has applied the same records.
     void absorb(Cursor other) {
-        timeMs = Math.max(timeMs, other.timeMs);
+        if (timeMs != other.timeMs) { // One has begun the record that both stand at, and the other has not.
+            timeMs = Math.max(timeMs, other.timeMs);
+            triggers.put(untouchedMs(), Math.max(position, other.position));
+        }
         frontierMs = Math.min(frontierMs, other.frontierMs);
         isMidRecord |= other.isMidRecord;
+        triggers.putAll(other.triggers);
         other.members.forEach(this::add);
         other.members.clear();
     }
@@ -265,8 +343,23 @@ final class Cursor implements AutoCloseable {
         return position;
     }
 
-    boolean isMidRecord() {
-        return isMidRecord;
+    /// Whether its bins reflect exactly the records before the position, with no timer left over.
+    boolean isSettled() {
+        return !isMidRecord && frontierMs == timeMs;
+    }
+
+    /// Whether events are passing timers that are due.
+    boolean isDeferring() {
+        return mayDefer && frontierMs < timeMs;
+    }
+
+    long timeMs() {
+        return timeMs;
+    }
+
+    /// Its bins have produced everything before this time for a channel.
+    long frontierMs(int channel) {
+        return runner.isTimed(channel) ? frontierMs : timeMs;
     }
 
     long frontierMs() {

@@ -36,7 +36,8 @@ final class FrontierReporter {
             List<WorkerMessage.Frontier> now = new ArrayList<>(1);
             for (Cursor cursor : lane.cursors.all()) {
                 if (!cursor.sending().isEmpty()) {
-                    now.add(new WorkerMessage.Frontier(exchange, lane.id, cursor.sending(), cursor.frontierMs()));
+                    now.add(new WorkerMessage.Frontier(
+                            exchange, lane.id, cursor.sending(), cursor.frontierMs(channel)));
                 }
             }
             if (!now.equals(probed) && probes.size() < MAX_PROBES) {

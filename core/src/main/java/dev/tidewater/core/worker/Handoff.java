@@ -21,12 +21,18 @@ final class Handoff {
     /// A planned time is never waited for longer than this, in case this worker's clock is behind.
     private static final long LONGEST_WAIT_MS = 30_000;
 
+    private static final long LONGEST_DELAY_MS = 3_000;
+
     private final int generation;
     private final BinSet bins;
     private final Outlet outlet;
-    private final long deadlineMs;
+    private final Host host;
+    private final long plannedMs;
+    private final long announceByMs;
     private final List<Holding> running;
     private final Map<Integer, Cut> cuts = new TreeMap<>();
+    /// Set when the handoff is announced.
+    private long deadlineMs = Long.MAX_VALUE;
     /// 0 until the handoff record has been met.
     private long agreedMs;
 
@@ -37,12 +43,23 @@ final class Handoff {
         this.bins = BinSet.of(holdings.stream().mapToInt(holding -> holding.number));
         this.outlet = outlet;
         this.running = new ArrayList<>(holdings);
-        long waitMs = Math.clamp(plannedMs - host.clock().wallMs(), 0, LONGEST_WAIT_MS);
-        this.deadlineMs = host.clock().nowMs() + waitMs + host.settings().handoffBoundMs();
+        this.host = host;
+        this.plannedMs = plannedMs;
+        this.announceByMs = host.clock().nowMs() + (plannedMs == Tenure.AT_ONCE ? LONGEST_DELAY_MS : 0);
     }
 
-    BinSet bins() {
-        return bins;
+    /// Returns the record for the lane, once. It waits out a burst of timers, which the bins' events would wait for.
+    Control.@Nullable Handoff announce(long nowMs) {
+        if (deadlineMs != Long.MAX_VALUE
+                || (nowMs < announceByMs
+                        && running.stream()
+                                .anyMatch(holding -> holding.copy != null && holding.copy.cursor.isDeferring()))) {
+            return null;
+        }
+        deadlineMs = nowMs
+                + Math.clamp(plannedMs - host.clock().wallMs(), 0, LONGEST_WAIT_MS)
+                + host.settings().handoffBoundMs();
+        return new Control.Handoff(bins, generation, plannedMs);
     }
 
     /// Takes the time from a handoff record, if it is this one's, for the bins on the cursor that met it.

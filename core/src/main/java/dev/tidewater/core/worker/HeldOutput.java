@@ -53,12 +53,12 @@ final class HeldOutput {
         budget.usedBytes -= chunk.bytes.length();
         output.write(chunk.bytes);
         budget.usedBytes += chunk.bytes.length();
-        chunk.lastOffset = output.offset;
+        chunk.lastOffset = Math.max(chunk.lastOffset, output.offset);
     }
 
     /// Notes output that went elsewhere.
     void pass(Output output) {
-        missingThrough = output.offset;
+        missingThrough = Math.max(missingThrough, output.offset);
     }
 
     /// Drops what a checkpoint at this lane offset shows to be acknowledged.

@@ -93,7 +93,7 @@ final class LaneWorker implements AutoCloseable {
         worked |= loader.doWork();
         worked |= advanceScans();
         worked |= cursors.advance();
-        handoffs.removeIf(handoff -> record(handoff.advance(nowMs)));
+        handoffs.removeIf(handoff -> advance(handoff, nowMs));
         record(checkpointer.advance(nowMs));
         if (nowMs - lastTickMs >= TICK_INTERVAL_MS && untilTickMs() <= 0) {
             lastTickMs = nowMs;
@@ -204,9 +204,16 @@ final class LaneWorker implements AutoCloseable {
         handoffs.add(handoff);
         if (stage.kind() == Stage.Kind.BRIDGE) {
             handoff.stopWhereTheyStand();
-        } else {
-            appendToLane(new Control.Handoff(handoff.bins(), succession.generation(), succession.plannedMs()));
         }
+    }
+
+    /// Returns whether the handoff is over.
+    private boolean advance(Handoff handoff, long nowMs) {
+        Control announcement = stage.kind() == Stage.Kind.BRIDGE ? null : handoff.announce(nowMs);
+        if (announcement != null) {
+            appendToLane(announcement);
+        }
+        return record(handoff.advance(nowMs));
     }
 
     private boolean advanceScans() {
@@ -240,7 +247,9 @@ final class LaneWorker implements AutoCloseable {
     long awaitedMs() {
         long awaitedMs = Long.MAX_VALUE;
         for (Cursor cursor : cursors.all()) {
-            if (!cursor.sending().isEmpty() && (cursor.isAtEnd() || stage.kind() == Stage.Kind.EXCHANGE)) {
+            if (!cursor.sending().isEmpty()
+                    && !cursor.isDeferring()
+                    && (cursor.isAtEnd() || stage.kind() == Stage.Kind.EXCHANGE)) {
                 awaitedMs = Math.min(awaitedMs, cursor.nextDueMs());
             }
         }

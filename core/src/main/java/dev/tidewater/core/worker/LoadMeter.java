@@ -60,9 +60,9 @@ final class LoadMeter {
         for (LaneWorker lane : lanes) {
             Cursor slowest = lane.stage.kind() == Stage.Kind.SOURCE ? slowest(lane) : null;
             if (slowest != null
-                    && slowest.frontierMs() > 0
+                    && slowest.timeMs() > 0
                     && !Objects.equals(sampledThrough.put(lane.id, slowest.position()), slowest.position())) {
-                samples.add(new Sample(slowest.frontierMs(), lane.outlet.barrier()));
+                samples.add(new Sample(slowest.timeMs(), lane.outlet.barrier()));
                 sampledMs = nowMs;
             }
         }
@@ -116,9 +116,9 @@ final class LoadMeter {
 
     private long lagMs(LaneWorker lane) {
         Cursor slowest = lane.stage.kind() == Stage.Kind.EXCHANGE ? null : slowest(lane);
-        return slowest == null || slowest.isAtEnd() || slowest.frontierMs() == 0
+        return slowest == null || slowest.isAtEnd() || slowest.timeMs() == 0
                 ? 0
-                : Math.max(0, host.clock().wallMs() - slowest.frontierMs());
+                : Math.max(0, host.clock().wallMs() - slowest.timeMs());
     }
 
     /// Shares the thread's time out among all bins, followed ones too, by their events and timers.
