@@ -72,7 +72,7 @@ public final class Cluster {
     }
 
     public CheckpointStore openStore() throws IOException {
-        return CheckpointStore.open(job().store(config));
+        return CheckpointStore.attach(job().store(config));
     }
 
     public Description description() {

@@ -19,17 +19,27 @@ public interface CheckpointStore extends AutoCloseable {
     /// Opens a directory, given as a path or a `file:` URL and created if need be, or
     /// `s3://bucket/prefix?endpoint=URL&region=NAME`, where both parameters are optional.
     static CheckpointStore open(String url) throws IOException {
+        CheckpointStore store = attach(url);
+        if (store instanceof DirectoryStore directory) {
+            directory.create();
+        }
+        return store;
+    }
+
+    /// The same for a store that is in use, which is never created. An empty mount point would otherwise become a
+    /// second store, and the checkpoints published from it would be lost to everyone else.
+    static CheckpointStore attach(String url) {
         if (url.startsWith("s3://")) {
             return S3Store.open(url);
         }
         if (url.startsWith("file:")) {
-            return DirectoryStore.open(Path.of(URI.create(url)));
+            return new DirectoryStore(Path.of(URI.create(url)));
         }
         if (url.isBlank() || url.contains("://")) {
             throw new IllegalArgumentException(
                     "'" + url + "' is not a checkpoint store: give a directory, a file: URL or s3://bucket/prefix");
         }
-        return DirectoryStore.open(Path.of(url));
+        return new DirectoryStore(Path.of(url));
     }
 
     /// Returns once the file is durable. It appears whole or not at all, and not at all if `content` throws.

@@ -24,19 +24,18 @@ final class DirectoryStore implements CheckpointStore {
     private final Path root;
     private final Set<String> durableFolders = ConcurrentHashMap.newKeySet();
 
-    private DirectoryStore(Path root) {
-        this.root = root;
+    DirectoryStore(Path directory) {
+        root = directory.toAbsolutePath();
     }
 
-    static DirectoryStore open(Path directory) throws IOException {
-        Path root = directory.toAbsolutePath();
+    /// Makes the directory a store, unless it is one.
+    void create() throws IOException {
         if (!Files.exists(root.resolve(MARKER))) {
             create(root);
             Files.write(root.resolve(MARKER), new byte[0]);
             sync(root.resolve(MARKER));
             sync(root);
         }
-        return new DirectoryStore(root);
     }
 
     @Override

@@ -60,6 +60,9 @@ public final class JobCreation {
         KafkaConfig kafka = job.bind(config.kafka());
         try (Topics topics = Topics.open(kafka)) {
             topics.check(layout, job.durability());
+            if (hasRun(topics, layout)) {
+                StoreClaim.demand(job.store(config), job.id());
+            }
         } catch (LogGapException e) {
             throw new UserError(
                     "The job cannot go on, because " + e.getMessage() + ". Run it anew under another name.", e);
@@ -75,7 +78,7 @@ public final class JobCreation {
         String store = config.store();
         Layout layout = new Layout(graph, spec(config, bridgedStarts(graph, topics)));
         String ledger = layout.clusterLedger().topic();
-        if (topics.exists(ledger) && topics.endOffsets(ledger).stream().anyMatch(end -> end > 0)) {
+        if (topics.exists(ledger) && hasRun(topics, layout)) {
             throw new UserError(
                     ("The topic %s is in use, but the record in %s.job is missing. Try again; if that topic was"
                                     + " deleted, delete the job's other topics too, or use another name.")
@@ -100,6 +103,10 @@ public final class JobCreation {
                 fencing,
                 topics.create(layout, durability),
                 store);
+    }
+
+    private static boolean hasRun(Topics topics, Layout layout) {
+        return topics.endOffsets(layout.clusterLedger().topic()).stream().anyMatch(end -> end > 0);
     }
 
     private static Map<String, List<Long>> bridgedStarts(Graph graph, Topics topics) {

@@ -33,6 +33,18 @@ final class StoreClaim {
         }
     }
 
+    /// For a job that has run, whose store must be the one that holds its checkpoints.
+    static void demand(String url, String job) {
+        String advice = "Check that it is mounted. If it is lost for good, see docs/guarantees.md.";
+        try (CheckpointStore store = CheckpointStore.attach(url)) {
+            if (!demandOnly(store, url, job).contains(job)) {
+                throw new UserError("The store %s lacks the file %s/%s. %s".formatted(url, FOLDER, job, advice));
+            }
+        } catch (IOException e) {
+            throw new UserError("Cannot read the store %s: %s. %s".formatted(url, e.getMessage(), advice), e);
+        }
+    }
+
     private static List<String> demandOnly(CheckpointStore store, String url, String job) throws IOException {
         List<String> claims = store.list(FOLDER);
         if (!List.of(job, PROBE).containsAll(claims)) {
