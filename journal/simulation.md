@@ -1,0 +1,104 @@
+# Testing the protocol by simulation
+
+**Problem.** A move or takeover can go wrong in a window of microseconds, and a fault on real processes takes seconds
+to inject and cannot be replayed. So the production `Worker` and `Coordinator` also run on one thread in a seeded
+world. [The manual](../docs/simulation.md) says what that world does and what is checked.
+
+## Choices (reasoning)
+
+- **The reference runs alongside**, fed by each append. A wrong output fails the run at the event that sends it, so
+  the end of the story is the bug.
+- **Threads sleep as long as they ask to.** Calling them on a fixed tick would be simpler, but would hide a lost wake-up.
+- **Faults follow the ledger.** Random moments rarely fall inside a handoff, so each valid record may also set one off,
+  aimed at a holder of the bin or at the leader.
+- **Both a model of state and the real backend.** The model has cold reads and a file for each bin and checkpoint, so
+  a file collected early shows at once. The real one checks that both sides read the interface alike.
+- **No unreplicated tail in the log.** To a client, an append that a failover undoes is one that never arrived.
+
+## Seeds run
+
+At `ccfb1c3`, seeds 0 to 99,999 all passed: 1,485,415 faults, 812,481 handoffs, 789,515 scans after a fence, 8,020,950
+checkpoints and 35,330,532 outputs checked, at 48 ms of CPU a seed. Final errors and the harsher hibernation
+described below came afterwards; the 378 seeds below 6,000 that have them passed.
+
+## Bugs found
+
+| Bug | How it showed | Fix |
+|---|---|---|
+| **A successor could bury the last good checkpoint.** It published before it had copied its files. If one was corrupt, the current and previous checkpoints both named it, and the bin was lost. | Seeds 7674 and 25081, of about 25,000. It takes a corrupt file, a takeover and a copy that is slower than a checkpoint. | A bin is captured only when all its files are local, and so checked. The price: after a takeover, a bin has no new checkpoint until its copy ends. |
+| A checkpoint that failed because one of its bins was damaged stopped the whole writer. | 4 of the first 200 seeds. | The attempt is dropped, and the bin is loaded again. |
+| Every move of a bridge counted as a handoff that fell back, since a bridge's lane takes no handoff record. | 4 of the first 200 seeds. | Its one bin's own time is the agreed time. |
+| The engine forwarded a misplaced record whose key does not decode, and the reference rejected it in place, so the two rejects had different lanes and times. | The golden vectors. | The engine rejects it in place too. |
+
+No seed gave a lost, doubled or reordered output.
+
+**A wrong guess.** The first bug was suspected from reading the code, and then dismissed when 12,000 seeds passed: the
+newest file is copied first, so the damage nearly always shows in time. It took runs with checkpoints back to back.
+
+**A limit found.** A corrupt file is also inherited when a living worker has a good copy and builds on it (seed 3131 of
+an early version). Keeping the previous checkpoint does not help, since incremental checkpoints share files. Only
+reading the store back, or writing the file again, would. The fault now spares files that another worker has copied,
+and the manual states the limit.
+
+**False alarms.** The model's collector took a manifest that was already deleted to name no files, which let a
+coordinator that woke with an old view delete live ones. The real collector deletes nothing then, and that refusal is
+needed for safety. An operator named two times for one bin in the wrong order, which no engine could keep.
+
+## Does it notice a missing rule?
+
+`sim/mutate` removed 39 rules, one at a time, with up to 2,000 seeds each (10,000 for the rule on checked files and
+the rule on bases). It caught 32. Seed numbers shift as the code changes.
+
+| Rule removed | First seed to fail | Caught by |
+|---|---|---|
+| Both of those | 100 | `TenuresTile` |
+| Only an assignment lets an owner stop | 0 | `TenuresTile` |
+| A handoff record counts only for its own generation and bins | 63 | `AgreedTimeHolds` |
+| A successor waits for every earlier tenure, even one that has sent nothing | 1778 | `OneSender` |
+| The successor of a fenced owner scans | 4 | `OutputHasNoGapOrRepeat` |
+| A scanned cut is never below an earlier cut | 6 | `TenuresTile` |
+| A scan reads to the fence, whatever end the leader reports | 64 | `OutputHasNoGapOrRepeat` |
+| A scan starts at the oldest of its bins' checkpoints | 77 | `OutputHasNoGapOrRepeat` |
+| A superseded successor starts, then releases | 15 | `Progress` |
+| An owner releases only when all that it sent is acknowledged | 15 | `OutputHasNoGapOrRepeat` |
+| A writer that meets a fence retires | 102 | `Progress` |
+| A writer confirms its rights on a new connection | 14 | `TenuresTile` |
+| A writer starts each generation at most once | 1840 | `OutputHasNoGapOrRepeat` |
+| A released cut is never below the inherited one | 5 | `TenuresTile` |
+| A follower that dropped unsent output goes back to a checkpoint | 8 | `OutputHasNoGapOrRepeat` |
+| A checkpoint is published only when its files are durable | 0 | `DiskIsOnlyACache` |
+| A checkpoint is published only when all output before it is acknowledged | 0 | `CheckpointsCoverTheirPast` |
+| That includes exchanges and forwards | 40 | `OutputEqualsReference` |
+| A bin is captured only when it has sent all that it has produced | 454 | `Progress` |
+| A publication counts only while its tenure lasts | 29 | `Progress` |
+| Pinned checkpoints are kept | 1 | `CheckpointsCoverTheirPast` |
+| The checkpoint before the current one is kept | 0 | `CheckpointsCoverTheirPast` |
+| A living writer's unpublished files are kept | 0 | `DiskIsOnlyACache` |
+| Lanes are trimmed only to the oldest kept checkpoint | 0 | `CheckpointsCoverTheirPast` |
+| A frontier is reported only when all before it is acknowledged | 0 | `OutputEqualsReference` |
+| Repeated forwards are dropped | 7 | `OutputEqualsReference` |
+| Repeated exchange records are dropped | 10 | `OutputEqualsReference` |
+| An evicted writer is fenced at the broker | 0 | `OneSender` |
+| A new leader finishes unfenced evictions | 3 | `Progress` |
+| A bin whose newest tenure has been fenced is assigned again | 73 | `Progress` |
+| A frontier waits until every bin is covered | 0 | `OutputEqualsReference` |
+| A bin is captured only once its files have been copied and checked | 7674 | `Progress` |
+
+Two of these survived at first, which showed holes in the simulator. A woken zombie always heard of its eviction before
+it wrote, so confirming a connection never mattered; now that news is held back for a second. And a writer met a fence
+only after an eviction that it would read anyway; now a sink may also refuse one unprompted.
+
+Seven were not caught. Why, by reasoning:
+
+| Rule removed | Why no seed fails |
+|---|---|
+| An assignment counts only with a higher generation | A leader decides only on a ledger that it has read up to its own term, so within the newest term generations rise anyway. |
+| An assignment counts only in the newest term | A deposed leader's assignment with a higher generation is an unwanted move, but a safe one. Removing both rules is caught. |
+| An evicted writer cannot be assigned | The leader reads an eviction before it records the fence, and the fence ends all of that writer's tenures. |
+| An evicted writer cannot release or scan | What it says is still true: it has stopped, and all that it sent is acknowledged. The fence ends the tenure either way. |
+| A bin is captured only between records | Applying a record can be resumed, and the checkpoint names that record's offset and the time before it. |
+| A publication counts only with the highest sequence and offset | A writer has one checkpoint under way, the log keeps its order, and it checks the offset itself. |
+| A publication counts only if its base is kept | **Not harmless, only out of reach.** A follower's pinned checkpoint must be corrupt, so that it loads one that nothing pins; that one must be collected; and then it must take over. A test of the ledger covers the rule. |
+
+Two more rules have no mutation. Only a started tenure releases or publishes, because a worker has nothing to release
+or capture before it starts. That no batch is skipped is the log client's rule, which `LogContract` tests.
