@@ -5,6 +5,7 @@ import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Operator;
 import dev.tidewater.node.Role;
+import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.local.Blueprint;
@@ -42,9 +43,11 @@ final class Demo {
     private static final int CELLS = 5;
 
     /// How much of everything there is.
-    record Size(int workers, int vehicles, int eventsPerSecond, Duration phase) {
+    ///
+    /// @param compilerTier on few cores, the optimising compilers of so many JVMs would take longer than the demo
+    record Size(int workers, int vehicles, int eventsPerSecond, int compilerTier, Duration phase) {
         static Size forCores(int cores, Duration phase) {
-            return cores < 8 ? new Size(2, 2_000, 1_000, phase) : new Size(3, 20_000, 20_000, phase);
+            return cores < 8 ? new Size(2, 2_000, 1_000, 1, phase) : new Size(3, 20_000, 20_000, 4, phase);
         }
     }
 
@@ -69,6 +72,7 @@ final class Demo {
                 .withPorts(ports)
                 .withWorkers(size.workers)
                 .withParam("window", "5s")
+                .with(Setting.JAVA_OPTIONS, "-XX:TieredStopAtLevel=" + size.compilerTier)
                 .with(Setting.DURABILITY, "replicated")
                 .with(
                         Setting.BROKER_CORES,
@@ -112,6 +116,10 @@ final class Demo {
                 size.eventsPerSecond,
                 added));
         local.start(added);
+        Waits.until(
+                PATIENCE,
+                Duration.ofSeconds(1),
+                () -> operator.status().workers().size() > size.workers);
         run.continueFor(size.phase);
 
         phase("steady", run, operator, () -> tell.accept("Steady: nothing moves, and " + added + " has no bins yet"));

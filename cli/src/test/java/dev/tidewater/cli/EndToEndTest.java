@@ -55,6 +55,7 @@ class EndToEndTest {
                     .with(Setting.WORKER_MEMORY, "300m")
                     .with(Setting.CHECKPOINT_INTERVAL, "1s")
                     .with(Setting.CLEANUP_INTERVAL, "1s")
+                    .with(Setting.JAVA_OPTIONS, "-XX:TieredStopAtLevel=1")
                     .with(Setting.BROKER_CORES, "2"));
             underLoad(cluster, 1, () -> {
                 addAndMove(local);
@@ -74,6 +75,7 @@ class EndToEndTest {
 
     private void addAndMove(LocalCluster local) {
         local.start("worker-2");
+        awaitStatus(status -> status.workers().size() == 3);
         PlanView saved =
                 read(tidewater("rebalance", "--save", "--json"), PlanView.class).getFirst();
         assertThat(binsOf(status(), "worker-2")).isZero();

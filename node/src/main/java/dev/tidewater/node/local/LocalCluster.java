@@ -84,7 +84,7 @@ public final class LocalCluster {
         boolean joined = Waits.until(JOIN_TIME, POLL, () -> processes.isReady(file, node) || !process.isAlive());
         process.demandAlive();
         progress.accept("%s is %s, as process %d."
-                .formatted(node, joined ? "running" : "waiting for other nodes", process.pid()));
+                .formatted(node, joined ? "running" : "still starting, or waiting for other nodes", process.pid()));
     }
 
     /// The same, without the wait.

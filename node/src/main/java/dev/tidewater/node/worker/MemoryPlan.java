@@ -9,7 +9,9 @@ import java.lang.management.ManagementFactory;
 /// How a worker's memory is divided between the heap, the state cache and the JVM itself.
 public record MemoryPlan(int threads, long totalBytes, long heapBytes, long cacheBytes) {
     private static final long MIB = 1 << 20;
-    private static final long JVM_BYTES = 100 * MIB;
+    /// Classes, compiled code, stacks and network buffers.
+    private static final long JVM_BYTES = 150 * MIB;
+
     private static final long LEAST_HEAP_PER_THREAD = 48 * MIB;
     private static final long MOST_HEAP_PER_THREAD = 512 * MIB;
 
