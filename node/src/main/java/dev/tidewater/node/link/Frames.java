@@ -61,6 +61,8 @@ abstract class Frames extends SimpleChannelInboundHandler<ByteBuf> {
                 .addLast(new Decoder(), new IdleStateHandler(SILENCE_MS, PING_MS, 0, TimeUnit.MILLISECONDS), this);
     }
 
+    void onFirstFrame(Channel channel) {}
+
     abstract void onFrame(Channel channel, byte[] json);
 
     /// Whether the other end is known. Until it is, it may send one small frame and no pings.
@@ -73,7 +75,10 @@ abstract class Frames extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     protected final void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-        answered = true;
+        if (!answered) {
+            answered = true;
+            onFirstFrame(context.channel());
+        }
         if (context.channel().isActive() && (frame.isReadable() || !isTrusted())) {
             onFrame(context.channel(), ByteBufUtil.getBytes(frame));
         }

@@ -112,9 +112,14 @@ public final class WriterLink implements Link, AutoCloseable {
             @Override
             public void channelActive(ChannelHandlerContext context) {
                 Frames.send(context.channel(), Frames.encode(hello));
-                open = context.channel();
+            }
+
+            /// Messages wait for the coordinator's answer, so that those it has taken in cannot crowd out the others.
+            @Override
+            void onFirstFrame(Channel channel) {
+                open = channel;
                 if (closed) {
-                    context.close();
+                    channel.close();
                 }
             }
 
@@ -137,7 +142,7 @@ public final class WriterLink implements Link, AutoCloseable {
                 open = null;
                 if (!wasAnswered() && !closed) {
                     LOG.warn(
-                            "The coordinator at {} did not accept the link. Compare the token, job and TLS settings with its own.",
+                            "The coordinator at {} did not take the link. If it is running, compare the token, job and TLS settings with its own.",
                             address);
                 }
                 retry(wasAnswered() ? RETRY_MS : REFUSED_RETRY_MS);

@@ -115,7 +115,10 @@ class LinkTest {
     void aCoordinatorThatReadsNothingBlocksNoWriterAndIsDialledAgain() throws IOException {
         try (ServerSocket deaf = new ServerSocket(0, 8, LOOPBACK)) {
             WriterLink link = link(Config.empty(), deaf.getLocalPort());
-            opened.add(deaf.accept());
+            Socket first = deaf.accept();
+            opened.add(first);
+            first.getOutputStream().write(Frames.encode(directions(1)));
+            eventually(() -> link.poll() != null);
             KeyState large = new KeyState(1, Map.of("value", "x".repeat(100_000)));
             for (int i = 0; i < 1_000; i++) {
                 link.sendToAll(large);
