@@ -30,7 +30,7 @@ described below came afterwards; the 378 seeds below 6,000 that have them passed
 | Every move of a bridge counted as a handoff that fell back, since a bridge's lane takes no handoff record. | 4 of the first 200 seeds. | Its one bin's own time is the agreed time. |
 | The engine forwarded a misplaced record whose key does not decode, and the reference rejected it in place, so the two rejects had different lanes and times. | The golden vectors. | The engine rejects it in place too. |
 
-No seed gave a lost, doubled or reordered output.
+No seed gave a wrong, doubled or reordered output.
 
 **A wrong guess.** The first bug was suspected from reading the code, and then dismissed when 12,000 seeds passed: the
 newest file is copied first, so the damage nearly always shows in time. It took runs with checkpoints back to back.
