@@ -37,9 +37,13 @@ final class Child implements AutoCloseable {
     }
 
     IllegalStateException failure() {
+        return new IllegalStateException(lastWords());
+    }
+
+    String lastWords() {
         var lines = Unchecked.get(() -> Files.readAllLines(log));
-        return new IllegalStateException("A process of the benchmark has ended. " + log.getFileName() + " ends with:\n"
-                + String.join("\n", lines.subList(Math.max(0, lines.size() - 15), lines.size())));
+        return "A process of the benchmark has ended. " + log.getFileName() + " ends with:\n"
+                + String.join("\n", lines.subList(Math.max(0, lines.size() - 15), lines.size()));
     }
 
     /// Sends SIGTERM, and waits until it has ended.

@@ -113,7 +113,9 @@ final class Peer implements Engine {
                             "rescale --parallelism " + (spec.workers - 1) * spec.threads + " --port " + rig.basePort()),
                     rig.dir().resolve("rescale.log"));
         } else {
-            instances.getLast().terminate();
+            try (Child leaving = instances.removeLast()) {
+                leaving.terminate();
+            }
         }
         return Map.of();
     }
@@ -133,6 +135,7 @@ final class Peer implements Engine {
 
     @Override
     public void close() {
+        instances.stream().filter(each -> !each.isAlive()).forEach(ended -> Rig.progress(ended.lastWords()));
         instances.forEach(Child::close);
     }
 }

@@ -101,7 +101,13 @@ final class Tidewater implements Engine {
             trailing.close();
         }
         disturber.heal();
+        List<ProcessHandle> running = ProcessHandle.current()
+                .children()
+                .filter(child -> pids().contains(child.pid()))
+                .toList();
         nodes.destroy();
+        // A dying process keeps its ports until it has given back its memory, and the next run needs them.
+        running.forEach(node -> node.onExit().join());
         spool.close();
     }
 }

@@ -20,7 +20,7 @@ import java.util.Map;
 final class TrailingCheck implements AutoCloseable {
     private static final Duration INTERVAL = Duration.ofSeconds(3);
     /// The load's consumers may still be reading these.
-    private static final Duration KEPT = Duration.ofSeconds(10);
+    private static final Duration KEPT = Duration.ofSeconds(30);
 
     private final Verifier verifier;
     private final Ledgers ledgers;

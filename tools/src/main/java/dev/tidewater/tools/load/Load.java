@@ -55,7 +55,7 @@ public final class Load {
         long before = kafka.totalEnd(answers);
         long events = prefill();
         if (!await(() -> kafka.totalEnd(answers) - before, events)) {
-            throw new IllegalStateException("the job has stopped scoring the prefill; see `tidewater status`");
+            throw new IllegalStateException("The job has stopped scoring the prefill. See `tidewater status`.");
         }
         return events;
     }

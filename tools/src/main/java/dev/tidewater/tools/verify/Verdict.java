@@ -41,7 +41,10 @@ public record Verdict(
                 .forEach(finding -> text.append(finding).append('\n'));
         return text
                 + (passed()
-                        ? "PASSED: every output equals the reference, and every bin had one owner at a time"
+                        ? "PASSED: "
+                                + (tenures == 0
+                                        ? "these outputs equal the reference"
+                                        : "every output equals the reference, and every bin had one owner at a time")
                         : "FAILED: " + findings.size() + " findings, the earliest first");
     }
 
