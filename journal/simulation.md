@@ -47,7 +47,7 @@ needed for safety. An operator named two times for one bin in the wrong order, w
 ## Does it notice a missing rule?
 
 `sim/mutate` removed 39 rules, one at a time, with up to 2,000 seeds each (10,000 for the rule on checked files and
-the rule on bases). It caught 32. Seed numbers shift as the code changes.
+the rule on bases). It caught 33. Seed numbers shift as the code changes.
 
 | Rule removed | First seed to fail | Caught by |
 |---|---|---|
@@ -70,6 +70,7 @@ the rule on bases). It caught 32. Seed numbers shift as the code changes.
 | A checkpoint is published only when all output before it is acknowledged | 0 | `CheckpointsCoverTheirPast` |
 | That includes exchanges and forwards | 40 | `OutputEqualsReference` |
 | A bin is captured only when it has sent all that it has produced | 454 | `Progress` |
+| A bin is captured only between records | 12 | `OutputHasNoGapOrRepeat` |
 | A publication counts only while its tenure lasts | 29 | `Progress` |
 | Pinned checkpoints are kept | 1 | `CheckpointsCoverTheirPast` |
 | The checkpoint before the current one is kept | 0 | `CheckpointsCoverTheirPast` |
@@ -86,9 +87,10 @@ the rule on bases). It caught 32. Seed numbers shift as the code changes.
 
 Two of these survived at first, which showed holes in the simulator. A woken zombie always heard of its eviction before
 it wrote, so confirming a connection never mattered; now that news is held back for a second. And a writer met a fence
-only after an eviction that it would read anyway; now a sink may also refuse one unprompted.
+only after an eviction that it would read anyway; now a sink may also refuse one unprompted. The rule on capturing
+between records survived 2,000 seeds at `75dca4e`, and has been caught since the cursor was reworked.
 
-Seven were not caught. Why, by reasoning:
+Six were not caught. Why, by reasoning:
 
 | Rule removed | Why no seed fails |
 |---|---|
@@ -96,7 +98,6 @@ Seven were not caught. Why, by reasoning:
 | An assignment counts only in the newest term | A deposed leader's assignment with a higher generation is an unwanted move, but a safe one. Removing both rules is caught. |
 | An evicted writer cannot be assigned | The leader reads an eviction before it records the fence, and the fence ends all of that writer's tenures. |
 | An evicted writer cannot release or scan | What it says is still true: it has stopped, and all that it sent is acknowledged. The fence ends the tenure either way. |
-| A bin is captured only between records | Applying a record can be resumed, and the checkpoint names that record's offset and the time before it. |
 | A publication counts only with the highest sequence and offset | A writer has one checkpoint under way, the log keeps its order, and it checks the offset itself. |
 | A publication counts only if its base is kept | **Not harmless, only out of reach.** A follower's pinned checkpoint must be corrupt, so that it loads one that nothing pins; that one must be collected; and then it must take over. A test of the ledger covers the rule. |
 
