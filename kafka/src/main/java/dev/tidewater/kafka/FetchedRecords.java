@@ -137,10 +137,13 @@ final class FetchedRecords {
     }
 
     private boolean enterNextRun() {
-        Run run = cursor.run().following();
+        Run passed = cursor.run();
+        Run run = passed.following();
         if (run == null) {
             return false;
         }
+        // Otherwise whatever still points to one passed run, even from dead memory, keeps every later fetch alive.
+        passed.next = null;
         if (run.fetchBytes > 0) {
             position = Math.max(position, run.baseOffset);
             heldBytes -= run.fetchBytes;

@@ -9,6 +9,7 @@ import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import java.io.ByteArrayOutputStream;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -238,6 +239,25 @@ class FetchedRecordsTest {
         assertThat(parsed.lastSequence()).isEqualTo(10 + written.size());
         assertThat(sealed.records()).map(SimpleRecord::new).isEqualTo(written);
         assertThat(Utils.toArray(batch.seal(5, 11, 100).buffer())).isEqualTo(firstTry);
+    }
+
+    @Example
+    void aFetchIsLetGoOnceItHasBeenPassed() {
+        FetchedRecords records = new FetchedRecords(0, BufferSupplier.NO_CACHING, null);
+        WeakReference<byte[]> fetch = addOneRecord(records);
+        records.advance();
+        assertThat(records.peek()).isNull();
+        System.gc();
+        assertThat(fetch.get()).isNull();
+        assertThat(records.position()).isEqualTo(1);
+    }
+
+    private static WeakReference<byte[]> addOneRecord(FetchedRecords records) {
+        ByteBuffer batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]))
+                .buffer();
+        records.add(batch, null);
+        assertThat(records.peek()).isNotNull();
+        return new WeakReference<>(batch.array());
     }
 
     @Example
