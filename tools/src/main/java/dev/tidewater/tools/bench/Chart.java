@@ -14,7 +14,7 @@ final class Chart {
     private static final int HEIGHT = 380;
     private static final int LEFT = 70;
     private static final int RIGHT = WIDTH - 130;
-    private static final int TOP = 44;
+    private static final int TOP = 60;
     private static final int BOTTOM = HEIGHT - 46;
     private static final Map<String, String> COLOURS =
             Map.of(Result.TIDEWATER, "#0072b2", "flink", "#d55e00", "streams", "#009e73");
@@ -48,6 +48,9 @@ final class Chart {
                 WIDTH, HEIGHT);
         chart.add("<rect width='100%%' height='100%%' fill='white'/>");
         chart.add("<text x='%d' y='24' font-size='15'>%s: p99 of scores in each second</text>", LEFT, title);
+        chart.add(
+                "<text x='%d' y='42' font-size='11' fill='#555'>As run: %s</text>",
+                LEFT, runs.getFirst().setUp());
         chart.drawAxes(runs.getFirst().phases().size() > 1 ? "seconds from its start" : "seconds");
         runs.forEach(chart::drawLine);
         chart.drawLegend(runs.stream().map(Result::engine).distinct().toList());
