@@ -2,9 +2,11 @@ package dev.tidewater.cli;
 
 import dev.tidewater.node.ClusterOptions;
 import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.Token;
 import dev.tidewater.node.http.ApiClient;
 import dev.tidewater.node.http.Dashboard;
+import java.net.URI;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -18,6 +20,11 @@ final class DashboardCommand extends Action {
     public void run() {
         Config config = cluster.open().config();
         Token token = Token.of(config);
-        say(Dashboard.link(new ApiClient(config, token).workingAddress(), token).toString());
+        URI working = new ApiClient(config, token).workingAddress();
+        // A local cluster's first address outlives any one coordinator.
+        URI address = config.find(Setting.SHARED_API_PORT).isPresent()
+                ? config.get(Setting.API).getFirst()
+                : working;
+        say(Dashboard.link(address, token).toString());
     }
 }

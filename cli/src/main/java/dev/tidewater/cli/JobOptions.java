@@ -1,6 +1,8 @@
 package dev.tidewater.cli;
 
+import dev.tidewater.node.config.ConfigFile;
 import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.job.JobCode;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -21,8 +23,15 @@ final class JobOptions {
     @Option(
             names = "--set",
             paramLabel = "NAME=VALUE",
-            description = "Any other setting of docs/operating.md. Repeatable.")
+            description = "Any other setting of docs/configuration.md. Repeatable.")
     final Map<String, String> others = new LinkedHashMap<>();
+
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            description = "Settings to start from, such as Kafka's login, which does not belong on a command line.")
+    @Nullable
+    Path file;
 
     @Option(names = "--job", paramLabel = "fleet|FILE.jar", description = "Default: fleet.")
     void job(String job) {
@@ -72,10 +81,20 @@ final class JobOptions {
 
     /// Only those that were given.
     Map<String, String> settings() {
-        Map<String, String> all = new LinkedHashMap<>(others);
+        Map<String, String> all = new LinkedHashMap<>(file == null ? Map.of() : read(file));
+        all.putAll(others);
         all.putAll(settings);
         params.forEach((name, value) -> all.put(Setting.PARAM_PREFIX + name, value));
         return all;
+    }
+
+    private static Map<String, String> read(Path path) {
+        ConfigFile given = ConfigFile.read(path);
+        if (!given.nodes().isEmpty()) {
+            throw new UserError("%s has a section [%s]. Leave sections out here, and edit D/tidewater.conf afterwards."
+                    .formatted(path, given.nodes().getFirst()));
+        }
+        return given.config(ConfigFile.ALL).portable();
     }
 
     static String absolute(String path) {

@@ -41,6 +41,7 @@ class CommandLineTest {
             up --dir D --job absent.jar         | Cannot load a job
             up --dir D --worker-memory lots     | a size such as 300m
             up --dir D --param window=soon      | positive duration
+            worker --config D --name a --set kafka.ssl.key.password=x | every user of the machine
             create --config D                   | Cannot read the configuration
             """)
     void aMistakeIsExplained(String command, String advice, @TempDir Path dir) {

@@ -3,11 +3,12 @@ package dev.tidewater.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.broker.Secured;
+import dev.tidewater.broker.SelfSigned;
 import dev.tidewater.core.log.Partition;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,57 +38,19 @@ import org.junit.jupiter.api.io.TempDir;
 /// One broker with TLS, SASL and ACLs, which forgets idle connections, logins and transactional ids within seconds.
 /// The user "job" has no permission on the cluster, and "plain" has none on transactional ids either.
 class SecuredBrokerTest {
-    private static final String PASSWORD = "test-only";
-    private static final String LOGIN = "org.apache.kafka.common.security.plain.PlainLoginModule required ";
-
     private static Brokers brokers;
     private final Rig rig = new Rig(brokers);
 
     @BeforeAll
     static void startBroker(@TempDir Path dir) throws Exception {
-        String store = dir.resolve("broker.p12").toString();
-        String keytool =
-                Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
-        Process generate = new ProcessBuilder(
-                        keytool,
-                        "-genkeypair",
-                        "-keyalg",
-                        "EC",
-                        "-dname",
-                        "CN=broker",
-                        "-ext",
-                        "SAN=ip:127.0.0.1",
-                        "-keystore",
-                        store,
-                        "-storepass",
-                        PASSWORD)
-                .start();
-        assertThat(generate.waitFor()).isZero();
-        Map<String, String> trust = Map.of(
-                "ssl.truststore.location", store, "ssl.truststore.password", PASSWORD, "ssl.truststore.type", "PKCS12");
-        Map<String, String> broker = new HashMap<>(trust);
-        broker.put("ssl.keystore.location", store);
-        broker.put("ssl.keystore.password", PASSWORD);
-        broker.put("ssl.keystore.type", "PKCS12");
-        broker.put("listener.security.protocol.map", "BROKER:SASL_SSL,CONTROLLER:PLAINTEXT");
-        broker.put("sasl.enabled.mechanisms", "PLAIN");
-        broker.put("sasl.mechanism.inter.broker.protocol", "PLAIN");
-        broker.put(
-                "listener.name.broker.plain.sasl.jaas.config",
-                LOGIN
-                        + "username=admin password=\"%1$s\" user_admin=\"%1$s\" user_job=\"%1$s\" user_plain=\"%1$s\";"
-                                .formatted(PASSWORD));
-        broker.put("authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer");
-        broker.put("super.users", "User:admin;User:ANONYMOUS");
+        Secured secured = new Secured(SelfSigned.create(dir, "127.0.0.1"), List.of("job", "plain"));
+        Map<String, String> broker = secured.broker();
         broker.put("connections.max.reauth.ms", "5000");
         broker.put("connections.max.idle.ms", "2000");
         broker.put("producer.id.expiration.check.interval.ms", "200");
         broker.put("transactional.id.expiration.ms", "8000");
         broker.put("transaction.remove.expired.transaction.cleanup.interval.ms", "500");
-        Map<String, String> client = new HashMap<>(trust);
-        client.put("security.protocol", "SASL_SSL");
-        client.put("sasl.mechanism", "PLAIN");
-        client.put("sasl.jaas.config", login("admin", PASSWORD));
+        Map<String, String> client = secured.client(Secured.ADMIN);
         client.put(KafkaConfig.TRANSACTIONAL_ID_RENEWAL_MS, "1000");
         brokers = new Brokers(1, broker, client);
 
@@ -122,7 +85,8 @@ class SecuredBrokerTest {
 
     @Test
     void aWrongPasswordOrAForbiddenTopicIsReported() {
-        assertThatThrownBy(() -> KafkaLog.open(brokers.config.withProperty("sasl.jaas.config", login("job", "wrong"))))
+        assertThatThrownBy(() ->
+                        KafkaLog.open(brokers.config.withProperty("sasl.jaas.config", Secured.login("job", "wrong"))))
                 .isInstanceOf(AuthenticationException.class);
         KafkaLog log = rig.open(as("job"));
         assertThat(rig.tryWrite(log, new Partition("forbidden", 0), "value")).isFalse();
@@ -220,11 +184,7 @@ class SecuredBrokerTest {
     }
 
     private static KafkaConfig as(String user) {
-        return brokers.config.withProperty("sasl.jaas.config", login(user, PASSWORD));
-    }
-
-    private static String login(String user, String password) {
-        return LOGIN + "username=\"%s\" password=\"%s\";".formatted(user, password);
+        return brokers.config.withProperty("sasl.jaas.config", Secured.login(user, Secured.PASSWORD));
     }
 
     private static <T> T join(KafkaFuture<T> future) {

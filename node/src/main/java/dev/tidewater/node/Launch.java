@@ -3,6 +3,7 @@ package dev.tidewater.node;
 import dev.tidewater.broker.LocalBroker;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.ConfigFile;
+import dev.tidewater.node.config.Secrets;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.config.Values;
@@ -24,6 +25,15 @@ import java.util.stream.IntStream;
 /// @param overrides settings that the operator typed, which do go on the command line
 public record Launch(Role role, String name, Path configFile, Map<String, String> overrides) {
     private static final long LEAST_ZGC_HEAP = 256 << 20;
+
+    public Launch {
+        for (String setting : overrides.keySet()) {
+            if (Secrets.isSecret(setting)) {
+                throw new UserError("Put %s in %s: every user of the machine can read a node's command line."
+                        .formatted(setting, configFile));
+            }
+        }
+    }
 
     static Launch parse(String[] args) {
         Map<String, String> overrides = new LinkedHashMap<>();

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /// The settings as one node or command sees them. They may hold passwords, so they are never printed as a whole.
 public final class Config {
@@ -69,6 +70,21 @@ public final class Config {
     /// Paths in a configuration start at its folder.
     public Path resolve(String path) {
         return file.resolveSibling(path).normalize();
+    }
+
+    /// Every setting, in a form that means the same in a file in any other folder.
+    public Map<String, String> portable() {
+        Map<String, String> all = under("");
+        Stream.of(
+                        Setting.STORE,
+                        Setting.STORE_ROUTE,
+                        Setting.TOKEN_FILE,
+                        Setting.TLS_CA,
+                        Setting.TLS_CERTIFICATE,
+                        Setting.TLS_KEY)
+                .forEach(path -> all.computeIfPresent(path.name(), (_, value) -> locate(value)));
+        all.computeIfPresent(Setting.JOB.name(), (_, job) -> job.endsWith(".jar") ? locate(job) : job);
+        return all;
     }
 
     public Config with(Map<String, String> overrides) {

@@ -1,6 +1,7 @@
 package dev.tidewater.node.config;
 
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,10 +29,10 @@ public final class ConfigFile {
         this.lines = List.copyOf(lines);
         Section section = open(ALL, -1);
         for (int at = 0; at < lines.size(); at++) {
-            String line = lines.get(at).strip();
+            String line = Quoting.trim(lines.get(at));
             try {
                 if (line.startsWith("[") && line.endsWith("]")) {
-                    section = open(Values.name(line.substring(1, line.length() - 1)), at);
+                    section = open(Values.name(Quoting.trim(line.substring(1, line.length() - 1))), at);
                 } else if (!line.isEmpty() && !line.startsWith("#")) {
                     add(section, line, at);
                 }
@@ -44,6 +45,8 @@ public final class ConfigFile {
     public static ConfigFile read(Path path) {
         try {
             return new ConfigFile(path, Files.readAllLines(path));
+        } catch (CharacterCodingException e) {
+            throw new UserError("The configuration " + path + " is not UTF-8 text. Save it again as UTF-8.", e);
         } catch (IOException e) {
             throw new UserError(
                     "Cannot read the configuration %s (%s)."
@@ -64,12 +67,12 @@ public final class ConfigFile {
 
     private static void add(Section section, String line, int at) {
         String[] sides = line.split("=", 2);
-        String name = sides[0].strip();
+        String name = Quoting.trim(sides[0]);
         // The line is not quoted, since it may be the second half of a password.
         if (sides.length < 2 || !name.matches("[\\w.-]+")) {
             throw new IllegalArgumentException("expected 'name = value' on one line, '[node-name]' or '# comment'");
         }
-        String value = sides[1].strip();
+        String value = Quoting.read(Quoting.trim(sides[1]));
         Setting.check(name, value);
         Entry earlier = section.entries.putIfAbsent(name, new Entry(at, value));
         if (earlier != null) {
@@ -117,13 +120,13 @@ public final class ConfigFile {
         List<String> edited = new ArrayList<>(lines);
         Entry entry = section.entries.get(name);
         if (entry != null) {
-            edited.set(entry.line, name + " = " + value);
+            edited.set(entry.line, name + " = " + Quoting.write(value));
         } else {
             int last = section.entries.values().stream()
                     .mapToInt(Entry::line)
                     .max()
                     .orElse(sections.size() == 1 ? lines.size() - 1 : section.heading);
-            edited.add(last + 1, name + " = " + value);
+            edited.add(last + 1, name + " = " + Quoting.write(value));
         }
         return new ConfigFile(path, edited);
     }

@@ -4,6 +4,7 @@ import static dev.tidewater.node.config.Values.between;
 import static dev.tidewater.node.config.Values.listOf;
 
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.kafka.ClientProperties;
 import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.Fencing;
 import java.net.InetSocketAddress;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// One name in the configuration, with its type and default. Every setting is declared here.
@@ -32,7 +34,7 @@ public final class Setting<T> {
 
     private static final Map<String, Setting<?>> ALL = new LinkedHashMap<>();
 
-    public static final Setting<String> JOB = text("job", null, "fleet, or the job's .jar file");
+    public static final Setting<String> JOB = of("job", Setting::job, null, "fleet, or the job's .jar file");
     public static final Setting<Integer> LANES = of("lanes", between(1, 4096), "4", "partitions of each input topic");
     public static final Setting<Integer> BINS =
             of("bins", between(1, BinSet.MAX_BINS), "1024", "bins of each first stage");
@@ -45,12 +47,12 @@ public final class Setting<T> {
     public static final Setting<Fencing> FENCING =
             of("fencing", Values.oneOf(Fencing.class), null, "marker or transaction");
     public static final Setting<String> STORE =
-            text("store", null, "a directory that all nodes share, or s3://BUCKET/PREFIX");
+            of("store", Secrets::plainStore, null, "a directory that all nodes share, or s3://BUCKET/PREFIX");
     public static final Setting<List<InetSocketAddress>> KAFKA =
             of("kafka", listOf(Values::address), null, "the brokers, as HOST:PORT,HOST:PORT");
 
     public static final Setting<String> STORE_ROUTE =
-            text("store-route", null, "this node's own way to the same store");
+            of("store-route", Secrets::plainStore, null, "this node's own way to the same store");
     public static final Setting<String> TOKEN_FILE =
             text("token-file", null, "the file that holds the cluster's token");
     public static final Setting<List<InetSocketAddress>> COORDINATORS = of(
@@ -66,7 +68,8 @@ public final class Setting<T> {
     public static final Setting<String> TLS_CA =
             text("tls-ca", null, "the certificates that vouch for the coordinators, in PEM");
     public static final Setting<String> DATA = text("data", null, "the node's own directory");
-    public static final Setting<String> JAVA_OPTIONS = text("java-options", null, "further JVM flags");
+    public static final Setting<String> JAVA_OPTIONS =
+            of("java-options", Secrets::plainFlags, null, "further JVM flags");
 
     public static final Setting<Integer> THREADS = of("threads", between(1, 256), null, "a worker's event loops");
     public static final Setting<Long> WORKER_MEMORY =
@@ -77,7 +80,7 @@ public final class Setting<T> {
             of("leave-timeout", Values::duration, "10m", "how long a worker hands bins over after SIGTERM");
 
     public static final Setting<String> LISTEN =
-            text("listen", "127.0.0.1", "the address that a coordinator listens on");
+            of("listen", Values::host, "127.0.0.1", "the address that a coordinator listens on");
     public static final Setting<Integer> API_PORT =
             of("api-port", Values::port, "7001", "the port of a coordinator's API");
     public static final Setting<Integer> LINK_PORT =
@@ -133,6 +136,10 @@ public final class Setting<T> {
         return of(name, text -> provided(text, !text.isEmpty(), meaning, text), usual, meaning);
     }
 
+    private static String job(String text) {
+        return provided(text, text.matches("[a-z0-9-]+|.+\\.jar"), "fleet, or the job's .jar file", text);
+    }
+
     private static long memory(String text) {
         return provided(Values.size(text), Values.size(text) >= LEAST_MEMORY, "at least 256m", text);
     }
@@ -168,15 +175,21 @@ public final class Setting<T> {
                     "'" + name + "' must be a plain name with a value of one line, not padded with spaces");
         }
         Setting<?> setting = ALL.get(name);
-        if (setting != null) {
-            try {
-                setting.parse(value);
-            } catch (IllegalArgumentException e) {
-                throw new IllegalArgumentException(name + ": " + e.getMessage(), e);
-            }
-        } else if (List.of(PARAM_PREFIX, KAFKA_PREFIX, BROKER_PREFIX).stream().noneMatch(name::startsWith)) {
+        if (setting == null
+                && Stream.of(PARAM_PREFIX, KAFKA_PREFIX, BROKER_PREFIX).noneMatch(name::startsWith)) {
             throw new IllegalArgumentException(
-                    "there is no setting '%s'; the nearest is '%s'".formatted(name, nearest(name)));
+                    ClientProperties.isKnown(name)
+                            ? "write Kafka's property '%s' as '%s%s'".formatted(name, KAFKA_PREFIX, name)
+                            : "there is no setting '%s'; the nearest is '%s'".formatted(name, nearest(name)));
+        }
+        try {
+            if (setting != null) {
+                setting.parse(value);
+            } else if (name.startsWith(KAFKA_PREFIX)) {
+                ClientProperties.check(name.substring(KAFKA_PREFIX.length()), value);
+            }
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(name + ": " + e.getMessage(), e);
         }
     }
 

@@ -42,8 +42,9 @@ public final class Token {
         Path file = config.resolve(config.get(Setting.TOKEN_FILE));
         try {
             return new Token(Files.readString(file).strip());
-        } catch (IOException e) {
-            throw new UserError("Cannot read the token in " + file + ". Copy the cluster's token file there.", e);
+        } catch (IOException _) {
+            throw new UserError("Cannot read the token in the file %s. Copy the cluster's token file there."
+                    .formatted(Secrets.hidden(file.toString())));
         }
     }
 

@@ -76,6 +76,14 @@ public final class Values {
         return between(1, 65_535).apply(text);
     }
 
+    public static String host(String text) {
+        return match(
+                        Pattern.compile("[\\w.-]+|\\[?\\p{XDigit}*:\\p{XDigit}*:[\\p{XDigit}:.]*]?"),
+                        text,
+                        "a host name or an IP address, with no port")
+                .group();
+    }
+
     /// Left unresolved, so that each connection looks the name up again.
     public static InetSocketAddress address(String text) {
         Matcher address = match(ADDRESS, text, "HOST:PORT");
@@ -113,7 +121,7 @@ public final class Values {
     }
 
     static IllegalArgumentException expected(String what, String text) {
-        return new IllegalArgumentException("expected " + what + ", not '" + text + "'");
+        return new IllegalArgumentException("expected " + what + ", not '" + Secrets.hidden(text) + "'");
     }
 
     private static Matcher match(Pattern pattern, String text, String what) {

@@ -34,6 +34,7 @@ final class CoordinatorLoop {
     private volatile @Nullable KafkaLog log;
     private volatile boolean leads;
     private volatile boolean knowsLeader;
+    private volatile long logStalledMs;
 
     /// Runs until the process ends, replacing a coordinator whose log has failed.
     void run(KafkaConfig kafka, Function<Log, Coordinator> withLog) {
@@ -61,6 +62,7 @@ final class CoordinatorLoop {
             worked |= coordinator.doWork();
             leads = coordinator.isLeader();
             knowsLeader = coordinator.leader() != null;
+            logStalledMs = opened.stalledMs();
             opened.poll(worked || call != null ? 0 : coordinator.idleNs());
         }
     }
@@ -82,6 +84,10 @@ final class CoordinatorLoop {
 
     boolean knowsLeader() {
         return knowsLeader;
+    }
+
+    long logStalledMs() {
+        return logStalledMs;
     }
 
     /// Never blocks. When the loop is behind, the oldest messages are the ones that are lost.

@@ -27,6 +27,9 @@ import java.util.function.Function;
 
 /// The HTTP API's endpoints. Arguments are parsed here, on the caller's thread, so that bad ones never reach the loop.
 final class Endpoints {
+    /// Longer than the loss of one broker stalls the log.
+    private static final long UNREADY_STALL_MS = 10_000;
+
     private final Cluster cluster;
     private final CoordinatorLoop loop;
 
@@ -60,9 +63,12 @@ final class Endpoints {
     }
 
     private Reply readiness() {
-        return loop.knowsLeader()
-                ? Reply.text("ok\n")
-                : Reply.failure(HTTP_UNAVAILABLE, "This coordinator has not yet read who leads.");
+        if (!loop.knowsLeader()) {
+            return Reply.failure(HTTP_UNAVAILABLE, "This coordinator has not yet read who leads.");
+        }
+        return loop.logStalledMs() > UNREADY_STALL_MS
+                ? Reply.failure(HTTP_UNAVAILABLE, "Kafka does not answer this coordinator.")
+                : Reply.text("ok\n");
     }
 
     private Reply metrics() {

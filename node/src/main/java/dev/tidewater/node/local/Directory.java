@@ -1,6 +1,7 @@
 package dev.tidewater.node.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tidewater.core.model.Json;
 import dev.tidewater.node.config.ConfigFile;
@@ -12,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -86,6 +88,10 @@ public final class Directory {
     /// Runs a change while no other command changes this cluster.
     void locked(Runnable change) {
         try {
+            Files.createDirectories(requireNonNullElse(root.getParent(), root));
+            // The brokers' files hold the job's secret and its events, and the store holds its state.
+            Files.createDirectories(
+                    root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             Files.createDirectories(root.resolve("logs"));
             try (FileChannel lock =
                     FileChannel.open(root.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {

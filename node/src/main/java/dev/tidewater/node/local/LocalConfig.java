@@ -56,7 +56,7 @@ final class LocalConfig {
 
         LocalConfig draft = new LocalConfig(new ConfigFile(
                 directory.configFile(),
-                List.of("# Read by each node as it starts. docs/operating.md lists the settings.")));
+                List.of("# Read by each node as it starts. docs/configuration.md lists the settings.")));
         draft.set(ALL, Setting.JOB, "fleet");
         draft.set(ALL, Setting.STORE, Directory.STORE);
         draft.set(ALL, Setting.TOKEN_FILE, Directory.TOKEN);

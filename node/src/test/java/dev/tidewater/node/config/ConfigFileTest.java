@@ -2,17 +2,22 @@ package dev.tidewater.node.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConfigFileTest {
     @TempDir
@@ -24,12 +29,17 @@ class ConfigFileTest {
 
     @Test
     void aSectionOverridesTheCommonSettingsForItsNodeAlone() {
-        ConfigFile file =
-                file("threads = 2", "kafka = a:1", "kafka.sasl.jaas.config = x user=\"u#1\";", "[big]", "threads=8");
+        ConfigFile file = file(
+                "threads = 2",
+                "kafka = a:1",
+                "kafka.sasl.jaas.config = x required user=\"u#1\";",
+                "[big]",
+                "threads=8");
 
         assertThat(file.config("big").get(Setting.THREADS)).isEqualTo(8);
         assertThat(file.config("other").get(Setting.THREADS)).isEqualTo(2);
-        assertThat(file.config("big").kafka().properties()).isEqualTo(Map.of("sasl.jaas.config", "x user=\"u#1\";"));
+        assertThat(file.config("big").kafka().properties())
+                .isEqualTo(Map.of("sasl.jaas.config", "x required user=\"u#1\";"));
         assertThat(file.config("big").get(Setting.LISTEN)).isEqualTo("127.0.0.1");
     }
 
@@ -41,15 +51,76 @@ class ConfigFileTest {
             lanes = 5           | already set on line 1
             durability = fast   | synced or replicated
             coordinators = host | HOST:PORT
+            job = Fleet         | fleet, or the job's .jar
+            store = /data # ssd | a line of its own
+            listen = host:7001  | with no port
+            sasl.mechanism = X  | as 'kafka.sasl.mechanism'
+            kafka.security.protocol = SASL-SSL | SASL_SSL
             [../up]             | a name of up to 63
             """)
     void anErrorNamesTheLineAndTheFix(String line, String fix) {
         assertThatThrownBy(() -> file("lanes = 4", "", line)).hasMessageContainingAll("t.conf, line 3", fix);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "store = s3://key:hunter2/x@bucket/prefix",
+                "store = s3://bucket/prefix?secretKey=hunter2",
+                "store-route = s3://bucket?endpoint=http://key:hunter2@host",
+                "api = https://me:hunter2@host:7001",
+                "java-options = -Xss1m -Daws.secretAccessKey=hunter2",
+                "kafka.sasl.jaas.config = Module required password=my hunter2;",
+                "kafka.ssl.key.password = my #hunter2",
+                "token = hunter2"
+            })
+    void aMisplacedSecretIsRefusedWithoutBeingRepeated(String line) {
+        Throwable error = catchThrowable(() -> file(line));
+
+        assertThat(error).hasMessageContaining("line 1");
+        assertThat(Stream.iterate(error, Objects::nonNull, Throwable::getCause))
+                .noneMatch(cause -> cause.toString().contains("hunter2"));
+    }
+
+    @Test
+    void aTokenGivenInPlaceOfItsFileIsNotRepeated() {
+        String token = Token.random().reveal();
+
+        assertThatThrownBy(() -> Token.of(file("token-file = " + token).config(ConfigFile.ALL)))
+                .hasMessageNotContaining(token)
+                .hasNoCause();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\uFEFFjob = fleet\r\n[a]\r\nlanes = 8\r\n",
+                "job\u00a0=\u00a0fleet\u00a0\n[ a ]\n\tlanes=8",
+                "job = \"fleet\"\n[a]\nlanes = '8'"
+            })
+    void aFileMeansTheSameHoweverItWasTypedOrSaved(String text) throws IOException {
+        ConfigFile file = ConfigFile.read(Files.writeString(dir.resolve("t.conf"), text));
+
+        assertThat(file.config("a").under("")).isEqualTo(Map.of("job", "fleet", "lanes", "8"));
+    }
+
+    @Test
+    void anotherEncodingIsNamedAsTheFault() throws IOException {
+        Path path = Files.writeString(dir.resolve("t.conf"), "job = fleet", StandardCharsets.UTF_16);
+
+        assertThatThrownBy(() -> ConfigFile.read(path)).hasMessageContaining("as UTF-8");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a #b", "#a", "\"a\"", "'a'", "a\u00a0", "a=b", ""})
+    void aWrittenValueIsReadBackAsItWas(String value) {
+        assertThat(file().with("a", "param.x", value).config("a").under("param."))
+                .isEqualTo(Map.of("x", value));
+    }
+
     @Test
     void aStrayLineIsNotQuoted() {
-        assertThatThrownBy(() -> file("kafka.sasl.jaas.config = Module \\", "user \"hunter2\" password=\"hunter2\";"))
+        assertThatThrownBy(() -> file("param.login = Module \\", "user \"hunter2\" password=\"hunter2\";"))
                 .hasMessageContaining("line 2")
                 .hasMessageNotContaining("hunter2");
     }

@@ -39,9 +39,9 @@ function drawPlan(plan) {
   Object.entries(COMMANDS).forEach(([command, states]) => $(command).hidden = !states.includes(plan.state));
   $('plan-progress').value = plan.stepsCompleted / Math.max(1, plan.steps.length);
   show($('plan-summary'), progress(plan));
-  show($('plan-steps'), table(['From → to', 'Bins', 'Status'], plan.steps.toSorted((a, b) => rank(a) - rank(b)), step => [
+  show($('plan-steps'), table(['From → to', 'Stage: bins', 'Status'], plan.steps.toSorted((a, b) => rank(a) - rank(b)), step => [
     `${step.from} → ${step.to}`,
-    html('span', {class: 'bins', title: `Stage ${step.stage}, bins ${step.bins}, ${size(step.bytes)}`}, step.bins),
+    html('span', {class: 'bins', title: `Bins ${step.bins}, ${size(step.bytes)}`}, `${step.stage}: ${step.bins}`),
     outcome(step),
   ]));
   show($('plan-loads'), loads(plan));

@@ -1,0 +1,52 @@
+package dev.tidewater.kafka;
+
+import java.util.Map;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.config.SaslConfigs;
+import org.apache.kafka.common.config.types.Password;
+import org.apache.kafka.common.security.JaasContext;
+
+/// Checks Kafka's client properties one at a time, so that an error can name its line.
+public final class ClientProperties {
+    private ClientProperties() {}
+
+    public static boolean isKnown(String name) {
+        return AdminClientConfig.configNames().contains(name);
+    }
+
+    /// Names that Kafka does not know pass, since plug-ins have their own. So do references to a config provider.
+    ///
+    /// @throws IllegalArgumentException with a message that holds no password
+    public static void check(String name, String value) {
+        ConfigDef.ConfigKey known = AdminClientConfig.configDef().configKeys().get(name);
+        if (known == null || value.contains("${")) {
+            return;
+        }
+        if (name.equals(SaslConfigs.SASL_JAAS_CONFIG)) {
+            checkLogin(value);
+            return;
+        }
+        try {
+            Object parsed = ConfigDef.parseType(name, value, known.type);
+            if (known.validator != null) {
+                known.validator.ensureValid(name, parsed);
+            }
+        } catch (ConfigException e) {
+            throw new IllegalArgumentException(e.getMessage(), e);
+        }
+    }
+
+    @SuppressWarnings(
+            "UnusedException") // Kafka's message quotes the word at which it stopped, which may be a password.
+    private static void checkLogin(String value) {
+        try {
+            JaasContext.loadClientContext(Map.of(SaslConfigs.SASL_JAAS_CONFIG, new Password(value)));
+        } catch (IllegalArgumentException | KafkaException _) {
+            throw new IllegalArgumentException(
+                    "expected one line such as: LOGIN_MODULE required username=\"NAME\" password=\"PASSWORD\";");
+        }
+    }
+}

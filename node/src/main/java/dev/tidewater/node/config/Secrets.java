@@ -1,0 +1,45 @@
+package dev.tidewater.node.config;
+
+import java.util.regex.Pattern;
+
+/// Recognises secrets in settings, to keep them out of messages and off command lines.
+public final class Secrets {
+    private static final String NAME = "(?i)[\\w.-]*(password|secret[\\w.]*|jaas\\.config|keystore\\.key|sessiontoken)";
+    private static final Pattern FLAG = Pattern.compile("-D" + NAME + "=");
+    private static final Pattern LOGIN = Pattern.compile("://.*@");
+    private static final Pattern S3_URL =
+            Pattern.compile("s3://[^@?]+(\\?(endpoint|region)=[^@&?]+(&(endpoint|region)=[^@&?]+)?)?");
+    private static final Pattern TOKEN = Pattern.compile("\\p{XDigit}{32,}$");
+
+    private Secrets() {}
+
+    /// Whether the setting of this name holds one.
+    public static boolean isSecret(String setting) {
+        return setting.matches(NAME);
+    }
+
+    /// Text that an operator typed, without what looks like the login of a URL, or a token given in place of its file.
+    static String hidden(String text) {
+        return TOKEN.matcher(LOGIN.matcher(text).replaceAll("://(hidden)@")).replaceAll("(hidden)");
+    }
+
+    /// A store's URL goes into the job's record and into messages, so it must hold nothing else.
+    static String plainStore(String text) {
+        if (text.isEmpty()
+                || (text.contains("://")
+                        && !text.startsWith("file:")
+                        && !S3_URL.matcher(text).matches())) {
+            throw new IllegalArgumentException("expected a directory, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME;"
+                    + " credentials go in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or in an AWS profile");
+        }
+        return text;
+    }
+
+    static String plainFlags(String text) {
+        if (text.isEmpty() || FLAG.matcher(text).find()) {
+            throw new IllegalArgumentException("expected JVM flags with no password, since every user of the machine"
+                    + " can read them; put such a flag in a file, and give it as @/PATH/FILE");
+        }
+        return text;
+    }
+}

@@ -1,0 +1,67 @@
+package dev.tidewater.node.coordinator;
+
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.node.Cluster;
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.http.Request;
+import dev.tidewater.node.http.Route;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+class EndpointsTest {
+    private static final Pattern ROW = Pattern.compile("(?m)^\\| `((?:GET|POST) /\\S+)` \\|([^|]*)\\|");
+    private static final Pattern ARGUMENT = Pattern.compile("`(\\w+)`");
+
+    /// Of a coordinator that has not yet reached Kafka.
+    private final List<Route> routes = new Endpoints(new Cluster(Config.empty()), new CoordinatorLoop()).routes();
+
+    @Test
+    void theManualListsExactlyTheRoutesAndTheirArguments() throws IOException {
+        Map<String, Set<String>> documented = ROW.matcher(Files.readString(Path.of("../docs/http-api.md")))
+                .results()
+                .collect(toMap(
+                        row -> row.group(1),
+                        row -> ARGUMENT.matcher(row.group(2))
+                                .results()
+                                .map(name -> name.group(1))
+                                .collect(toSet())));
+        Map<String, Set<String>> served =
+                routes.stream().collect(toMap(route -> route.method() + " " + route.path(), Route::arguments));
+        served.put("GET /api/leader", Set.of());
+
+        assertThat(documented).isEqualTo(served);
+    }
+
+    @Test
+    void onlyHealthAndReadinessAreOpen() {
+        assertThat(routes.stream()
+                        .filter(route -> route.access() == Route.Access.OPEN)
+                        .map(Route::path))
+                .containsExactly("/healthz", "/readyz");
+    }
+
+    @Test
+    void aCoordinatorWithoutKafkaIsHealthyButNotReady() {
+        assertThat(status("/healthz")).isEqualTo(200);
+        assertThat(status("/readyz")).isEqualTo(503);
+    }
+
+    private int status(String path) {
+        return routes.stream()
+                .filter(route -> route.path().equals(path))
+                .findFirst()
+                .orElseThrow()
+                .handler()
+                .apply(Request.get(path))
+                .status();
+    }
+}
