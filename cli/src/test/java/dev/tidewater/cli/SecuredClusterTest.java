@@ -52,7 +52,7 @@ class SecuredClusterTest {
     Path dir;
 
     /// All that commands and the API have shown.
-    private final StringBuffer shown = new StringBuffer();
+    private final StringBuilder shown = new StringBuilder();
 
     private LocalCluster local;
     private Cluster cluster;
