@@ -27,6 +27,7 @@ import picocli.CommandLine.Spec;
 /// `tidewater chaos`.
 @Command(
         name = "chaos",
+        subcommands = WatchCommand.class,
         description = "Starts a cluster of its own, injects faults under load and constant moves, and checks every"
                 + " promise against what its clients saw.")
 public final class ChaosCommand implements Callable<Integer> {

@@ -31,12 +31,7 @@ record Report(
 
     /// For people. The last line starts with `PASSED` or `FAILED`.
     String text() {
-        StringBuilder text = new StringBuilder(line("%-26s %6s   %s", "fault", "count", "longest wait for a score"));
-        text.append(line("%-26s %6s %11s %11s", "", "", "median", "worst"));
-        faults.stream()
-                .collect(groupingBy(Outage::fault, TreeMap::new, toList()))
-                .forEach((fault, outages) -> text.append(row(fault.toString(), outages)));
-        text.append(faults.isEmpty() ? "" : row("all", faults)).append('\n');
+        StringBuilder text = new StringBuilder(faults.isEmpty() ? "" : outages());
         text.append(line("%,14d inputs sent, %,d acknowledged, %,d in doubt", sent, acknowledged, doubtful));
         received.outputs().forEach((topic, count) -> text.append(line("%,14d received and equal in %s", count, topic)));
         text.append(line(
@@ -48,7 +43,16 @@ record Report(
             findings.stream().limit(SHOWN).forEach(finding -> text.append(line("         %s", finding)));
             text.append(findings.size() > SHOWN ? line("         and %d more", findings.size() - SHOWN) : "");
         }
-        return text + (passed() ? "PASSED" : "FAILED") + " after " + faults.size() + " faults";
+        return text + (passed() ? "PASSED" : "FAILED") + (faults.isEmpty() ? "" : " after " + faults.size() + " faults");
+    }
+
+    private String outages() {
+        StringBuilder text = new StringBuilder(line("%-26s %6s   %s", "fault", "count", "longest wait for a score"));
+        text.append(line("%-26s %6s %11s %11s", "", "", "median", "worst"));
+        faults.stream()
+                .collect(groupingBy(Outage::fault, TreeMap::new, toList()))
+                .forEach((fault, outages) -> text.append(row(fault.toString(), outages)));
+        return text + row("all", faults) + "\n";
     }
 
     private static String row(String name, List<Outage> outages) {

@@ -78,6 +78,11 @@ public final class LoadCommand implements Callable<Integer> {
             description = "Times the keys that these workers own at the start apart.")
     private List<String> watched = new ArrayList<>();
 
+    @Option(
+            names = "--floor",
+            description = "Times a bare relay instead of the job, through the topics JOB.floor.in and JOB.floor.out.")
+    private boolean floor;
+
     @Option(names = "--log", paramLabel = "FILE", description = "Keeps each second's histograms, for `load report`.")
     private @Nullable Path log;
 
@@ -94,25 +99,43 @@ public final class LoadCommand implements Callable<Integer> {
                     "Shard " + shard.index() + " has no lane. Use no more shards than lanes.");
         }
         try (StockKafka kafka = new StockKafka(cluster.kafka().clientProperties())) {
-            Load load = new Load(
-                    kafka,
-                    Output.Route.FLEET,
-                    options.traffic(vehicles, stateBytes),
-                    options.settings(cluster.kafka(), kafka, shard, rate));
-            if (prefill) {
-                System.err.printf("Prefilled %,d cells.%n", load.prefillAndWait());
-            }
-            if (duration.isZero()) {
-                return 0;
-            }
-            Cohorts cohorts = Cohorts.read(new Ledgers(cluster.layout(), new KafkaLogs(kafka)), shard, watched);
-            Path file = log == null ? Files.createTempFile("tidewater-load-", ".hlog") : log;
-            try {
-                return report(run(load, cohorts, file), file);
-            } finally {
-                if (log == null) {
-                    Files.delete(file);
-                }
+            return floor ? loadRelay(cluster, kafka) : loadJob(cluster, kafka);
+        }
+    }
+
+    private int loadJob(Cluster cluster, StockKafka kafka) throws IOException, InterruptedException {
+        Load load = load(cluster, kafka, Output.Route.FLEET);
+        if (prefill) {
+            System.err.printf("Prefilled %,d cells.%n", load.prefillAndWait());
+        }
+        return duration.isZero()
+                ? 0
+                : measure(load, Cohorts.read(new Ledgers(cluster.layout(), new KafkaLogs(kafka)), shard, watched));
+    }
+
+    private int loadRelay(Cluster cluster, StockKafka kafka) throws IOException, InterruptedException {
+        int lanes = cluster.layout().stage(0).lanes();
+        Output.Route route = Relay.route(cluster.kafka(), cluster.job().name() + ".floor", lanes, cluster.job().durability());
+        List<Integer> own = shard.lanes(lanes);
+        try (Relay relay = new Relay(cluster.kafka(), route, own, own.size())) {
+            int exitCode = measure(load(cluster, kafka, route), Cohorts.NONE);
+            relay.finish();
+            return exitCode;
+        }
+    }
+
+    private Load load(Cluster cluster, StockKafka kafka, Output.Route route) {
+        return new Load(
+                kafka, route, options.traffic(vehicles, stateBytes), options.settings(cluster.kafka(), kafka, shard, rate));
+    }
+
+    private int measure(Load load, Cohorts cohorts) throws IOException, InterruptedException {
+        Path file = log == null ? Files.createTempFile("tidewater-load-", ".hlog") : log;
+        try {
+            return report(run(load, cohorts, file), file);
+        } finally {
+            if (log == null) {
+                Files.delete(file);
             }
         }
     }

@@ -1,0 +1,120 @@
+package dev.tidewater.tools.chaos;
+
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.node.Cluster;
+import dev.tidewater.node.Operator;
+import dev.tidewater.node.Waits;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.tools.StockKafka;
+import dev.tidewater.tools.Unchecked;
+import dev.tidewater.tools.load.Shape;
+import dev.tidewater.tools.load.Traffic;
+import dev.tidewater.tools.verify.KafkaLogs;
+import dev.tidewater.tools.verify.Verdict;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/// A cluster's users, whoever causes its faults: they send, receive and move bins throughout, and at the end hold each
+/// promise against what they saw.
+final class Witness implements AutoCloseable {
+    private static final Duration POLL = Duration.ofMillis(100);
+    /// How long output may take to resume, and moves to end, once every fault is repaired.
+    private static final Duration RECOVERY = Duration.ofMinutes(2);
+
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    private final Consumer<String> progress;
+    private final Operator operator;
+    private final Checker checker;
+    private final Recording recording;
+    private final Clients clients;
+    private final Mover mover;
+
+    /// @param dir holds the recording
+    Witness(
+            Cluster cluster,
+            StockKafka kafka,
+            List<String> workers,
+            Path dir,
+            long seed,
+            int eventsPerSecond,
+            Consumer<String> progress) {
+        this.progress = progress;
+        Layout layout = cluster.layout();
+        Traffic traffic = new Traffic(seed, 4_000, 64, 4, Set.of(Shape.BAD_RECORDS, Shape.WRONG_PARTITION));
+        operator = cluster.operator();
+        checker = new Checker(layout, new KafkaLogs(kafka), dir, PATIENCE);
+        recording = Recording.in(Unchecked.get(() -> Files.createDirectories(dir.resolve("recording"))), layout);
+        clients = new Clients(kafka, layout, recording, traffic, eventsPerSecond);
+        mover = new Mover(operator, layout, workers, seed);
+    }
+
+    /// The longest wait for a score, among the events that were due in a span of time.
+    long longestWaitMs(long fromMs, long toMs) {
+        return clients.longestWaitMs(fromMs, toMs);
+    }
+
+    boolean awaitOutput() {
+        long nowMs = System.currentTimeMillis();
+        if (Waits.until(RECOVERY, POLL, () -> clients.haveOutputAfter(nowMs))) {
+            progress.accept("Every stage has new output after " + (System.currentTimeMillis() - nowMs) + " ms");
+            return true;
+        }
+        fail(Promise.RESUMES, "output did not resume within " + RECOVERY.toSeconds() + " s; status says " + status());
+        return false;
+    }
+
+    private String status() {
+        try {
+            return operator.status().toString();
+        } catch (UserError e) {
+            return String.valueOf(e.getMessage());
+        }
+    }
+
+    private void settle() throws InterruptedException {
+        try {
+            mover.finish();
+            Waits.until(RECOVERY, POLL, () -> {
+                var status = operator.status();
+                return status.running() && status.movesPending() == 0;
+            });
+            checker.checkMoves(operator.moves());
+            checker.checkOwners(operator.owners(true));
+        } catch (UserError e) {
+            fail(Promise.MOVES_END, "the coordinators cannot say: " + e.getMessage());
+        }
+    }
+
+    /// Ends the moves and the load. The faults must be over.
+    Report judge(List<Report.Outage> outages) throws InterruptedException {
+        settle();
+        clients.stopSending();
+        progress.accept("Checking");
+        Verdict received = checker.checkRecords(recording);
+        clients.stopReceiving();
+        return new Report(
+                outages,
+                clients.sent(),
+                Recording.count(recording.acknowledged()),
+                Recording.count(recording.doubtful()),
+                received,
+                checker.broken());
+    }
+
+    synchronized void fail(Promise promise, String why) {
+        progress.accept("BROKEN: " + why);
+        checker.fail(promise, why);
+    }
+
+    @Override
+    public void close() {
+        mover.close();
+        clients.close();
+        recording.close();
+    }
+}
