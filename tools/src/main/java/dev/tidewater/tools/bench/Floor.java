@@ -1,16 +1,7 @@
 package dev.tidewater.tools.bench;
 
-import dev.tidewater.core.log.Appender;
-import dev.tidewater.core.log.Log;
-import dev.tidewater.core.log.LogReader;
-import dev.tidewater.core.log.LogRecord;
-import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.model.Topic;
 import dev.tidewater.kafka.KafkaConfig;
-import dev.tidewater.kafka.KafkaLog;
-import dev.tidewater.kafka.Topics;
 import dev.tidewater.tools.Shard;
-import dev.tidewater.tools.Tasks;
 import dev.tidewater.tools.load.Cohorts;
 import dev.tidewater.tools.load.Latencies;
 import dev.tidewater.tools.load.Load;
@@ -23,7 +14,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /// The latency of the log alone: a relay that copies each lane to a sink with Tidewater's own client, under the
 /// case's load, with as many threads as the case has event loops.
@@ -50,7 +40,8 @@ final class Floor {
                 .orElseThrow();
     }
 
-    private static Latencies.Summary run(Rig rig, Case spec, KafkaConfig config, String name) throws IOException, InterruptedException {
+    private static Latencies.Summary run(Rig rig, Case spec, KafkaConfig config, String name)
+            throws IOException, InterruptedException {
         Output.Route route = Relay.route(config, name, spec.lanes, spec.durability);
         Path log = rig.dir().resolve(route.input() + ".hlog");
         int seconds = Math.ceilDiv(rig.seconds(), 3);

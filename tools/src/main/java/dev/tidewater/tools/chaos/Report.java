@@ -43,7 +43,9 @@ record Report(
             findings.stream().limit(SHOWN).forEach(finding -> text.append(line("         %s", finding)));
             text.append(findings.size() > SHOWN ? line("         and %d more", findings.size() - SHOWN) : "");
         }
-        return text + (passed() ? "PASSED" : "FAILED") + (faults.isEmpty() ? "" : " after " + faults.size() + " faults");
+        return text
+                + (passed() ? "PASSED" : "FAILED")
+                + (faults.isEmpty() ? "" : " after " + faults.size() + " faults");
     }
 
     private String outages() {

@@ -24,8 +24,9 @@ import picocli.CommandLine.Option;
 /// `tidewater chaos watch`.
 @Command(
         name = "watch",
-        description = "Loads a new fleet job and keeps its bins moving while you cause the faults, and then checks every"
-                + " promise. Run it on a machine that the faults spare.")
+        description =
+                "Loads a new fleet job and keeps its bins moving while you cause the faults, and then checks every"
+                        + " promise. Run it on a machine that the faults spare.")
 final class WatchCommand implements Callable<Integer> {
     private static final long NOTABLE_WAIT_MS = 1_000;
 

@@ -115,7 +115,11 @@ public final class LoadCommand implements Callable<Integer> {
 
     private int loadRelay(Cluster cluster, StockKafka kafka) throws IOException, InterruptedException {
         int lanes = cluster.layout().stage(0).lanes();
-        Output.Route route = Relay.route(cluster.kafka(), cluster.job().name() + ".floor", lanes, cluster.job().durability());
+        Output.Route route = Relay.route(
+                cluster.kafka(),
+                cluster.job().name() + ".floor",
+                lanes,
+                cluster.job().durability());
         List<Integer> own = shard.lanes(lanes);
         try (Relay relay = new Relay(cluster.kafka(), route, own, own.size())) {
             int exitCode = measure(load(cluster, kafka, route), Cohorts.NONE);
@@ -126,7 +130,10 @@ public final class LoadCommand implements Callable<Integer> {
 
     private Load load(Cluster cluster, StockKafka kafka, Output.Route route) {
         return new Load(
-                kafka, route, options.traffic(vehicles, stateBytes), options.settings(cluster.kafka(), kafka, shard, rate));
+                kafka,
+                route,
+                options.traffic(vehicles, stateBytes),
+                options.settings(cluster.kafka(), kafka, shard, rate));
     }
 
     private int measure(Load load, Cohorts cohorts) throws IOException, InterruptedException {

@@ -57,7 +57,8 @@ public final class Relay implements AutoCloseable {
             List<Pipe> pipes = offsets.entrySet().stream()
                     .map(start -> new Pipe(
                             log.read(start.getKey(), start.getValue(), Log.Isolation.COMMITTED),
-                            log.appender(new Partition(route.answers().topic(), start.getKey().index()))))
+                            log.appender(new Partition(
+                                    route.answers().topic(), start.getKey().index()))))
                     .toList();
             while (!stopped) {
                 log.poll(POLL_NS);
