@@ -6,7 +6,7 @@ import dev.tidewater.core.plan.PaceLimits;
 ///
 /// @param expectedWorkers how many workers a job that is not running waits for before it places bins; it also waits
 ///     for as many as owned bins when it stopped
-/// @param placementWaitMs the longest that it waits for them, from when the first is heard
+/// @param placementWaitMs the longest that it waits for the next of them
 /// @param standbys how many followers each bin has on other workers
 /// @param silenceMs for how long a writer may be unheard before it is evicted
 /// @param leaderTimeoutMs for how long the leader's pulse may be missing before another coordinator claims a term

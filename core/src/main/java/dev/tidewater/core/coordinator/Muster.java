@@ -17,6 +17,11 @@ final class Muster {
     private final Clock clock;
     private @Nullable String waitingFor = "the ledgers to be read";
     private long coldStartMs = Member.NEVER;
+    /// The most workers that have been present during this wait, and when that last grew. Hundreds of machines take
+    /// longer to start than any one of them is worth waiting for.
+    private long mostPresent = -1;
+
+    private long grownMs;
 
     Muster(CoordinatorSettings settings, Roster roster, Clock clock) {
         this.settings = settings;
@@ -41,6 +46,7 @@ final class Muster {
     void update() {
         if (roster.isDeaf()) {
             waitingFor = "workers: none is heard";
+            mostPresent = -1;
         } else if (waitingFor != null) {
             waitingFor = lacking();
         }
@@ -56,8 +62,12 @@ final class Muster {
         long nowMs = clock.nowMs();
         long expected = Math.max(settings.expectedWorkers(), workers(owners));
         long present = workers(roster.responsive());
+        if (present > mostPresent) {
+            mostPresent = present;
+            grownMs = Math.max(roster.lastArrivalMs(), roster.hearingSinceMs());
+        }
         if ((present < expected || nowMs - roster.lastArrivalMs() < SETTLE_MS)
-                && nowMs - roster.hearingSinceMs() < settings.placementWaitMs()) {
+                && nowMs - grownMs < settings.placementWaitMs()) {
             return "workers to start: %d of %d are here".formatted(present, Math.max(present, expected));
         }
         coldStartMs = nowMs;

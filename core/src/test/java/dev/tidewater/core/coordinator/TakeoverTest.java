@@ -32,6 +32,20 @@ class TakeoverTest {
     }
 
     @Test
+    void firstPlacementWaitsWhileWorkersKeepComingAndNoLonger() {
+        Rig rig = new Rig(Fixtures.layout(4, 240, 1), CoordinatorSettings.DEFAULT.withExpectedWorkers(5));
+        rig.startCoordinator("c0");
+        for (int worker = 0; worker < 4; worker++) {
+            rig.startWriter("w" + worker);
+            rig.run(10_000);
+        }
+        assertThat(rig.leader().status().running()).isFalse();
+
+        rig.run(6_000);
+        assertThat(rig.bins()).containsExactly(62, 62, 62, 62);
+    }
+
+    @Test
     void silentWritersBinsAreSpreadAndRunningWithinTwoSeconds() {
         Rig rig = Rig.running(4, 0);
         rig.writer("w1").running = false;
