@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.apache.kafka.common.utils.Utils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -75,7 +76,8 @@ final class WatchCommand implements Callable<Integer> {
             throw new UserError("This needs a fleet job that has workers, and has had no input yet.");
         }
         long startMs = System.currentTimeMillis();
-        try (Witness witness = new Witness(cluster, kafka, workers, dir, seed, rate, System.out::println)) {
+        Consumer<String> progress = System.out::println;
+        try (Witness witness = new Witness(cluster, kafka, workers, dir, seed, rate, progress)) {
             System.out.println("Seed " + seed + ". Cause the faults now.");
             Waits.sleep(duration);
             witness.awaitOutput();
