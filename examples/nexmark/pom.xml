@@ -27,6 +27,17 @@
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-java</artifactId>
     </dependency>
+    <!-- For the stopwatch. The job itself uses none of these. -->
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+      <version>${kafka.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+      <version>${hdrhistogram.version}</version>
+    </dependency>
   </dependencies>
 
   <build>
@@ -47,7 +58,7 @@
           </execution>
         </executions>
       </plugin>
-      <!-- The generator runs outside Tidewater, so its jar carries Protobuf. -->
+      <!-- The generator runs outside Tidewater, so its jar carries its libraries. -->
       <plugin>
         <artifactId>maven-shade-plugin</artifactId>
         <version>3.6.2</version>
@@ -58,6 +69,7 @@
             </goals>
             <configuration>
               <outputFile>${project.build.directory}/nexmark-generator.jar</outputFile>
+              <createDependencyReducedPom>false</createDependencyReducedPom>
               <filters>
                 <filter>
                   <artifact>*:*</artifact>

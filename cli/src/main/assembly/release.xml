@@ -20,7 +20,33 @@
       <outputDirectory>lib/kafka</outputDirectory>
     </fileSet>
   </fileSets>
+  <!-- A Maven repository with what a job is built and tested against. -->
+  <files>
+    <file>
+      <source>../pom.xml</source>
+      <outputDirectory>maven/dev/tidewater/tidewater-parent/${project.version}</outputDirectory>
+      <destName>tidewater-parent-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../api/pom.xml</source>
+      <outputDirectory>maven/dev/tidewater/tidewater-api/${project.version}</outputDirectory>
+      <destName>tidewater-api-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../testkit/pom.xml</source>
+      <outputDirectory>maven/dev/tidewater/tidewater-testkit/${project.version}</outputDirectory>
+      <destName>tidewater-testkit-${project.version}.pom</destName>
+    </file>
+  </files>
   <dependencySets>
+    <dependencySet>
+      <outputDirectory>maven/dev/tidewater</outputDirectory>
+      <outputFileNameMapping>${artifact.artifactId}/${artifact.version}/${artifact.artifactId}-${artifact.version}.jar</outputFileNameMapping>
+      <includes>
+        <include>dev.tidewater:tidewater-api</include>
+        <include>dev.tidewater:tidewater-testkit</include>
+      </includes>
+    </dependencySet>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
     </dependencySet>

@@ -35,6 +35,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             MoveCommand.class,
             PlanCommand.class,
             AutopilotCommand.class,
+            UpgradeCommand.class,
+            VersionsCommand.class,
             OwnersCommand.class,
             MovesCommand.class,
             KeyCommand.class,

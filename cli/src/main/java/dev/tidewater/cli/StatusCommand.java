@@ -26,6 +26,9 @@ final class StatusCommand extends ClusterAction {
         lines.add(workers(status).toString());
         lines.add("Moves: %d pending, %d completed, of which %d missed their agreed time."
                 .formatted(status.movesPending(), status.handoffs(), status.handoffsFellBack()));
+        if (!status.upgrades().versions().isEmpty()) {
+            lines.add(UpgradeCommand.inWords(status.upgrades()));
+        }
         status.problems().forEach(problem -> lines.add("Problem: " + Table.plain(problem)));
         return lines.toString();
     }

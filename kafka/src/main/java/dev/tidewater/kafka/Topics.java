@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
@@ -138,6 +139,11 @@ public final class Topics implements AutoCloseable {
             throw new LogGapException("topic " + topic + " " + change);
         }
         return seen;
+    }
+
+    /// The topics that this client may see.
+    public Set<String> names() {
+        return join(admin.listTopics().names());
     }
 
     /// May miss a topic that was created a moment ago.

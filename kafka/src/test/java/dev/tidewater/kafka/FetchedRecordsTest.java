@@ -252,6 +252,7 @@ class FetchedRecordsTest {
         assertThat(records.position()).isEqualTo(1);
     }
 
+    @SuppressWarnings("ByteBufferBackingArray") // Only its identity is used.
     private static WeakReference<byte[]> addOneRecord(FetchedRecords records) {
         ByteBuffer batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]))
                 .buffer();

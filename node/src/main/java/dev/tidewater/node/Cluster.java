@@ -11,6 +11,7 @@ import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.http.ApiClient;
 import dev.tidewater.node.job.JobCode;
 import dev.tidewater.node.job.JobRecord;
+import dev.tidewater.node.job.VersionStore;
 import dev.tidewater.node.local.Directory;
 import dev.tidewater.state.CheckpointStore;
 import java.io.IOException;
@@ -32,7 +33,7 @@ public final class Cluster {
         }
     }
 
-    private record Found(JobRecord job, Layout layout, KafkaConfig kafka) {}
+    private record Found(JobRecord job, JobCode code, Layout layout, KafkaConfig kafka) {}
 
     private final Config config;
     private @Nullable Operator operator;
@@ -75,6 +76,22 @@ public final class Cluster {
         return CheckpointStore.attach(job().store(config));
     }
 
+    /// The job's later versions, for a command.
+    public VersionStore versions() {
+        return versions(Path.of(System.getProperty("java.io.tmpdir")));
+    }
+
+    /// The same for a node, which keeps copies of jars in its own directory.
+    public VersionStore versionsIn(Path data) {
+        Path scratch = data.resolve("versions");
+        Directory.delete(scratch);
+        return versions(scratch);
+    }
+
+    private VersionStore versions(Path scratch) {
+        return new VersionStore(job(), find().code, layout().graph(), job().store(config), scratch);
+    }
+
     public Description description() {
         return new Description(job().name(), job().fingerprint(), kafka().bootstrap(), job().params());
     }
@@ -86,7 +103,7 @@ public final class Cluster {
             try (Topics topics = Topics.open(complete.kafka())) {
                 String name = code.job().name();
                 JobRecord job = JobRecord.read(topics, name).orElseThrow(() -> new NoSuchJob(name, complete.kafka()));
-                found = new Found(job, job.layout(code, complete), job.bind(complete.kafka()));
+                found = new Found(job, code, job.layout(code, complete), job.bind(complete.kafka()));
             }
         }
         return found;

@@ -54,7 +54,7 @@ public final class NodeMain {
     private static BooleanSupplier start(Launch launch, Cluster cluster, Path data) throws IOException {
         if (launch.role() == Role.COORDINATOR) {
             onSignal(() -> LOG.info("Stopping"));
-            return new CoordinatorNode(launch.name(), cluster)::isReady;
+            return new CoordinatorNode(launch.name(), cluster, data)::isReady;
         }
         WorkerNode worker = new WorkerNode(launch.name(), cluster, data);
         onSignal(worker::leave);

@@ -10,9 +10,11 @@ import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.node.http.ApiClient;
 import dev.tidewater.node.http.Request;
+import dev.tidewater.node.job.VersionStore;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -82,6 +84,16 @@ public final class Operator {
 
     public StatusView autopilot(boolean on) {
         return client.call(post("/api/autopilot").with("on", on), StatusView.class);
+    }
+
+    public List<VersionStore.Listed> versions() {
+        return List.of(client.call(get("/api/versions"), VersionStore.Listed[].class));
+    }
+
+    /// Has a stored version take over at a logical time, or shortly if that is 0.
+    public JobVersion upgrade(int number, String id, long atMs) {
+        return client.call(
+                post("/api/upgrade").with("number", number).with("id", id).with("atMs", atMs), JobVersion.class);
     }
 
     public List<PlanView> plans() {

@@ -113,6 +113,9 @@ public final class Simulation {
         nemesis.start(scenario.durationNs());
         if (scenario.operated()) {
             operator.start(scenario.durationNs());
+            if (!calm && scenario.seed() % 3 == 0 && scenario.workload() instanceof Traffic) {
+                operator.startUpgrading(scenario.durationNs());
+            }
         }
         scheduler.runFor(scenario.durationNs());
 

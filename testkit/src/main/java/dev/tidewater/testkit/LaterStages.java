@@ -1,7 +1,10 @@
 package dev.tidewater.testkit;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -12,6 +15,8 @@ import java.util.function.Consumer;
 /// The reference run of every stage that starts at an exchange. It holds records until their time is complete.
 public final class LaterStages {
     private final Map<Integer, Stage> stages = new TreeMap<>();
+
+    private final Map<Lane, Integer> versions = new HashMap<>();
 
     private static final class Stage {
         final StageRun run;
@@ -29,6 +34,17 @@ public final class LaterStages {
             if (topology.roots().get(index) instanceof Node.Exchange) {
                 stages.put(index, new Stage(new StageRun(topology, new Lane(index, 0), onOutput, this::accept)));
             }
+        }
+    }
+
+    /// Has a later version handle the keys of one of an exchange's `lanes` lanes from `fromMs` on, a time that has not
+    /// been applied yet. One that is not newer than all before it in that lane has no effect.
+    public void upgrade(Lane lane, int lanes, Partitioner partitioner, int number, long fromMs, Graph graph) {
+        if (number > versions.getOrDefault(lane, 0)) {
+            versions.put(lane, number);
+            requireNonNull(stages.get(lane.stage()))
+                    .run
+                    .upgrade(key -> partitioner.laneOf(key, lanes) == lane.index(), fromMs, graph);
         }
     }
 

@@ -34,10 +34,7 @@ public final class Reference {
 
     /// Applies a lane's next record. How lanes are interleaved changes only how much waits in memory.
     public void accept(Lane lane, Input input) {
-        SourceLane source = sources.get(lane);
-        if (source == null) {
-            throw new IllegalArgumentException(lane + " is not a source lane");
-        }
+        SourceLane source = source(lane);
         source.accept(input);
         if (times.advance(lane, source.timeMs())) {
             laterStages.advance(times);
@@ -56,6 +53,20 @@ public final class Reference {
                 unfinished.add(next);
             }
         }
+    }
+
+    /// The part that runs a source lane, to be told of upgrades.
+    public SourceLane source(Lane lane) {
+        SourceLane source = sources.get(lane);
+        if (source == null) {
+            throw new IllegalArgumentException(lane + " is not a source lane");
+        }
+        return source;
+    }
+
+    /// The part that runs the other stages, likewise.
+    public LaterStages laterStages() {
+        return laterStages;
     }
 
     /// Each lane's time so far.

@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 public final class SourceLane {
     private static final int PAGE_BITS = 14;
 
-    private final Node.Source source;
     private final Lane lane;
     private final int lanes;
     private final Partitioner partitioner;
@@ -23,6 +22,7 @@ public final class SourceLane {
 
     private long timeMs = Long.MIN_VALUE;
     private long lastOffset = -1;
+    private int version;
 
     /// Starts before the first record of `lane`.
     ///
@@ -36,10 +36,9 @@ public final class SourceLane {
             Consumer<Output> onOutput,
             Consumer<ExchangeRecord> onExchange) {
         Topology topology = new Topology(graph);
-        if (!(topology.roots().get(lane.stage()) instanceof Node.Source root) || lane.index() >= lanes) {
+        if (!(topology.roots().get(lane.stage()) instanceof Node.Source) || lane.index() >= lanes) {
             throw new IllegalArgumentException(lane + " is not a source lane");
         }
-        this.source = root;
         this.lane = lane;
         this.lanes = lanes;
         this.partitioner = partitioner;
@@ -59,6 +58,15 @@ public final class SourceLane {
         }
     }
 
+    /// Takes in the announcement of a later version, which was the last record accepted. It begins at `atMs`, or just
+    /// after the lane's time if that is later. One that is not newer than all before it has no effect.
+    public void upgrade(int number, long atMs, Graph graph) {
+        if (number > version) {
+            version = number;
+            run.upgrade(_ -> true, Math.max(atMs, timeMs + 1), graph);
+        }
+    }
+
     private boolean isEvent(Input input) {
         byte[] key = input.key();
         if (key == null) {
@@ -68,17 +76,13 @@ public final class SourceLane {
             return !isReadable(key);
         }
         Input.Origin origin = input.origin();
-        if (origin == null) {
-            return true;
-        }
-        boolean rejectedAtOrigin = origin.lane().stage() == lane.stage() && !isReadable(key);
-        return !rejectedAtOrigin && isFirstCopy(origin);
+        return origin == null || isFirstCopy(origin);
     }
 
     /// A key that does not decode is rejected where it is found, so that its reject does not wait for a copy.
     private boolean isReadable(byte[] key) {
         try {
-            Codecs.decode(source.keyCodec(), key);
+            Codecs.decode(((Node.Source) run.root(key, timeMs)).keyCodec(), key);
             return true;
         } catch (Exception _) {
             return false;

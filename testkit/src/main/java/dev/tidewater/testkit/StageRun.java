@@ -2,16 +2,23 @@ package dev.tidewater.testkit;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Applies one lane's events and timers, each either wholly or as a reject.
 final class StageRun {
+    private record Upgrade(Predicate<byte[]> keys, long fromMs, Topology topology) {}
+
     private final Lane lane;
     private final Consumer<Output> onOutput;
     private final Consumer<ExchangeRecord> onExchange;
     private final Store store = new Store();
+    private final List<Upgrade> upgrades = new ArrayList<>();
     private Topology topology;
 
     StageRun(Topology topology, Lane lane, Consumer<Output> onOutput, Consumer<ExchangeRecord> onExchange) {
@@ -30,6 +37,25 @@ final class StageRun {
         topology = instance;
     }
 
+    /// Has a later version of the job handle some keys from a time on, whatever earlier calls have said.
+    void upgrade(Predicate<byte[]> keys, long fromMs, Graph graph) {
+        upgrades.addFirst(new Upgrade(keys, fromMs, new Topology(graph)));
+    }
+
+    private Topology versionFor(byte[] key, long timeMs) {
+        for (Upgrade upgrade : upgrades) {
+            if (upgrade.fromMs() <= timeMs && upgrade.keys().test(key)) {
+                return upgrade.topology();
+            }
+        }
+        return topology;
+    }
+
+    /// The source or exchange of this stage, in the version that handles a key at a time.
+    Node root(byte[] key, long timeMs) {
+        return versionFor(key, timeMs).roots().get(lane.stage());
+    }
+
     /// Fires every timer up to and including `timeMs`, with those that they set on the way.
     void fireThrough(long timeMs) {
         while (!store.timers().isEmpty() && store.timers().first().timeMs() <= timeMs) {
@@ -44,7 +70,7 @@ final class StageRun {
         } else if (value == null) {
             reject(timeMs, key, null, "the value is null");
         } else {
-            Node root = root();
+            Node root = root(key, timeMs);
             Codec<Object> codec =
                     root instanceof Node.Source source ? source.valueCodec() : ((Node.Exchange) root).valueCodec();
             attempt(timeMs, cause, new Bytes(key), value, step -> step.pass(root.id(), Codecs.decode(codec, value)));
@@ -52,21 +78,25 @@ final class StageRun {
     }
 
     private void attempt(long timeMs, byte[] cause, Bytes key, byte @Nullable [] value, Consumer<Step> work) {
+        Node root = root(key.array(), timeMs);
         Codec<Object> codec =
-                root() instanceof Node.Source source ? source.keyCodec() : ((Node.Exchange) root()).keyCodec();
+                root instanceof Node.Source source ? source.keyCodec() : ((Node.Exchange) root).keyCodec();
         Step step;
         try {
-            step = new Step(topology, store, lane, timeMs, cause, key, Codecs.decode(codec, key.array()));
+            step = new Step(
+                    versionFor(key.array(), timeMs),
+                    store,
+                    lane,
+                    timeMs,
+                    cause,
+                    key,
+                    Codecs.decode(codec, key.array()));
             work.accept(step);
         } catch (Exception | AssertionError | StackOverflowError e) {
             reject(timeMs, key.array(), value, e.toString());
             return;
         }
         step.commit(onOutput, onExchange);
-    }
-
-    private Node root() {
-        return topology.roots().get(lane.stage());
     }
 
     private void reject(long timeMs, byte @Nullable [] key, byte @Nullable [] value, String reason) {

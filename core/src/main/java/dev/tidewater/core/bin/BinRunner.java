@@ -7,6 +7,7 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Channel;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -33,7 +34,7 @@ public final class BinRunner {
 
     private final LaneId lane;
     private final Stage stage;
-    private final Program program;
+    private final Programs programs;
     private final Step step;
     private final Signer signer;
     private final int forwardChannel;
@@ -57,12 +58,26 @@ public final class BinRunner {
     public BinRunner(Layout layout, LaneId lane, Signer signer) {
         this.lane = lane;
         this.stage = layout.stage(lane.stage());
-        this.program = new Program(layout, stage);
-        this.step = program.step;
+        this.programs = new Programs(layout, stage);
+        this.step = programs.step;
         this.signer = signer;
         this.forwardChannel = stage.channels().size() - 1;
         this.home = stage.channels().getLast() instanceof Channel.Forward(int to) ? layout.stage(to) : stage;
         this.eventCause = out -> Entries.writeEventCause(out, lane, offset);
+    }
+
+    /// Throws [IllegalArgumentException] if a runner could not be made for one of a job's stages.
+    public static void check(Layout layout) {
+        layout.stages().forEach(stage -> new Programs(layout, stage));
+    }
+
+    public boolean hasVersion(int number) {
+        return programs.has(number);
+    }
+
+    /// Has a later version, with the same stages and channels, run the events and timers from its time on.
+    public void addVersion(JobVersion version, Layout layout) {
+        programs.add(version.number(), version.fromMs(), layout);
     }
 
     /// The bin that handles a record other than a control record.
@@ -96,7 +111,7 @@ public final class BinRunner {
 
     /// Whether timers can produce for a channel. Only the other channels can run ahead of them.
     public boolean isTimed(int channel) {
-        return program.isTimed(channel);
+        return programs.isTimed(channel);
     }
 
     /// Applies an event of a source although the bin has timers due, if that changes no channel's order. The key's own
@@ -157,7 +172,7 @@ public final class BinRunner {
         }
         step.begin(bin.cells, timeMs, record.key());
         step.cause = eventCause;
-        String rejection = program.runRecord(record.value());
+        String rejection = programs.at(timeMs).runRecord(record.value());
         if ((aheadOfTimers && (rejection != null || hasTimedOutput())) || !finish(bin, rejection, record.value())) {
             return false;
         }
@@ -175,7 +190,8 @@ public final class BinRunner {
         Slice key = record.key();
         Slice value = record.value();
         step.begin(bin.cells, timeMs, key);
-        String rejection = stage.kind() == Stage.Kind.SOURCE ? program.checkKey() : null;
+        String rejection =
+                stage.kind() == Stage.Kind.SOURCE ? programs.at(timeMs).checkKey() : null;
         if (rejection == null && key.length() + value.length() > Topic.MAX_FORWARD_BYTES) {
             rejection = "too large to forward to " + home.topic();
         }
@@ -255,6 +271,7 @@ public final class BinRunner {
         entry.read(due);
         step.begin(bin.cells, timeMs, entry.key);
         step.cause = entryCause;
+        Program program = programs.at(timeMs);
         return Entries.isTimer(due) ? program.runTimer(entry.node, entry.tag) : program.runRecord(entry.value);
     }
 
@@ -273,15 +290,15 @@ public final class BinRunner {
         if (stage.kind() == Stage.Kind.SOURCE && !isKeyless(record.key())) {
             step.isRehearsal = true;
             step.begin(bin.cells, timeMs, record.key());
-            program.runRecord(record.value());
+            programs.at(timeMs).runRecord(record.value());
             step.isRehearsal = false;
         }
     }
 
     /// A key's value states as text, or null if a cell is cold.
-    public @Nullable Map<String, String> describe(Bin bin, Slice key) {
+    public @Nullable Map<String, String> describe(Bin bin, Slice key, long timeMs) {
         step.begin(bin.cells, 0, key);
-        Map<String, String> values = program.describe();
+        Map<String, String> values = programs.at(timeMs).describe();
         return step.isCold ? null : values;
     }
 

@@ -28,7 +28,7 @@ final class Program {
 
     private static final int MAX_REASON_CHARS = 500;
 
-    final Step step = new Step();
+    private final Step step;
     private final Layout layout;
     private final Stage stage;
     private final Map<Integer, KeyedOperator> keyed = new TreeMap<>();
@@ -39,7 +39,8 @@ final class Program {
     private final Consumer<Object> first;
     private final BitSet timedChannels = new BitSet();
 
-    Program(Layout layout, Stage stage) {
+    Program(Layout layout, Stage stage, Step step) {
+        this.step = step;
         this.layout = layout;
         this.stage = stage;
         Node root = layout.graph().nodes().get(stage.root());

@@ -54,7 +54,10 @@ final class Caretaker {
 
     /// Makes at most one plan, since each must see the one before.
     void review() {
-        if (!ledger.hasUnreadPlan() && !emptyWorkers() && !relieveStuckBins() && autopilotChecks.isDue(clock.nowMs())) {
+        if (!ledger.hasUnread(ClusterRecord.Planned.class)
+                && !emptyWorkers()
+                && !relieveStuckBins()
+                && autopilotChecks.isDue(clock.nowMs())) {
             steer();
         }
     }

@@ -86,9 +86,9 @@ final class ClusterLedger {
         unread.addLast(new Unread(record, onValid, onLost));
     }
 
-    /// Whether a plan has been appended that [#state] does not show yet.
-    boolean hasUnreadPlan() {
-        return unread.stream().anyMatch(each -> each.record().decision() instanceof ClusterRecord.Planned);
+    /// Whether a decision of this kind has been appended that [#state] does not show yet.
+    boolean hasUnread(Class<? extends ClusterRecord.Decision> kind) {
+        return unread.stream().anyMatch(each -> kind.isInstance(each.record().decision()));
     }
 
     /// Gives up on the decisions that have not been read back.

@@ -1,6 +1,7 @@
 package dev.tidewater.core.coordinator;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.plan.Plan;
 
 /// A record of the cluster's ledger.
@@ -24,6 +25,8 @@ sealed interface ClusterRecord {
     record Drained(String worker, boolean drained) implements Decision {}
 
     record AutopilotSwitched(boolean on) implements Decision {}
+
+    record Upgraded(JobVersion version) implements Decision {}
 
     record Planned(long id, Plan plan, Plan.State state, long startAtMs) implements Decision {}
 

@@ -1,7 +1,9 @@
 package dev.tidewater.core.coordinator;
 
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -25,10 +27,12 @@ final class ClusterState {
             List<StoredPlan> plans,
             long lastPlan,
             long handoffs,
-            long fellBack) {}
+            long fellBack,
+            List<JobVersion> upgrades) {}
 
     private final SortedSet<String> drained = new TreeSet<>();
     private final SortedMap<Long, StoredPlan> plans = new TreeMap<>();
+    private final List<JobVersion> upgrades = new ArrayList<>();
     private ClusterRecord.Claim leader = new ClusterRecord.Claim(0, "", -1);
     private boolean autopilot;
     private long lastPlan;
@@ -52,6 +56,7 @@ final class ClusterState {
             case ClusterRecord.Drained(String worker, boolean on) when on -> drained.add(worker);
             case ClusterRecord.Drained undrained -> drained.remove(undrained.worker());
             case ClusterRecord.AutopilotSwitched(boolean on) -> autopilot = on;
+            case ClusterRecord.Upgraded(JobVersion version) -> upgrades.add(version);
             case ClusterRecord.Planned(long id, Plan plan, Plan.State state, long startAtMs) -> {
                 forgetOldPlans();
                 plans.put(id, new StoredPlan(id, plan, state, startAtMs, new TreeMap<>()));
@@ -118,6 +123,11 @@ final class ClusterState {
         return plan;
     }
 
+    /// Oldest first.
+    List<JobVersion> upgrades() {
+        return List.copyOf(upgrades);
+    }
+
     long lastPlan() {
         return lastPlan;
     }
@@ -133,7 +143,14 @@ final class ClusterState {
     /// Shares its plans with this state, so it has to be written at once.
     Snapshot snapshot() {
         return new Snapshot(
-                leader, List.copyOf(drained), autopilot, List.copyOf(plans.values()), lastPlan, handoffs, fellBack);
+                leader,
+                List.copyOf(drained),
+                autopilot,
+                List.copyOf(plans.values()),
+                lastPlan,
+                handoffs,
+                fellBack,
+                upgrades());
     }
 
     /// Jumps from the initial state to a summary's.
@@ -145,5 +162,6 @@ final class ClusterState {
         lastPlan = snapshot.lastPlan();
         handoffs = snapshot.handoffs();
         fellBack = snapshot.fellBack();
+        upgrades.addAll(snapshot.upgrades());
     }
 }

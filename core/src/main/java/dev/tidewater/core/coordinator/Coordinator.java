@@ -15,6 +15,7 @@ import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.message.WorkerMessage.Heartbeat;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.state.Retained;
@@ -260,6 +261,12 @@ public final class Coordinator implements AutoCloseable {
 
     public CompletableFuture<StatusView> autopilot(boolean on) {
         return ledger.decide(new ClusterRecord.AutopilotSwitched(on), leading()::status);
+    }
+
+    /// Has version `number`, which must be the next, take over at a logical time, or shortly if that is 0. The caller
+    /// has checked that it fits the state of the version before.
+    public CompletableFuture<JobVersion> upgrade(int number, String id, long atMs) {
+        return leading().upgrader().upgrade(number, id, atMs);
     }
 
     private Leader leading() {

@@ -67,6 +67,7 @@ final class Leader {
     private final Caretaker caretaker;
     private final StatusViews statusViews;
     private final Lookups lookups;
+    private final Upgrader upgrader;
     private final Every sweeps = new Every(SWEEP_MS);
     private final Every seconds = new Every(1_000);
     private final Every movePasses = new Every(MOVES_MS);
@@ -115,6 +116,8 @@ final class Leader {
         caretaker = new Caretaker(ledger, roster, loads, survey, plans, clock);
         statusViews = new StatusViews(layout, lanes.values(), ledger.state(), roster, loads, mover);
         lookups = new Lookups(term, layout, this::lane, base.outbox(), clock);
+        upgrader = new Upgrader(layout, ledger, lanes.values(), base.log(), clock);
+        upgrader.announce();
         mover.syncPlans();
     }
 
@@ -155,6 +158,8 @@ final class Leader {
         if (decision instanceof ClusterRecord.Planned || decision instanceof ClusterRecord.PlanChanged) {
             mover.syncPlans();
             scheduleDue = true;
+        } else if (decision instanceof ClusterRecord.Upgraded) {
+            upgrader.announce();
         }
     }
 
@@ -304,6 +309,10 @@ final class Leader {
         return planViews;
     }
 
+    Upgrader upgrader() {
+        return upgrader;
+    }
+
     Lookups lookups() {
         return lookups;
     }
@@ -322,7 +331,7 @@ final class Leader {
                         fencer.problems(),
                         aggregator.exchanges().stream().flatMap(each -> each.problem(clock.wallMs()).stream()))
                 .flatMap(Function.identity());
-        return statusViews.status(exchanges, problems);
+        return statusViews.status(exchanges, upgrader.view(), problems);
     }
 
     void close() {

@@ -35,7 +35,7 @@ final class StatusViews {
     }
 
     /// @param known problems that other parts have found
-    StatusView status(List<StatusView.ExchangeView> exchanges, Stream<String> known) {
+    StatusView status(List<StatusView.ExchangeView> exchanges, StatusView.UpgradesView upgrades, Stream<String> known) {
         int bins = layout.stages().stream()
                 .mapToInt(stage -> stage.lanes() * stage.binsPerLane())
                 .sum();
@@ -74,6 +74,7 @@ final class StatusViews {
                 state.fellBack(),
                 state.autopilot(),
                 exchanges,
+                upgrades,
                 problems);
     }
 

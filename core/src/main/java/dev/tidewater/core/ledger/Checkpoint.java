@@ -1,5 +1,6 @@
 package dev.tidewater.core.ledger;
 
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.state.CheckpointId;
 import java.util.List;
 
@@ -8,4 +9,6 @@ import java.util.List;
 /// @param offset the first record of the lane that it does not reflect
 /// @param timeMs the lane's time at that offset
 /// @param sinkOffsets for each of the lane's sinks, an offset no later than its bins' next output
-public record Checkpoint(CheckpointId id, long offset, long timeMs, List<Long> sinkOffsets) {}
+/// @param versions the upgrade in force at that time and those that are to follow it, with this lane's times
+public record Checkpoint(
+        CheckpointId id, long offset, long timeMs, List<Long> sinkOffsets, List<JobVersion> versions) {}

@@ -84,7 +84,8 @@ public final class LaneLedger {
         Stage stage = layout.stage(lane.stage());
         JobSpec spec = layout.spec();
         fenceOffsets = stage.sinks(lane.index()).stream().map(spec::startOffset).toList();
-        origin = new Checkpoint(CheckpointId.ORIGIN, spec.startOffset(stage.partition(lane.index())), 0, fenceOffsets);
+        origin = new Checkpoint(
+                CheckpointId.ORIGIN, spec.startOffset(stage.partition(lane.index())), 0, fenceOffsets, List.of());
         bins = new BinStatus[stage.binsPerLane()];
         Arrays.fill(bins, new BinStatus(List.of(), 0, Map.of(), origin, origin));
         int channels = stage.channels().size();

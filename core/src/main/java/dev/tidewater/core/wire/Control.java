@@ -7,6 +7,7 @@ import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 
 /// A record of Tidewater's own in a lane. It has no key and a header named [#HEADER]. Its value is null for a
@@ -28,6 +29,12 @@ public sealed interface Control {
         private static final int KIND = 2;
     }
 
+    /// Announces a version of the job. The first such record for a version counts, and the version begins
+    /// [JobVersion#notBefore] the lane's first untouched time there. So every replay of the lane switches alike.
+    record Upgrade(JobVersion version) implements Control {
+        private static final int KIND = 3;
+    }
+
     default void appendTo(Appender appender, Signer signer, LaneId lane) {
         ByteWriter out = new ByteWriter();
         switch (this) {
@@ -41,6 +48,12 @@ public sealed interface Control {
                 out.putVarint(timeMs);
                 out.putVarint(generation);
                 ByteReader.putSized(out, Slice.of(bins.toString().getBytes(UTF_8)));
+            }
+            case Upgrade(JobVersion version) -> {
+                out.putByte(Upgrade.KIND);
+                out.putVarint(version.fromMs());
+                out.putVarint(version.number());
+                ByteReader.putSized(out, Slice.of(version.id().getBytes(UTF_8)));
             }
         }
         Slice none = new Slice();
@@ -65,6 +78,11 @@ public sealed interface Control {
             case Handoff.KIND -> {
                 int generation = (int) in.getVarint();
                 yield new Handoff(BinSet.parse(new String(in.getSized(none).toArray(), UTF_8)), generation, timeMs);
+            }
+            case Upgrade.KIND -> {
+                int number = (int) in.getVarint();
+                yield new Upgrade(
+                        new JobVersion(number, new String(in.getSized(none).toArray(), UTF_8), timeMs));
             }
             default -> throw new IllegalStateException("a control record in lane " + lane + " needs a newer Tidewater");
         };

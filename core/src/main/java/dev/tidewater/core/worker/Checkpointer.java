@@ -171,7 +171,7 @@ final class Checkpointer {
                         part.getKey().base()))
                 .toList();
         CheckpointId id = new CheckpointId(host.writer().id(), ++sequence);
-        Checkpoint checkpoint = new Checkpoint(id, cursor.position(), cursor.frontierMs(), sinkEnds);
+        Checkpoint checkpoint = new Checkpoint(id, cursor.position(), cursor.frontierMs(), sinkEnds, cursor.versions());
         return new Storing(
                 new LedgerRecord.Published(checkpoint, parts),
                 copies,

@@ -11,11 +11,13 @@ import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Control;
 import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -62,6 +64,7 @@ final class Cursor implements AutoCloseable {
     private final LaneId lane;
     private final Stage stage;
     private final BinRunner runner;
+    private final Upgrades upgrades;
     private final Listener listener;
     private final @Nullable Holding[] byNumber;
     private final Set<Holding> members = new LinkedHashSet<>();
@@ -92,6 +95,7 @@ final class Cursor implements AutoCloseable {
         this.lane = lane;
         this.stage = host.layout().stage(lane.stage());
         this.runner = runner;
+        this.upgrades = new Upgrades(host, runner, start.versions());
         this.listener = listener;
         this.byNumber = new Holding[stage.binsPerLane()];
         this.position = start.offset();
@@ -160,16 +164,23 @@ final class Cursor implements AutoCloseable {
         if (record.key().isNull() && record.header(CONTROL_HEADER) != null) {
             control = Control.read(record.value(), host.signer(), lane);
         }
+        long toMs = timeMs;
         if (stage.kind() != Stage.Kind.EXCHANGE) {
-            moveTime(record.timestampMs());
+            toMs = Math.max(toMs, record.timestampMs());
         } else if (control instanceof Control.Frontier(long passedMs)) {
-            moveTime(passedMs);
+            toMs = Math.max(toMs, passedMs);
         }
+        if (!upgrades.isLoadedThrough(toMs)) {
+            return false;
+        }
+        moveTime(toMs);
         if (!mayDefer && !applyDue()) {
             return false;
         }
         if (control instanceof Control.Handoff handoff) {
             listener.onHandoff(this, handoff);
+        } else if (control instanceof Control.Upgrade(JobVersion version)) {
+            upgrades.add(version.notBefore(untouchedMs()));
         }
         Holding holding = control == null ? byNumber[runner.binOf(record.key())] : null;
         if (holding != null) {
@@ -308,6 +319,7 @@ final class Cursor implements AutoCloseable {
         frontierMs = Math.min(frontierMs, other.frontierMs);
         isMidRecord |= other.isMidRecord;
         triggers.putAll(other.triggers);
+        upgrades.absorb(other.upgrades);
         other.members.forEach(this::add);
         other.members.clear();
     }
@@ -379,6 +391,17 @@ final class Cursor implements AutoCloseable {
 
     boolean isAtEnd() {
         return reader != null && reader.atEnd();
+    }
+
+    /// The versions that a checkpoint taken here has to record.
+    List<JobVersion> versions() {
+        return upgrades.from(timeMs);
+    }
+
+    /// Why it cannot go on for now, or null.
+    @Nullable
+    String problem() {
+        return gap != null ? gap : upgrades.problem();
     }
 
     /// Why the lane cannot be read from here, or null.

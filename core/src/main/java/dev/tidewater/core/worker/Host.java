@@ -3,6 +3,7 @@ package dev.tidewater.core.worker;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.VersionLoader;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.core.wire.Signer;
@@ -11,6 +12,7 @@ import dev.tidewater.core.wire.Signer;
 record Host(
         Writer writer,
         Layout layout,
+        VersionLoader versions,
         WorkerSettings settings,
         Log log,
         StateBackend state,

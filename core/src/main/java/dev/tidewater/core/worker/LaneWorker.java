@@ -303,10 +303,10 @@ final class LaneWorker implements AutoCloseable {
     List<WorkerMessage.Problem> problems() {
         List<WorkerMessage.Problem> problems = new ArrayList<>();
         for (Cursor cursor : cursors.all()) {
-            String gap = cursor.gap();
-            if (gap != null) {
+            String problem = cursor.problem();
+            if (problem != null) {
                 problems.add(new WorkerMessage.Problem(
-                        id, BinSet.of(cursor.members().stream().mapToInt(holding -> holding.number)), gap));
+                        id, BinSet.of(cursor.members().stream().mapToInt(holding -> holding.number)), problem));
             }
         }
         scans.stream().map(SinkScan::problem).filter(Objects::nonNull).forEach(problems::add);

@@ -11,6 +11,7 @@ import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.VersionLoader;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.core.wire.Signer;
@@ -54,6 +55,7 @@ public final class Worker implements AutoCloseable {
     public Worker(
             Writer writer,
             Layout layout,
+            VersionLoader versions,
             WorkerSettings settings,
             Log log,
             StateBackend state,
@@ -62,6 +64,7 @@ public final class Worker implements AutoCloseable {
         this.host = new Host(
                 writer,
                 layout,
+                versions,
                 settings,
                 log,
                 state,
@@ -197,7 +200,7 @@ public final class Worker implements AutoCloseable {
         Holding holding = lane == null ? null : lane.holding(stage.binOf(hash));
         Map<String, String> values = null;
         if (lane != null && holding != null && holding.copy != null) {
-            values = lane.runner.describe(holding.copy.bin, key);
+            values = lane.runner.describe(holding.copy.bin, key, holding.copy.cursor.timeMs());
             if (values == null) {
                 return false;
             }

@@ -48,7 +48,7 @@ final class Script {
     /// At an offset of ten times its sequence number.
     static Published published(Writer writer, long sequence, int generation, CheckpointId base) {
         return new Published(
-                new Checkpoint(new CheckpointId(writer.id(), sequence), 10 * sequence, 0, List.of(0L)),
+                new Checkpoint(new CheckpointId(writer.id(), sequence), 10 * sequence, 0, List.of(0L), List.of()),
                 List.of(new LedgerRecord.Part(BIN, generation, base)));
     }
 

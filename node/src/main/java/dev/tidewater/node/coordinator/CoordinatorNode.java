@@ -11,25 +11,30 @@ import dev.tidewater.node.config.Tls;
 import dev.tidewater.node.config.Token;
 import dev.tidewater.node.http.ApiHandler;
 import dev.tidewater.node.http.ApiServer;
+import dev.tidewater.node.job.VersionStore;
 import dev.tidewater.node.link.LinkServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 
 /// A running coordinator. Its ports and threads last as long as the process, which may end at any moment.
 public final class CoordinatorNode {
     private final CoordinatorLoop loop = new CoordinatorLoop();
 
-    public CoordinatorNode(String name, Cluster cluster) throws IOException {
+    public CoordinatorNode(String name, Cluster cluster, Path data) throws IOException {
         Config config = cluster.config();
         Token token = Token.of(config);
         CoordinatorSettings settings = settings(config);
+        VersionStore versions = cluster.versionsIn(data);
         Janitor janitor = new Janitor(cluster, loop);
         InetSocketAddress address = new InetSocketAddress(config.get(Setting.LISTEN), config.get(Setting.LINK_PORT));
         LinkServer link =
                 new LinkServer(address, Tls.server(config), token, cluster.job().id(), loop::deliver);
         ApiServer.start(
-                config, new ApiHandler(name, config, token, loop::leads, new Endpoints(cluster, loop).routes()));
+                config,
+                new ApiHandler(
+                        name, config, token, loop::leads, new Endpoints(cluster, () -> versions, loop).routes()));
         Thread.ofPlatform().name("janitor").daemon().start(janitor);
         Thread.ofPlatform()
                 .name("coordinator")

@@ -10,6 +10,7 @@ import dev.tidewater.core.coordinator.RefusedException;
 import dev.tidewater.core.coordinator.Start;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.config.Values;
@@ -17,6 +18,7 @@ import dev.tidewater.node.http.Reply;
 import dev.tidewater.node.http.Request;
 import dev.tidewater.node.http.Route;
 import dev.tidewater.node.http.Route.Access;
+import dev.tidewater.node.job.VersionStore;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /// The HTTP API's endpoints. Arguments are parsed here, on the caller's thread, so that bad ones never reach the loop.
 final class Endpoints {
@@ -31,10 +34,12 @@ final class Endpoints {
     private static final long UNREADY_STALL_MS = 10_000;
 
     private final Cluster cluster;
+    private final Supplier<VersionStore> versions;
     private final CoordinatorLoop loop;
 
-    Endpoints(Cluster cluster, CoordinatorLoop loop) {
+    Endpoints(Cluster cluster, Supplier<VersionStore> versions, CoordinatorLoop loop) {
         this.cluster = cluster;
+        this.versions = versions;
         this.loop = loop;
     }
 
@@ -59,6 +64,8 @@ final class Endpoints {
                 post("/api/move", this::move, "stage", "bins", "worker", "plannedMs", "dryRun", "save", "startAtMs"),
                 post("/api/drain", this::drain, "worker", "dryRun"),
                 post("/api/undrain", this::undrain, "worker"),
+                get("/api/versions", _ -> versions.get().list(upgrades())),
+                post("/api/upgrade", this::upgrade, "number", "id", "atMs"),
                 post("/api/autopilot", this::autopilot, "on"));
     }
 
@@ -121,6 +128,24 @@ final class Endpoints {
     private Object autopilot(Request request) {
         boolean on = request.need("on", Values::flag);
         return loop.command(leader -> leader.autopilot(on));
+    }
+
+    /// The leader takes only the next number, so the version is checked against the one that it really follows.
+    private Object upgrade(Request request) {
+        int number = request.need("number", Values.between(JobVersion.FIRST + 1, Integer.MAX_VALUE));
+        String id = request.need("id", text -> text);
+        long atMs = time(request, "atMs");
+        List<JobVersion> before = upgrades();
+        if (number > JobVersion.FIRST + before.size() + 1) {
+            throw new UserError("There is no version " + (number - 1) + " for this one to follow.");
+        }
+        VersionStore store = versions.get();
+        store.check(before, store.graph(id));
+        return loop.command(leader -> leader.upgrade(number, id, atMs));
+    }
+
+    private List<JobVersion> upgrades() {
+        return loop.view(Coordinator::status).upgrades().versions();
     }
 
     private Object apply(Request request) {

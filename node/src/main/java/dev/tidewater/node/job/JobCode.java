@@ -35,7 +35,7 @@ public record JobCode(Job job, String fingerprint) {
 
     public static JobCode load(Config config) {
         String job = config.get(Setting.JOB);
-        return isJar(job) ? fromJar(config.resolve(job)) : builtIn(job);
+        return isJar(job) ? fromJar(config.resolve(job), config.resolve(job).toString()) : builtIn(job);
     }
 
     public static boolean isJar(String job) {
@@ -67,7 +67,8 @@ public record JobCode(Job job, String fingerprint) {
                         .formatted(name, jobs.stream().map(Job::name).toList())));
     }
 
-    private static JobCode fromJar(Path jar) {
+    /// @param called what error messages call the jar
+    static JobCode fromJar(Path jar, String called) {
         try {
             String fingerprint = fingerprint(jar);
             ClassLoader loader = new URLClassLoader(new URL[] {jar.toUri().toURL()}, Job.class.getClassLoader());
@@ -76,12 +77,12 @@ public record JobCode(Job job, String fingerprint) {
                     .map(ServiceLoader.Provider::get)
                     .toList();
             if (jobs.size() != 1) {
-                throw new UserError("%s has %d jobs of its own. Name exactly one class in its META-INF/services/%s."
-                        .formatted(jar, jobs.size(), Job.class.getName()));
+                throw new UserError("There are %2$d jobs in %1$s. Name exactly one class in its META-INF/services/%3$s."
+                        .formatted(called, jobs.size(), Job.class.getName()));
             }
             return new JobCode(jobs.getFirst(), fingerprint);
         } catch (IOException | ServiceConfigurationError | LinkageError e) {
-            throw new UserError("Cannot load a job from %s: %s".formatted(jar, e), e);
+            throw new UserError("Cannot load a job from %s: %s".formatted(called, e), e);
         }
     }
 
@@ -105,7 +106,7 @@ public record JobCode(Job job, String fingerprint) {
         return "sha256:" + HexFormat.of().formatHex(digest.digest());
     }
 
-    private static MessageDigest sha256() {
+    static MessageDigest sha256() {
         try {
             return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {

@@ -2,6 +2,7 @@ package dev.tidewater.node.job;
 
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
@@ -77,6 +78,7 @@ public final class JobCreation {
         Graph graph = code.graph(params);
         String store = config.store();
         Layout layout = new Layout(graph, spec(config, bridgedStarts(graph, topics)));
+        BinRunner.check(layout);
         String ledger = layout.clusterLedger().topic();
         if (topics.exists(ledger) && hasRun(topics, layout)) {
             throw new UserError(
@@ -84,6 +86,7 @@ public final class JobCreation {
                                     + " deleted, delete the job's other topics too, or use another name.")
                             .formatted(ledger, graph.name()));
         }
+        TopicClaims.checkFree(topics, layout);
         StoreClaim.checkFree(store);
         progress.accept("Testing the fence");
         Optional<Fencing> asked = config.find(Setting.FENCING);

@@ -77,7 +77,7 @@ public record JobRecord(
         if (!differences.isEmpty()) {
             throw new UserError(
                     ("The job '%s' was created otherwise: %s. Its state and output rest on how it was created,"
-                                    + " so go back to that, or run the change as a new job under another name.")
+                                    + " so go back to that. `tidewater upgrade` changes the code and parameters of a running job.")
                             .formatted(name, String.join("; ", differences)));
         }
         return new Layout(code.graph(params), spec);

@@ -102,7 +102,7 @@ final class LocalConfig {
         if (!JobCode.load(asked).identity().equals(JobCode.load(old).identity())) {
             throw new UserError(
                     "This cluster was created with other job code. Its state and output came from that code,"
-                            + " so leave --job out to resume it, or use a new --dir.");
+                            + " so leave --job out to resume it. `tidewater upgrade` then changes the code.");
         }
         LocalConfig draft = new LocalConfig(file);
         Map<String, String> before = old.under("");
@@ -111,6 +111,10 @@ final class LocalConfig {
                 draft.file = draft.file.with(ALL, name, value);
             } else if (name.equals(Setting.STORE.name())) {
                 same(name, asked.store(), old.store());
+            } else if (name.startsWith(Setting.PARAM_PREFIX) && !value.equals(before.getOrDefault(name, value))) {
+                throw new UserError(
+                        "This cluster was created with %s = %s. Leave it out to resume; `tidewater upgrade` changes it."
+                                .formatted(name, before.get(name)));
             } else if (before.containsKey(name) && !name.equals(Setting.JOB.name())) {
                 same(name, value, before.get(name));
             }

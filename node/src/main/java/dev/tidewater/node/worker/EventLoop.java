@@ -1,6 +1,7 @@
 package dev.tidewater.node.worker;
 
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.VersionLoader;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.worker.Worker;
 import dev.tidewater.core.worker.WorkerSettings;
@@ -28,6 +29,7 @@ final class EventLoop implements Runnable {
     record Shared(
             String name,
             Layout layout,
+            VersionLoader versions,
             WorkerSettings settings,
             KafkaConfig kafka,
             StateHost state,
@@ -61,8 +63,15 @@ final class EventLoop implements Runnable {
             Writer writer = new Writer(log.producerId(), shared.name, thread);
             try (WriterLink opened = shared.links.open(writer.id(), log::wakeup);
                     Backend state = shared.state.backend(writer.id(), log::wakeup);
-                    Worker worker =
-                            new Worker(writer, shared.layout, shared.settings, log, state, opened, new SystemClock())) {
+                    Worker worker = new Worker(
+                            writer,
+                            shared.layout,
+                            shared.versions,
+                            shared.settings,
+                            log,
+                            state,
+                            opened,
+                            new SystemClock())) {
                 LOG.info("Writer {} has started", writer);
                 link = opened;
                 drive(worker, log);

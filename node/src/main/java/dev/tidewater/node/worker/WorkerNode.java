@@ -29,6 +29,7 @@ public final class WorkerNode {
         EventLoop.Shared shared = new EventLoop.Shared(
                 name,
                 cluster.layout(),
+                new BackgroundVersions(cluster.versionsIn(data)),
                 settings(config, memory),
                 cluster.kafka(),
                 StateHost.open(data.resolve("cache"), cluster.openStore(), memory.cacheBytes()),

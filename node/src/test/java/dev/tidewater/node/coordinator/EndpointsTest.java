@@ -22,7 +22,9 @@ class EndpointsTest {
     private static final Pattern ARGUMENT = Pattern.compile("`(\\w+)`");
 
     /// Of a coordinator that has not yet reached Kafka.
-    private final List<Route> routes = new Endpoints(new Cluster(Config.empty()), new CoordinatorLoop()).routes();
+    private final Cluster cluster = new Cluster(Config.empty());
+
+    private final List<Route> routes = new Endpoints(cluster, cluster::versions, new CoordinatorLoop()).routes();
 
     @Test
     void theManualListsExactlyTheRoutesAndTheirArguments() throws IOException {

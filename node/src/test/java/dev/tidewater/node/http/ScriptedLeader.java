@@ -72,6 +72,7 @@ final class ScriptedLeader {
                 1,
                 autopilot,
                 List.of(new StatusView.ExchangeView(1, usersText, NOW_MS - 5_000)),
+                new StatusView.UpgradesView(List.of(), 0, 0),
                 List.of("worker-2, lane 0: " + usersText));
     }
 

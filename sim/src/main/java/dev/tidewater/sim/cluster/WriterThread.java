@@ -33,7 +33,15 @@ public final class WriterThread implements Link {
         SimLog log = world.brokers().connect(actor);
         writer = new Writer(log.producerId(), node.machine().name(), index);
         backend = node.drive().open(writer.id(), actor);
-        worker = new Worker(writer, world.layout(), world.setup().worker(), log, backend, this, node.machine());
+        worker = new Worker(
+                writer,
+                world.layout(),
+                new SlowVersions(world, writer.id()),
+                world.setup().worker(),
+                log,
+                backend,
+                this,
+                node.machine());
         cluster.register(writer.id(), this);
         world.scheduler().note(() -> writer + " starts");
         actor.start(this::dutyCycle);

@@ -10,6 +10,7 @@ import dev.tidewater.core.coordinator.Start;
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.plan.Plan;
@@ -44,6 +45,25 @@ public final class Operator {
         long gapNs = dice.scale(100 * MS, SECOND);
         for (long atNs = 0; (atNs += dice.between(0, 200) * gapNs / 100) < durationNs; ) {
             world.scheduler().after(atNs, this::act);
+        }
+    }
+
+    /// Upgrades the job a few times, at short notice, so that lanes hear late and versions overtake each other.
+    public void startUpgrading(long durationNs) {
+        for (int left = dice.between(1, 4); left > 0; left--) {
+            String id = Integer.toString(left);
+            long noticeMs = dice.scale(1, 3_000);
+            world.scheduler()
+                    .after(
+                            dice.between(0, 100) * durationNs / 100,
+                            () -> command("upgrade to " + id + " in " + noticeMs + " ms", leader -> {
+                                int before =
+                                        leader.status().upgrades().versions().size();
+                                return leader.upgrade(
+                                        JobVersion.FIRST + before + 1,
+                                        id,
+                                        world.scheduler().wallMs() + noticeMs);
+                            }));
         }
     }
 

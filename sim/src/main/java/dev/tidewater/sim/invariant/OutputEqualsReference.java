@@ -1,6 +1,8 @@
 package dev.tidewater.sim.invariant;
 
+import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -11,6 +13,7 @@ import dev.tidewater.core.wire.Signer;
 import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.log.Stored.Payload;
+import dev.tidewater.sim.workload.Editions;
 import dev.tidewater.testkit.Input;
 import dev.tidewater.testkit.Lane;
 import dev.tidewater.testkit.Output;
@@ -32,16 +35,17 @@ public final class OutputEqualsReference implements Invariant {
     /// The records whose order is promised.
     private record Stream(String topic, Lane lane, @Nullable ByteBuffer key) {}
 
-    private record Fed(Lane lane, Input input) {}
-
     private static final long END_OF_TIME_MS = 1L << 50;
 
     private final Layout layout;
     private final Signer signer;
-    private final Reference reference;
-    private final List<Fed> inputs = new ArrayList<>();
+    private final List<Consumer<Reference>> inputs = new ArrayList<>();
+    private final List<Consumer<Reference>> exchangeUpgrades = new ArrayList<>();
+    private final Map<Stream, Integer> seen = new HashMap<>();
     private final Map<Stream, Queue<Output>> due = new LinkedHashMap<>();
     private final Map<LaneId, Long> bridgeTimesMs = new HashMap<>();
+    private final Map<LaneId, Long> frontiersMs = new HashMap<>();
+    private Reference reference;
     private long bridgeRejects;
     private long matched;
     private long total = -1;
@@ -56,16 +60,59 @@ public final class OutputEqualsReference implements Invariant {
                 brokers.partition(stage.partition(lane.index())).observe(stored -> onInput(lane, stored));
             } else if (stage.kind() == Stage.Kind.BRIDGE) {
                 brokers.partition(stage.partition(lane.index())).observe(stored -> onBridged(lane, stored));
+            } else {
+                brokers.partition(stage.partition(lane.index())).observe(stored -> onExchanged(lane, stored));
             }
         }
     }
 
     private Reference newReference(Consumer<Output> onOutput) {
-        return new Reference(
-                layout.graph(),
-                layout.spec().lanes(),
-                (key, lanes) -> (KeyHash.of(key, 0, key.length) & Integer.MAX_VALUE) % lanes,
-                onOutput);
+        Reference run = new Reference(layout.graph(), layout.spec().lanes(), OutputEqualsReference::home, onOutput);
+        exchangeUpgrades.forEach(upgrade -> upgrade.accept(run));
+        inputs.forEach(input -> input.accept(run));
+        return run;
+    }
+
+    private static int home(byte[] key, int lanes) {
+        return (KeyHash.of(key, 0, key.length) & Integer.MAX_VALUE) % lanes;
+    }
+
+    private @Nullable Control controlIn(LaneId lane, Payload payload) {
+        return payload.key() == null && payload.headers().containsKey(Control.HEADER)
+                ? Control.read(Slice.of(payload.value()), signer, lane)
+                : null;
+    }
+
+    private void feed(Consumer<Reference> input) {
+        inputs.add(input);
+        input.accept(reference);
+    }
+
+    /// The reference runs ahead of an exchange's lanes, so an upgrade there may concern what it has already done. It
+    /// then starts again.
+    private void onExchanged(LaneId lane, Stored stored) {
+        Control control = controlIn(lane, stored.payload());
+        if (control instanceof Control.Frontier(long timeMs)) {
+            frontiersMs.merge(lane, timeMs, Math::max);
+        } else if (control instanceof Control.Upgrade(JobVersion version)) {
+            long fromMs = Math.max(version.fromMs(), frontiersMs.getOrDefault(lane, 0L));
+            exchangeUpgrades.add(run -> run.laterStages()
+                    .upgrade(
+                            new Lane(lane.stage(), lane.index()),
+                            layout.stage(lane.stage()).lanes(),
+                            OutputEqualsReference::home,
+                            version.number(),
+                            fromMs,
+                            Editions.of(layout.graph(), version.id())));
+            due.keySet().removeIf(stream -> layout.stage(stream.lane().stage()).kind() != Stage.Kind.BRIDGE);
+            Map<Stream, Integer> toSkip = new HashMap<>(seen);
+            reference = newReference(output -> {
+                if (toSkip.merge(streamOf(output), -1, Integer::sum) < 0) {
+                    expect(output);
+                }
+            });
+            total = -1;
+        }
     }
 
     private void onInput(LaneId lane, Stored stored) {
@@ -86,8 +133,12 @@ public final class OutputEqualsReference implements Invariant {
         if (payload.key() != null || !input.control()) {
             total = -1;
         }
-        inputs.add(new Fed(laneOf(lane), input));
-        reference.accept(laneOf(lane), input);
+        feed(run -> run.accept(laneOf(lane), input));
+        if (controlIn(lane, payload) instanceof Control.Upgrade(JobVersion version)) {
+            Graph graph = Editions.of(layout.graph(), version.id());
+            feed(run -> run.source(laneOf(lane)).upgrade(version.number(), version.fromMs(), graph));
+            total = -1;
+        }
     }
 
     /// The reference starts after the bridge, so what a bridge cannot forward is expected here.
@@ -123,6 +174,7 @@ public final class OutputEqualsReference implements Invariant {
         if (queue.isEmpty()) {
             due.remove(streamOf(actual));
         }
+        seen.merge(streamOf(actual), 1, Integer::sum);
         matched++;
     }
 
@@ -136,7 +188,6 @@ public final class OutputEqualsReference implements Invariant {
         if (total < 0) {
             total = 0;
             Reference whole = newReference(_ -> total++);
-            inputs.forEach(fed -> whole.accept(fed.lane(), fed.input()));
             whole.times().sourceLanes().forEach(lane -> whole.accept(lane, Input.tick(Long.MAX_VALUE, END_OF_TIME_MS)));
         }
         return total + bridgeRejects - matched;

@@ -76,6 +76,9 @@ public final class Progress implements Invariant {
                             .filter(move -> move.state() == Step.State.PENDING)
                             .toList();
         }
+        if (status.upgrades().lanesPending() > 0) {
+            return "lanes have not recorded an upgrade: " + status.upgrades();
+        }
         if (cluster.workers().stream().anyMatch(WorkerNode::isLeaving)) {
             return "a worker cannot leave";
         }

@@ -2,6 +2,7 @@ package dev.tidewater.tools.verify;
 
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
@@ -121,6 +122,10 @@ final class InputLaneCheck {
                                     new Lane(
                                             origin.lane().stage(), origin.lane().index()),
                                     origin.offset())));
+            if (control instanceof Control.Upgrade(JobVersion version)) {
+                reference.upgrade(
+                        version.number(), version.fromMs(), scope.versions().apply(version.id()));
+            }
             boolean rejectedHere = lastReject != null && Arrays.equals(lastReject.key(), key);
             if (keyed && !rejectedHere && homeOf(record) != lane.index()) {
                 expectForward(record);

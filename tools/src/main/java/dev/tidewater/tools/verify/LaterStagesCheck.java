@@ -3,6 +3,7 @@ package dev.tidewater.tools.verify;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
@@ -68,11 +69,9 @@ final class LaterStagesCheck {
                         new Feed(
                                 scope.notes().exchanged(scope.spool(), new LaneId(lane.stage(), lane.index()), group)));
             }
+            lanes.forEach((lane, outputs) -> readControls(lane, outputs.tenures()));
             merge();
-            lanes.forEach((lane, outputs) -> {
-                readHandoffs(lane, outputs.tenures());
-                outputs.finish(times.frontierMs(lane.stage()), endsAreOrdered);
-            });
+            lanes.forEach((lane, outputs) -> outputs.finish(times.frontierMs(lane.stage()), endsAreOrdered));
         } finally {
             feeds.values().forEach(feed -> feed.records().close());
             lanes.values().forEach(LaneOutputs::close);
@@ -121,7 +120,7 @@ final class LaterStagesCheck {
         lanes.values().forEach(LaneOutputs::keepUp);
     }
 
-    private void readHandoffs(LaneId lane, TenureCheck tenures) {
+    private void readControls(LaneId lane, TenureCheck tenures) {
         Partition partition = layout.stage(lane.stage()).partition(lane.index());
         long end = scope.ends().join().of(partition);
         Marks marks = new Marks(layout, lane);
@@ -135,6 +134,14 @@ final class LaterStagesCheck {
                         frontierMs = Math.max(frontierMs, frontier.timeMs());
                     } else if (control instanceof Control.Handoff handoff) {
                         tenures.onHandoff(handoff, frontierMs);
+                    } else if (control instanceof Control.Upgrade(JobVersion version)) {
+                        reference.upgrade(
+                                new Lane(lane.stage(), lane.index()),
+                                layout.stage(lane.stage()).lanes(),
+                                Homes::lane,
+                                version.number(),
+                                Math.max(version.fromMs(), frontierMs),
+                                scope.versions().apply(version.id()));
                     }
                 }
                 patience.demand(cursor.position(), partition);

@@ -83,8 +83,12 @@ final class TenureCheck {
                 continue;
             }
             int bin = span.bin() - stage.binNumber(lane.index(), 0);
-            boolean inLane = agreements.getOrDefault(span.generation(), List.of()).stream()
-                    .anyMatch(agreed -> agreed.handoff().bins().contains(bin) && agreed.timeMs() == span.agreedMs());
+            // A bridge's lane is somebody else's and takes no record. Its time is agreed where its one bin stands.
+            boolean inLane = stage.kind() == Stage.Kind.BRIDGE
+                    ? Long.valueOf(span.agreedMs()).equals(span.toMs())
+                    : agreements.getOrDefault(span.generation(), List.of()).stream()
+                            .anyMatch(agreed ->
+                                    agreed.handoff().bins().contains(bin) && agreed.timeMs() == span.agreedMs());
             if (span.agreedMs() != 0 && !inLane) {
                 verdict.add(new Finding(
                         Kind.FALSE_HANDOFF,

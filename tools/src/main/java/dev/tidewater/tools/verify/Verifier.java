@@ -1,5 +1,6 @@
 package dev.tidewater.tools.verify;
 
+import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /// Checks a job's logs, or one shard of them, from the job's start up to a moment. It is used once.
 ///
@@ -20,11 +22,23 @@ public final class Verifier {
     private final Scope scope;
     private final Shard shard;
 
-    /// @param patience how long to wait for a further output while some are due
+    /// For a job that is never upgraded.
     public Verifier(Layout layout, Logs logs, Spool spool, Shard shard, Duration patience) {
+        this(layout, Verifier::noVersion, logs, spool, shard, patience);
+    }
+
+    private static Graph noVersion(String id) {
+        throw new IllegalStateException("the job has been upgraded, and this check lacks its version " + id);
+    }
+
+    /// @param versions gives the job's later versions by their ids
+    /// @param patience how long to wait for a further output while some are due
+    public Verifier(
+            Layout layout, Function<String, Graph> versions, Logs logs, Spool spool, Shard shard, Duration patience) {
         this.shard = shard;
         scope = new Scope(
                 layout,
+                versions,
                 logs,
                 new Notes(layout),
                 spool,

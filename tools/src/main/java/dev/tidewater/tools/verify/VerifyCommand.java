@@ -72,7 +72,8 @@ public final class VerifyCommand implements Callable<Integer> {
                 Spool spool = run == null
                         ? new FileSpool(Path.of(System.getProperty("java.io.tmpdir")))
                         : new KafkaSpool(kafka, cluster.layout(), Values.name(run))) {
-            Verifier verifier = new Verifier(cluster.layout(), new KafkaLogs(kafka), spool, shard, patience);
+            Verifier verifier = new Verifier(
+                    cluster.layout(), cluster.versions()::graph, new KafkaLogs(kafka), spool, shard, patience);
             Verdict verdict = follow == null ? verifier.check() : follow(verifier, follow);
             System.out.println(json ? new String(Json.write(verdict), UTF_8) : verdict.report());
             return verdict.passed() ? 0 : 1;

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.view;
 
+import dev.tidewater.core.model.JobVersion;
 import java.util.List;
 
 /// The cluster at a glance.
@@ -24,6 +25,7 @@ public record StatusView(
         long handoffsFellBack,
         boolean autopilot,
         List<ExchangeView> exchanges,
+        UpgradesView upgrades,
         List<String> problems) {
     /// One worker, over all its threads. A drain is done when `bins` is 0.
     ///
@@ -47,6 +49,13 @@ public record StatusView(
             boolean draining,
             boolean leaving,
             long copyBytesPerSecond) {}
+
+    /// The job's later versions.
+    ///
+    /// @param versions oldest first, with the times that were asked for
+    /// @param lanesPending how many lanes have no checkpoint yet that shows the newest
+    /// @param latestMs the latest time from which any other lane runs the newest
+    public record UpgradesView(List<JobVersion> versions, int lanesPending, long latestMs) {}
 
     /// How far a later stage's time has got.
     ///

@@ -1,0 +1,128 @@
+package dev.tidewater.cli;
+
+import dev.tidewater.core.coordinator.view.StatusView.UpgradesView;
+import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.node.Cluster;
+import dev.tidewater.node.ClusterOptions;
+import dev.tidewater.node.Operator;
+import dev.tidewater.node.Waits;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.node.job.VersionStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "upgrade",
+        description = {
+            "Has new code or parameters take over the running job's state at a logical time.",
+            "Earlier input keeps its version, also when it is replayed. A version that does not fit the state is refused."
+        })
+final class UpgradeCommand extends Action {
+    private static final Duration POLL = Duration.ofMillis(200);
+
+    @Mixin
+    final ClusterOptions where = new ClusterOptions();
+
+    @Option(names = "--job", paramLabel = "FILE.jar", description = "Default: the newest version's code.")
+    @Nullable
+    Path jar;
+
+    @Option(
+            names = "--param",
+            paramLabel = "NAME=VALUE",
+            description = "Sets a parameter. The others keep their values. Repeatable.")
+    final Map<String, String> params = new LinkedHashMap<>();
+
+    @Option(names = "--drop-param", paramLabel = "NAME", description = "Leaves a parameter out. Repeatable.")
+    final List<String> dropped = new ArrayList<>();
+
+    @Option(names = "--at", paramLabel = "TIME", description = Times.FORMS + ". Default: in 5 seconds.")
+    @Nullable
+    String at;
+
+    @Option(names = "--dry-run", description = "Only checks that the version fits.")
+    boolean dryRun;
+
+    @Option(names = "--wait", description = "Returns once every lane has recorded its time, and that time has come.")
+    boolean wait;
+
+    @Override
+    public void run() {
+        if (jar == null && params.isEmpty() && dropped.isEmpty()) {
+            throw misuse("Say what changes: --job, --param or --drop-param.");
+        }
+        long atMs = at == null ? 0 : parse("--at", at, Times::parse);
+        Cluster cluster = where.open();
+        Operator operator = cluster.operator();
+        List<JobVersion> upgrades = operator.status().upgrades().versions();
+        VersionStore versions = cluster.versions();
+        VersionStore.Draft draft = versions.draft(upgrades, readJar(), changed(versions.newest(upgrades)));
+        int number = JobVersion.FIRST + upgrades.size() + 1;
+        say("Version %d fits the state: code %s, parameters %s."
+                .formatted(
+                        number,
+                        draft.recipe().fingerprint(),
+                        Table.plain(draft.recipe().params().toString())));
+        if (!dryRun) {
+            JobVersion version = operator.upgrade(number, draft.store(), atMs);
+            say(wait ? inWords(await(operator)) : "It takes over at " + Times.text(version.fromMs()) + ".");
+        }
+    }
+
+    private byte @Nullable [] readJar() {
+        try {
+            return jar == null ? null : Files.readAllBytes(jar);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Map<String, String> changed(VersionStore.Recipe before) {
+        Map<String, String> all = new TreeMap<>(before.params());
+        for (String name : dropped) {
+            if (all.remove(name) == null) {
+                throw new UserError("The job was given no parameter '%s', only %s.".formatted(name, all.keySet()));
+            }
+        }
+        all.putAll(params);
+        return all;
+    }
+
+    private static UpgradesView await(Operator operator) {
+        while (true) {
+            UpgradesView view = operator.status().upgrades();
+            if (view.lanesPending() == 0 && System.currentTimeMillis() >= view.latestMs()) {
+                return view;
+            }
+            Waits.sleep(POLL);
+        }
+    }
+
+    /// Where the newest upgrade stands. There must be one.
+    static String inWords(UpgradesView view) {
+        JobVersion newest = view.versions().getLast();
+        return "Version %d runs from %s%s%s."
+                .formatted(
+                        newest.number(),
+                        Times.text(newest.fromMs()),
+                        view.latestMs() > newest.fromMs()
+                                ? ", or in lanes that heard of it late from " + Times.text(view.latestMs())
+                                        + " at the latest"
+                                : "",
+                        view.lanesPending() > 0
+                                ? "; %d lanes have yet to record it".formatted(view.lanesPending())
+                                : "");
+    }
+}

@@ -1,0 +1,53 @@
+package dev.tidewater.core.bin;
+
+import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.Stream;
+
+/// One lane's program in each version of the job. A version has the same time on every replay of the lane, so cursors
+/// at different places can share these, as long as each adds the versions that it knows before it reaches their times.
+final class Programs {
+    private record Timed(int number, long fromMs, Program program) {}
+
+    final Step step = new Step();
+    private final int stage;
+    private final boolean[] timedChannels;
+    /// Newest first.
+    private Timed[] versions = {};
+
+    Programs(Layout first, Stage stage) {
+        this.stage = stage.index();
+        this.timedChannels = new boolean[stage.channels().size()];
+        add(JobVersion.FIRST, Long.MIN_VALUE, first);
+    }
+
+    Program at(long timeMs) {
+        int index = 0;
+        while (timeMs < versions[index].fromMs()) {
+            index++;
+        }
+        return versions[index].program();
+    }
+
+    boolean has(int number) {
+        return Arrays.stream(versions).anyMatch(version -> version.number() == number);
+    }
+
+    void add(int number, long fromMs, Layout layout) {
+        Program program = new Program(layout, layout.stage(stage), step);
+        versions = Stream.concat(Arrays.stream(versions), Stream.of(new Timed(number, fromMs, program)))
+                .sorted(Comparator.comparingInt(Timed::number).reversed())
+                .toArray(Timed[]::new);
+        for (int channel = 0; channel < timedChannels.length; channel++) {
+            timedChannels[channel] |= program.isTimed(channel);
+        }
+    }
+
+    /// Whether timers can produce for a channel in any version: those that an event would pass may be another's.
+    boolean isTimed(int channel) {
+        return timedChannels[channel];
+    }
+}

@@ -1,0 +1,11 @@
+package dev.tidewater.core.model;
+
+import dev.tidewater.api.graph.Graph;
+import org.jspecify.annotations.Nullable;
+
+/// Gives a worker the code of a job's later versions.
+public interface VersionLoader {
+    /// A version's operators, or null while they are being fetched. It never blocks, and keeps trying.
+    @Nullable
+    Graph find(String id);
+}

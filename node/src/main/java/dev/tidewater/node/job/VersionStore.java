@@ -1,0 +1,178 @@
+package dev.tidewater.node.job;
+
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.GraphShape;
+import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.Json;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.state.CheckpointStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/// The code and parameters of a job's later versions, in the checkpoint store. Each file is named by its SHA-256, and
+/// a version's id is the name of its [Recipe], so what an id stands for cannot change. Thread-safe; its calls block.
+public final class VersionStore {
+    private static final String FOLDER = "versions";
+    private static final int FORMAT = 1;
+
+    /// What a version is made of.
+    ///
+    /// @param fingerprint see [JobCode]
+    /// @param jar the name of its jar, or null for the code that the job was created with
+    public record Recipe(
+            int format, String fingerprint, @Nullable String jar, Map<String, String> params) {}
+
+    /// A version as operators see it.
+    ///
+    /// @param fromMs 0 for the first
+    public record Listed(int number, long fromMs, String code, Map<String, String> params) {}
+
+    private final JobRecord job;
+    private final JobCode firstCode;
+    private final Graph first;
+    private final String url;
+    private final Path scratch;
+    private final Map<String, Graph> graphs = new ConcurrentHashMap<>();
+
+    /// @param scratch a folder for copies of jars
+    public VersionStore(JobRecord job, JobCode firstCode, Graph first, String url, Path scratch) {
+        this.job = job;
+        this.firstCode = firstCode;
+        this.first = first;
+        this.url = url;
+        this.scratch = scratch;
+    }
+
+    /// The first version and these upgrades.
+    public List<Listed> list(List<JobVersion> upgrades) {
+        List<Listed> all = new ArrayList<>(List.of(new Listed(JobVersion.FIRST, 0, job.fingerprint(), job.params())));
+        for (JobVersion version : upgrades) {
+            Recipe recipe = recipe(version.id());
+            all.add(new Listed(version.number(), version.fromMs(), recipe.fingerprint(), recipe.params()));
+        }
+        return all;
+    }
+
+    private Recipe recipe(String id) {
+        Recipe recipe = Json.read(get(id), Recipe.class);
+        if (recipe.format() != FORMAT) {
+            throw new UserError("A version of the job has format " + recipe.format() + ". Use a newer Tidewater.");
+        }
+        return recipe;
+    }
+
+    /// The recipe of the last of these upgrades, or with none that of the first version.
+    public Recipe newest(List<JobVersion> upgrades) {
+        return upgrades.isEmpty()
+                ? new Recipe(FORMAT, job.fingerprint(), null, job.params())
+                : recipe(upgrades.getLast().id());
+    }
+
+    public Graph graph(String id) {
+        return graphs.computeIfAbsent(id, _ -> {
+            Recipe recipe = recipe(id);
+            return codeOf(recipe).graph(recipe.params());
+        });
+    }
+
+    private JobCode codeOf(Recipe recipe) {
+        return recipe.jar() == null ? firstCode : load(get(recipe.jar()));
+    }
+
+    /// A version that has been found able to follow the others, and is not stored yet.
+    public final class Draft {
+        private final Recipe recipe;
+        private final byte @Nullable [] newJar;
+
+        private Draft(Recipe recipe, byte @Nullable [] newJar) {
+            this.recipe = recipe;
+            this.newJar = newJar;
+        }
+
+        public Recipe recipe() {
+            return recipe;
+        }
+
+        /// Returns its id.
+        public String store() {
+            if (newJar != null) {
+                put(newJar);
+            }
+            return put(Json.write(recipe));
+        }
+    }
+
+    /// Makes a version to follow `upgrades`, or refuses it.
+    ///
+    /// @param jar null to keep the newest version's code
+    public Draft draft(List<JobVersion> upgrades, byte @Nullable [] jar, Map<String, String> params) {
+        Recipe before = newest(upgrades);
+        JobCode code = jar == null ? codeOf(before) : load(jar);
+        check(upgrades, code.graph(params));
+        String name = jar == null ? before.jar() : nameOf(jar);
+        return new Draft(new Recipe(FORMAT, code.fingerprint(), name, new TreeMap<>(params)), jar);
+    }
+
+    /// Refuses a graph that cannot take over the state of the last of these upgrades.
+    public void check(List<JobVersion> upgrades, Graph next) {
+        Graph before = upgrades.isEmpty() ? first : graph(upgrades.getLast().id());
+        List<String> obstacles = GraphShape.of(before).obstaclesTo(GraphShape.of(next));
+        if (!obstacles.isEmpty()) {
+            throw new UserError("This version cannot take over the job's state, so nothing has changed:\n- "
+                    + String.join("\n- ", obstacles) + "\nChange it, or run it as a new job under another name.");
+        }
+        BinRunner.check(new Layout(next, job.spec()));
+    }
+
+    /// A class loader reads its jar for as long as it is in use, so it gets a copy that nobody changes.
+    private JobCode load(byte[] jar) {
+        try {
+            Path copy = Files.createTempFile(Files.createDirectories(scratch), "tidewater-", ".jar");
+            copy.toFile().deleteOnExit();
+            return JobCode.fromJar(Files.write(copy, jar), "the jar");
+        } catch (IOException e) {
+            throw new UserError("Cannot copy the job's jar to %s: %s".formatted(scratch, e), e);
+        }
+    }
+
+    private String put(byte[] content) {
+        String name = nameOf(content);
+        try (CheckpointStore store = CheckpointStore.open(url)) {
+            store.put(FOLDER, name, out -> out.write(content));
+            return name;
+        } catch (IOException e) {
+            throw new UserError("Cannot write the job's version to the store %s: %s".formatted(url, e), e);
+        }
+    }
+
+    private byte[] get(String name) {
+        if (!name.matches("[0-9a-f]{64}")) {
+            throw new UserError("A version's id is 64 hexadecimal digits.");
+        }
+        byte[] content;
+        try (CheckpointStore store = CheckpointStore.open(url)) {
+            content = store.get(FOLDER, name);
+        } catch (IOException e) {
+            throw new UserError("Cannot read a version of the job from the store %s: %s".formatted(url, e), e);
+        }
+        if (!nameOf(content).equals(name)) {
+            throw new UserError("%s/%s in the store %s is damaged. Put back the file that has this SHA-256."
+                    .formatted(FOLDER, name, url));
+        }
+        return content;
+    }
+
+    private static String nameOf(byte[] content) {
+        return HexFormat.of().formatHex(JobCode.sha256().digest(content));
+    }
+}

@@ -1,0 +1,48 @@
+package dev.tidewater.node.worker;
+
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.model.VersionLoader;
+import dev.tidewater.node.Retries;
+import dev.tidewater.node.job.VersionStore;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Loads each version that a worker's threads ask for once, on a thread of its own.
+final class BackgroundVersions implements VersionLoader {
+    private static final Logger LOG = LoggerFactory.getLogger(BackgroundVersions.class);
+
+    private final VersionStore store;
+    private final Map<String, CompletableFuture<Graph>> graphs = new ConcurrentHashMap<>();
+
+    BackgroundVersions(VersionStore store) {
+        this.store = store;
+    }
+
+    @Override
+    public @Nullable Graph find(String id) {
+        return graphs.computeIfAbsent(id, this::start).getNow(null);
+    }
+
+    private CompletableFuture<Graph> start(String id) {
+        CompletableFuture<Graph> graph = new CompletableFuture<>();
+        Thread.ofPlatform().name("version-loader").daemon().start(() -> graph.complete(load(id)));
+        return graph;
+    }
+
+    private Graph load(String id) {
+        for (String told = ""; ; Retries.pause()) {
+            try {
+                return store.graph(id);
+            } catch (RuntimeException | LinkageError e) {
+                if (!told.equals(e.toString())) {
+                    told = e.toString();
+                    LOG.warn("Still trying to load the job's version {}: {}", id, told);
+                }
+            }
+        }
+    }
+}

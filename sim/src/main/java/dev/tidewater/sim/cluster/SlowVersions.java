@@ -1,0 +1,32 @@
+package dev.tidewater.sim.cluster;
+
+import static dev.tidewater.sim.world.Scheduler.MS;
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.model.VersionLoader;
+import dev.tidewater.sim.workload.Editions;
+import dev.tidewater.sim.world.Dice;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// Gives one writer each version of the job a while after it first asks, often too late for that version's time.
+final class SlowVersions implements VersionLoader {
+    private final World world;
+    private final Dice dice;
+    private final Map<String, Long> readyNs = new HashMap<>();
+
+    SlowVersions(World world, long writer) {
+        this.world = world;
+        this.dice = new Dice(writer);
+    }
+
+    @Override
+    public @Nullable Graph find(String id) {
+        long nowNs = world.scheduler().nowNs();
+        return readyNs.computeIfAbsent(id, _ -> nowNs + dice.scale(MS, 2 * SECOND)) <= nowNs
+                ? Editions.of(world.layout().graph(), id)
+                : null;
+    }
+}
