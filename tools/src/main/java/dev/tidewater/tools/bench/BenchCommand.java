@@ -149,7 +149,7 @@ public final class BenchCommand implements Callable<Integer> {
         }
         int base = basePort == null ? Ports.free().base() : basePort;
         System.err.println("Starting three brokers");
-        try (Brokers brokers = new Brokers(data, base + BROKER_PORTS)) {
+        try (Brokers brokers = new Brokers(data, base + BROKER_PORTS, settings)) {
             for (int run = 0; run < runs; run++) {
                 for (Case spec : cases) {
                     runTidewater(rig(brokers, data, base), spec);

@@ -4,6 +4,7 @@ import dev.tidewater.broker.LocalBroker;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Waits;
+import dev.tidewater.node.config.Setting;
 import dev.tidewater.tools.StockKafka;
 import dev.tidewater.tools.Unchecked;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,14 +25,20 @@ final class Brokers implements AutoCloseable {
             Map.of("add.partitions.to.txn.retry.backoff.ms", "1", "group.coordinator.append.linger.ms", "0");
 
     private final Path dir;
+    private final Map<String, String> overrides = new HashMap<>(FOR_PEERS);
     private final List<LocalBroker.Endpoint> endpoints;
     private final List<Child> processes = new ArrayList<>();
     private final KafkaConfig config;
     private final StockKafka stock;
 
-    /// Uses ten ports from `firstPort`.
-    Brokers(Path dir, int firstPort) {
+    /// Uses ten ports from `firstPort`, and those of the nodes' settings that are for brokers.
+    Brokers(Path dir, int firstPort, Map<String, String> settings) {
         this.dir = dir;
+        settings.forEach((name, value) -> {
+            if (name.startsWith(Setting.BROKER_PREFIX)) {
+                overrides.put(name.substring(Setting.BROKER_PREFIX.length()), value);
+            }
+        });
         endpoints = LocalBroker.endpoints("127.0.0.1", COUNT, firstPort, firstPort + 5);
         config = new KafkaConfig(LocalBroker.bootstrap(endpoints));
         for (int id = 0; id < COUNT; id++) {
@@ -61,7 +69,7 @@ final class Brokers implements AutoCloseable {
 
     private Child start(int id) {
         LocalBroker broker = new LocalBroker(
-                id, endpoints, dir.resolve("broker-" + id), Runtime.getRuntime().availableProcessors(), FOR_PEERS);
+                id, endpoints, dir.resolve("broker-" + id), Runtime.getRuntime().availableProcessors(), overrides);
         return new Child(new ProcessBuilder(Unchecked.get(broker::prepare)), dir.resolve("broker-" + id + ".log"));
     }
 
