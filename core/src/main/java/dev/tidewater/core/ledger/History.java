@@ -31,6 +31,8 @@ public final class History {
     /// @param fellBack whether it was released at another time than the agreed one
     /// @param fromOrdinals for each channel, the first record that it had to send
     /// @param toOrdinals the same for its successor; null while `toMs` is
+    /// @param checkpointedMs the time of the current checkpoint when it ended. A scan starts there, so after
+    ///     a fence `toOrdinals` may leave out output up to this time.
     public record Span(
             int stage,
             int bin,
@@ -45,8 +47,9 @@ public final class History {
             long agreedMs,
             boolean fellBack,
             List<Long> fromOrdinals,
-            @Nullable List<Long> toOrdinals) {
-        private Span ended(Ending how, long agreed, @Nullable Cut cut) {
+            @Nullable List<Long> toOrdinals,
+            long checkpointedMs) {
+        private Span ended(Ending how, long agreed, @Nullable Cut cut, Checkpoint current) {
             return new Span(
                     stage,
                     bin,
@@ -61,7 +64,8 @@ public final class History {
                     agreed,
                     how == Ending.RELEASED && cut != null && cut.timeMs() != agreed,
                     fromOrdinals,
-                    cut == null ? null : cut.ordinals());
+                    cut == null ? null : cut.ordinals(),
+                    current.timeMs());
         }
     }
 
@@ -85,7 +89,9 @@ public final class History {
             List<Span> own = spans.get(bin);
             Span last = own.isEmpty() ? null : own.getLast();
             if (last != null && last.toMs() == null) {
-                own.set(own.size() - 1, after(record, last, ledger.cut(bin)));
+                own.set(
+                        own.size() - 1,
+                        after(record, last, ledger.cut(bin), ledger.status(bin).current()));
             }
             if (record instanceof Assign || record instanceof Released || record instanceof Scanned) {
                 startHead(bin, own);
@@ -93,11 +99,11 @@ public final class History {
         }
     }
 
-    private static Span after(LedgerRecord record, Span open, @Nullable Cut cut) {
+    private static Span after(LedgerRecord record, Span open, @Nullable Cut cut, Checkpoint current) {
         return switch (record) {
-            case Released released -> open.ended(Ending.RELEASED, released.agreedMs(), cut);
-            case Fenced fenced when fenced.writer() == open.writer() -> open.ended(Ending.FENCED, 0, null);
-            case Scanned _ -> open.ended(Ending.FENCED, 0, cut);
+            case Released released -> open.ended(Ending.RELEASED, released.agreedMs(), cut, current);
+            case Fenced fenced when fenced.writer() == open.writer() -> open.ended(Ending.FENCED, 0, null, current);
+            case Scanned _ -> open.ended(Ending.FENCED, 0, cut, current);
             default -> open;
         };
     }
@@ -121,7 +127,8 @@ public final class History {
                     0,
                     false,
                     cut.ordinals(),
-                    null));
+                    null,
+                    0));
         }
     }
 

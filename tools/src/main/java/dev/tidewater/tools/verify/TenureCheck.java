@@ -181,8 +181,8 @@ final class TenureCheck {
         if (toMs != null && run.lastMs > toMs) {
             return "but its tenure ends at time " + toMs;
         }
-        // A scan starts at the checkpoint and does not count what that covers, so only a release gives exact ordinals.
-        if (span.ending() == Ending.RELEASED && toOrdinals != null && run.lastOrdinal >= toOrdinals.get(sink)) {
+        boolean checkpointed = span.ending() == Ending.FENCED && run.lastMs <= span.checkpointedMs();
+        if (!checkpointed && toOrdinals != null && run.lastOrdinal >= toOrdinals.get(sink)) {
             return "but its tenure ends before #" + toOrdinals.get(sink);
         }
         return null;

@@ -87,8 +87,16 @@ final class FinishedRun {
                         1, BinSet.of(1), agreedMs, List.of(new Cut(cutMs, cut, Collections.nCopies(cut.size(), 0)))));
     }
 
-    /// Ends it by a takeover instead, whose scan found nothing after the checkpoint.
+    /// Ends it by a takeover instead.
     void fence(long cutMs) {
+        fence(cutMs, cut);
+    }
+
+    void fenceWithAScanThatFindsNothing(long cutMs) {
+        fence(cutMs, Collections.nCopies(cut.size(), 0L));
+    }
+
+    private void fence(long cutMs, List<Long> ordinals) {
         int channels = cut.size();
         record(MOVED, new LedgerRecord.Evicted(1, 1, "silent"));
         record(
@@ -97,9 +105,7 @@ final class FinishedRun {
         record(
                 MOVED,
                 new LedgerRecord.Scanned(
-                        2,
-                        BinSet.of(1),
-                        List.of(new Cut(cutMs, Collections.nCopies(channels, 0L), Collections.nCopies(channels, 0)))));
+                        2, BinSet.of(1), List.of(new Cut(cutMs, ordinals, Collections.nCopies(channels, 0)))));
     }
 
     private void record(LaneId lane, LedgerRecord record) {

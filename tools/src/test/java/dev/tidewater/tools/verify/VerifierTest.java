@@ -217,6 +217,14 @@ class VerifierTest {
     }
 
     @Test
+    void namesAFencedWritersOutputThatNeitherTheScanNorACheckpointCovers() throws InterruptedException {
+        run.logs.entries(run.layout.ledger(FinishedRun.MOVED)).removeLast();
+        run.fenceWithAScanThatFindsNothing(CUT_MS);
+
+        assertThat(firstFinding().toString()).startsWith("two owners").contains("its tenure ends before #0");
+    }
+
+    @Test
     void countsAHandoffThatFellBack() throws InterruptedException {
         run.logs.entries(run.layout.ledger(FinishedRun.MOVED)).removeLast();
         run.release(0, CUT_MS);
