@@ -29,6 +29,10 @@ public final class BinSet {
         return new BinSet(bins.collect(BitSet::new, BitSet::set, BitSet::or));
     }
 
+    public static BinSet copyOf(BitSet bins) {
+        return new BinSet((BitSet) bins.clone());
+    }
+
     /// The bins from `from` up to, but not including, `to`.
     public static BinSet range(int from, int to) {
         return of(IntStream.range(from, to));

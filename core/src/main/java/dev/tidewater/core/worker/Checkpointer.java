@@ -22,12 +22,15 @@ import org.jspecify.annotations.Nullable;
 
 /// Takes checkpoints of a writer's bins in one lane, one cursor at a time, and publishes them.
 final class Checkpointer {
+    /// Capturing holds the thread, so a writer with more bins in a lane takes them in turns.
+    private static final int MOST_BINS = 2048;
+
     private sealed interface Phase {}
 
     private record Resting(long untilMs) implements Phase {}
 
     /// The sinks' ends are asked for before the bins are captured, so that no later output can lie before them.
-    private record Locating(List<CompletableFuture<Long>> sinkEnds) implements Phase {}
+    private record Locating(Cursor cursor, List<CompletableFuture<Long>> sinkEnds) implements Phase {}
 
     private record Storing(
             LedgerRecord.Published record,
@@ -63,11 +66,15 @@ final class Checkpointer {
     /// Returns a record for the ledger when a checkpoint is durable and all output before it is acknowledged.
     LedgerRecord.@Nullable Published advance(long nowMs) {
         switch (phase) {
-            case Resting(long untilMs) when nowMs >= untilMs -> phase = mostDue() == null ? rest() : locate();
-            case Locating(var sinkEnds)
-            when sinkEnds.stream().allMatch(CompletableFuture::isDone) -> {
+            case Resting(long untilMs)
+            when nowMs >= untilMs -> {
                 Cursor cursor = mostDue();
-                if (cursor == null || sinkEnds.stream().anyMatch(CompletableFuture::isCompletedExceptionally)) {
+                phase = cursor == null ? rest() : locate(cursor);
+            }
+            case Locating(Cursor cursor, var sinkEnds)
+            when sinkEnds.stream().allMatch(CompletableFuture::isDone) -> {
+                if (cursor.members().stream().noneMatch(Checkpointer::canCapture)
+                        || sinkEnds.stream().anyMatch(CompletableFuture::isCompletedExceptionally)) {
                     phase = rest();
                 } else if (cursor.isSettled()) {
                     phase = capture(
@@ -109,26 +116,33 @@ final class Checkpointer {
     }
 
     private Phase rest() {
-        long sending = cursors.all().stream()
-                .filter(cursor -> !cursor.sending().isEmpty())
-                .count();
-        return new Resting(host.clock().nowMs() + host.settings().checkpointMs() / Math.max(sending, 1));
+        int turns = cursors.all().stream()
+                .mapToInt(cursor -> Math.ceilDiv(cursor.sending().size(), MOST_BINS))
+                .sum();
+        return new Resting(host.clock().nowMs() + host.settings().checkpointMs() / Math.max(turns, 1));
     }
 
-    private Phase locate() {
-        return new Locating(host.layout().stage(lane.stage()).sinks(lane.index()).stream()
-                .map(host.log()::endOffset)
-                .toList());
+    private Phase locate(Cursor cursor) {
+        return new Locating(
+                cursor,
+                host.layout().stage(lane.stage()).sinks(lane.index()).stream()
+                        .map(host.log()::endOffset)
+                        .toList());
     }
 
     /// The cursor with the bin that has the oldest checkpoint, among bins that a new one would help.
     private @Nullable Cursor mostDue() {
-        return cursors.all().stream()
-                .flatMap(cursor -> cursor.members().stream())
-                .filter(holding -> canCapture(holding) && hasNews(holding))
-                .min(Comparator.comparingLong(holding -> holding.checkpointOffset))
-                .map(holding -> requireNonNull(holding.copy).cursor)
-                .orElse(null);
+        Holding oldest = null;
+        for (Cursor cursor : cursors.all()) {
+            for (Holding holding : cursor.members()) {
+                if ((oldest == null || holding.checkpointOffset < oldest.checkpointOffset)
+                        && canCapture(holding)
+                        && hasNews(holding)) {
+                    oldest = holding;
+                }
+            }
+        }
+        return oldest == null ? null : requireNonNull(oldest.copy).cursor;
     }
 
     /// A bin's files are checked as they are copied. A checkpoint taken before that could build on a corrupt one, and
@@ -151,7 +165,10 @@ final class Checkpointer {
 
     private Phase capture(Cursor cursor, List<Long> sinkEnds) {
         List<Holding> holdings = cursor.members().stream()
+                .sorted(Comparator.<Holding>comparingLong(holding -> holding.checkpointOffset)
+                        .thenComparingInt(holding -> holding.number))
                 .filter(Checkpointer::canCapture)
+                .limit(MOST_BINS)
                 .sorted(Comparator.comparingInt(holding -> holding.number))
                 .toList();
         Map<Holding, Holding.Copy> copies = new LinkedHashMap<>();

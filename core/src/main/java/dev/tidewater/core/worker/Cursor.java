@@ -15,6 +15,7 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Control;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -88,6 +89,8 @@ final class Cursor implements AutoCloseable {
     private int preparing;
     private boolean isWarm;
     private @Nullable String gap;
+    private final BitSet sendingBits = new BitSet();
+    private final BitSet followingBits = new BitSet();
     private @Nullable BinSet sending;
 
     Cursor(Host host, LaneId lane, BinRunner runner, Listener listener, Checkpoint start) {
@@ -301,13 +304,13 @@ final class Cursor implements AutoCloseable {
         members.add(holding);
         holding.alarmMs = Long.MAX_VALUE;
         setAlarm(holding);
-        ownershipChanged();
+        ownershipChanged(holding);
     }
 
     void remove(Holding holding) {
         byNumber[holding.number] = null;
         members.remove(holding);
-        ownershipChanged();
+        ownershipChanged(holding);
     }
 
     /// Takes over the bins of a cursor that has applied the same records.
@@ -321,7 +324,7 @@ final class Cursor implements AutoCloseable {
         triggers.putAll(other.triggers);
         upgrades.absorb(other.upgrades);
         other.members.forEach(this::add);
-        other.members.clear();
+        List.copyOf(other.members).forEach(other::remove);
     }
 
     Collection<Holding> members() {
@@ -331,12 +334,20 @@ final class Cursor implements AutoCloseable {
     /// The bins whose output this writer is sending.
     BinSet sending() {
         if (sending == null) {
-            sending = BinSet.of(members.stream().filter(Holding::isSending).mapToInt(holding -> holding.number));
+            sending = BinSet.copyOf(sendingBits);
         }
         return sending;
     }
 
-    void ownershipChanged() {
+    /// The bins in which this writer has no started tenure.
+    BinSet following() {
+        return BinSet.copyOf(followingBits);
+    }
+
+    void ownershipChanged(Holding holding) {
+        boolean isMember = byNumber[holding.number] != null;
+        sendingBits.set(holding.number, isMember && holding.isSending());
+        followingBits.set(holding.number, isMember && holding.ownership == null);
         sending = null;
     }
 

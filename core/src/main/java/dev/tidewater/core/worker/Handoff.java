@@ -68,8 +68,11 @@ final class Handoff {
             return;
         }
         agreedMs = record.timeMs() == Tenure.AT_ONCE ? cursor.untouchedMs() : record.timeMs();
-        stop(holding ->
-                cursor.members().contains(holding) && !ownershipOf(holding).endAt(agreedMs, cursor.untouchedMs()));
+        for (Holding holding : running) {
+            if (cursor.members().contains(holding) && !ownershipOf(holding).endAt(agreedMs, cursor.untouchedMs())) {
+                deadlineMs = Math.min(deadlineMs, host.clock().nowMs());
+            }
+        }
     }
 
     /// For a bridge, whose lane cannot take a handoff record. Its one bin's own time is the agreed one.
@@ -85,7 +88,8 @@ final class Handoff {
 
     /// Stops the bins that are due to. Returns the release once all have stopped and their output is acknowledged.
     LedgerRecord.@Nullable Released advance(long nowMs) {
-        stop(holding -> nowMs >= deadlineMs || ownershipOf(holding).hasEnded(holding.frontierMs()));
+        stop(holding -> nowMs - (hasPassedTimers(holding) ? LONGEST_DELAY_MS : 0) >= deadlineMs
+                || ownershipOf(holding).hasEnded(holding.frontierMs()));
         if (!running.isEmpty()) {
             return null;
         }
@@ -105,6 +109,14 @@ final class Handoff {
             }
         }
         running.removeIf(holding -> cuts.containsKey(holding.number));
+    }
+
+    /// Whether events have run ahead of the bin's timers, so that there is no one time at which it stands.
+    private static boolean hasPassedTimers(Holding holding) {
+        Holding.Copy copy = holding.copy;
+        return copy != null
+                && copy.bin.nextDueMs()
+                        < Math.min(copy.cursor.timeMs(), ownershipOf(holding).timeMs());
     }
 
     private static Ownership ownershipOf(Holding holding) {

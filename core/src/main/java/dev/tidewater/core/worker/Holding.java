@@ -38,7 +38,7 @@ final class Holding implements Consumer<Output> {
     long checkpointOffset;
     /// The time for which the cursor has an alarm for this bin.
     long alarmMs = Long.MAX_VALUE;
-    /// Events, and events with timers, applied since the last load report.
+    /// Events, and events with timers, applied since the last census.
     long events;
 
     long items;
@@ -81,7 +81,7 @@ final class Holding implements Consumer<Output> {
 
     void ownershipChanged() {
         if (copy != null) {
-            copy.cursor.ownershipChanged();
+            copy.cursor.ownershipChanged(this);
         }
     }
 

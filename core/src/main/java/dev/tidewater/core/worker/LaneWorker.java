@@ -38,6 +38,7 @@ final class LaneWorker implements AutoCloseable {
     private static final long TICK_DELAY_MS = 2;
 
     private static final long TICK_INTERVAL_MS = 5;
+    private static final int BINS_CHECKED_AT_ONCE = 512;
 
     /// Tenures that end, or are scanned for, together.
     private record Succession(int generation, long plannedMs) {}
@@ -54,12 +55,15 @@ final class LaneWorker implements AutoCloseable {
     private final Confirmation confirmation;
     private final Loader loader;
     private final Checkpointer checkpointer;
-    private final Map<Integer, Holding> holdings = new TreeMap<>();
+    private final TreeMap<Integer, Holding> holdings = new TreeMap<>();
     private final List<Handoff> handoffs = new ArrayList<>();
     private final List<SinkScan> scans = new ArrayList<>();
     /// The bins whose scan has begun, until their tenure starts.
     private final BitSet scanning = new BitSet();
 
+    private final BitSet diverged = new BitSet();
+
+    private int nextToCheck;
     private boolean isInformed;
     private long lastTickMs = Long.MIN_VALUE / 2;
 
@@ -165,6 +169,7 @@ final class LaneWorker implements AutoCloseable {
         if (!status.pins().containsKey(me)) {
             if (holding != null) {
                 holdings.remove(bin);
+                diverged.clear(bin);
                 loader.forget(holding);
             }
             return null;
@@ -183,6 +188,7 @@ final class LaneWorker implements AutoCloseable {
         Tenure head = status.head();
         if (holding.ownership != null && (head == null || head.generation() != holding.ownership.generation)) {
             holding.ownership = null;
+            holding.ownershipChanged();
         }
         return holding;
     }
@@ -272,9 +278,26 @@ final class LaneWorker implements AutoCloseable {
     void tend(boolean thoroughly) {
         confirmation.renew(ledgerReader.position());
         cursors.all().forEach(Cursor::checkWarmth);
-        if (thoroughly) {
-            holdings.values().forEach(loader::checkDamage);
+        if (thoroughly || nextToCheck > 0) {
+            checkSomeBins();
         }
+    }
+
+    private void checkSomeBins() {
+        int left = BINS_CHECKED_AT_ONCE;
+        for (Holding holding : holdingsFrom(nextToCheck)) {
+            if (left-- == 0) {
+                nextToCheck = holding.number;
+                return;
+            }
+            check(holding);
+        }
+        nextToCheck = 0;
+    }
+
+    private void check(Holding holding) {
+        loader.checkDamage(holding);
+        diverged.set(holding.number, holding.ownership != null && holding.ownership.hasDiverged());
     }
 
     /// Its progress with the bins that others own, or null if there are none.
@@ -285,19 +308,21 @@ final class LaneWorker implements AutoCloseable {
         if (sending == holdings.size()) {
             return null;
         }
-        IntStream.Builder ready = IntStream.builder();
+        BinSet ready = BinSet.EMPTY;
         long missingBytes = 0;
-        for (Holding holding : holdings.values()) {
-            Holding.Copy copy = holding.copy;
-            if (copy != null && holding.ownership == null) {
-                if (cursors.isLevel(copy.cursor)) {
-                    ready.add(holding.number);
-                } else {
-                    missingBytes += copy.bin.cells().missingBytes();
-                }
+        for (Cursor cursor : cursors.all()) {
+            if (cursors.isLevel(cursor)) {
+                ready = ready.union(cursor.following());
+            } else {
+                missingBytes += cursor.following().stream()
+                        .mapToLong(bin -> requireNonNull(requireNonNull(holdings.get(bin)).copy)
+                                .bin
+                                .cells()
+                                .missingBytes())
+                        .sum();
             }
         }
-        return new WorkerMessage.Followed(id, BinSet.of(ready.build()), missingBytes);
+        return new WorkerMessage.Followed(id, ready, missingBytes);
     }
 
     List<WorkerMessage.Problem> problems() {
@@ -310,13 +335,10 @@ final class LaneWorker implements AutoCloseable {
             }
         }
         scans.stream().map(SinkScan::problem).filter(Objects::nonNull).forEach(problems::add);
-        BinSet diverged = BinSet.of(holdings.values().stream()
-                .filter(holding -> holding.ownership != null && holding.ownership.hasDiverged())
-                .mapToInt(holding -> holding.number));
         if (!diverged.isEmpty()) {
             problems.add(new WorkerMessage.Problem(
                     id,
-                    diverged,
+                    BinSet.copyOf(diverged),
                     "stopped: a replay gave other output than was sent, so the job is not deterministic"));
         }
         return problems;
@@ -324,6 +346,10 @@ final class LaneWorker implements AutoCloseable {
 
     Collection<Holding> holdings() {
         return holdings.values();
+    }
+
+    Collection<Holding> holdingsFrom(int bin) {
+        return holdings.tailMap(bin).values();
     }
 
     @Nullable

@@ -1,11 +1,9 @@
 package dev.tidewater.core.worker;
 
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 /// Measures a writer's load and latency, for the planner and the pacing of moves.
 final class LoadMeter {
     private static final long REPORT_MS = 1_000;
-    private static final int REPORTS_PER_DETAIL = 3;
+    private static final long DETAIL_MS = 3_000;
+    /// Bounds the per-bin figures that a writer with very many bins sends.
+    private static final int DETAILED_BINS_PER_MS = 2;
+
     private static final long SAMPLE_MS = 4;
     private static final int MAX_SAMPLES = 1024;
     private static final long LONGEST_LATENCY_MS = 3_600_000;
@@ -31,21 +32,26 @@ final class LoadMeter {
     private final Map<LaneId, Long> sampledThrough = new HashMap<>();
     private long sampledMs = Long.MIN_VALUE / 2;
     private long reportedMs;
-    private long detailedMs;
     private long busyNs;
-    private long busyNsSinceDetail;
-    private long eventsReported;
-    private int reports;
-    private List<BinSet> detailedBins = List.of();
+
+    private @Nullable Census census;
+    private long countedMs;
+    private long busyNsSinceCount;
+    private double eventsPerSecond;
+    private long stateBytes;
+    private @Nullable List<WorkerMessage.LaneLoad> detail;
+    private long detailedMs = Long.MIN_VALUE / 2;
+    private int detailedBins;
 
     LoadMeter(Host host) {
         this.host = host;
         this.reportedMs = host.clock().nowMs();
-        this.detailedMs = reportedMs;
+        this.countedMs = reportedMs;
     }
 
     void addBusy(long ns) {
         busyNs += ns;
+        busyNsSinceCount += ns;
     }
 
     /// Follows the latest record of each source lane until its output is acknowledged.
@@ -79,39 +85,46 @@ final class LoadMeter {
     }
 
     /// The last second's figures, once a second, and otherwise null.
-    WorkerMessage.@Nullable Load report(Collection<LaneWorker> lanes, long nowMs) {
+    WorkerMessage.@Nullable Load report(List<LaneWorker> lanes, long nowMs) {
         long elapsedMs = nowMs - reportedMs;
+        if (census == null && elapsedMs >= REPORT_MS) {
+            census = new Census(lanes);
+        }
+        if (census != null && census.advance()) {
+            takeIn(census, nowMs);
+            census = null;
+        }
         if (elapsedMs < REPORT_MS) {
             return null;
         }
-        long events = 0;
-        long stateBytes = 0;
-        for (LaneWorker lane : lanes) {
-            for (Holding holding : owned(lane)) {
-                events += lane.stage.kind() == Stage.Kind.SOURCE ? holding.events : 0;
-                stateBytes += sizeOf(holding);
-            }
-        }
-        double eventsPerSecond = Math.max(0, events - eventsReported) * 1e3 / elapsedMs;
-        double busy = Math.min(1, busyNs / 1e6 / elapsedMs);
-        eventsReported = events;
-        busyNsSinceDetail += busyNs;
-        busyNs = 0;
-        reportedMs = nowMs;
-        List<BinSet> bins = lanes.stream().map(lane -> numbers(owned(lane))).toList();
-        boolean detailed = ++reports % REPORTS_PER_DETAIL == 0 || !bins.equals(detailedBins);
-        detailedBins = bins;
         WorkerMessage.Load load = new WorkerMessage.Load(
                 host.writer().id(),
-                busy,
+                Math.min(1, busyNs / 1e6 / elapsedMs),
                 eventsPerSecond,
                 stateBytes,
                 latencyMs.getValueAtPercentile(50) * 1000,
                 latencyMs.getValueAtPercentile(99) * 1000,
                 lanes.stream().mapToLong(this::lagMs).max().orElse(0),
-                detailed ? detail(lanes, nowMs) : null);
+                detail);
+        detail = null;
+        busyNs = 0;
+        reportedMs = nowMs;
         latencyMs.reset();
         return load;
+    }
+
+    private void takeIn(Census done, long nowMs) {
+        float seconds = Math.max(1, nowMs - countedMs) / 1e3f;
+        eventsPerSecond = done.sourceEvents() / (double) seconds;
+        stateBytes = done.stateBytes();
+        int bins = done.ownedBins();
+        if (nowMs - detailedMs >= Math.max(bins == detailedBins ? DETAIL_MS : 0, bins / DETAILED_BINS_PER_MS)) {
+            detail = done.detail(seconds, busyNsSinceCount);
+            detailedMs = nowMs;
+            detailedBins = bins;
+        }
+        busyNsSinceCount = 0;
+        countedMs = nowMs;
     }
 
     private long lagMs(LaneWorker lane) {
@@ -119,52 +132,5 @@ final class LoadMeter {
         return slowest == null || slowest.isAtEnd() || slowest.timeMs() == 0
                 ? 0
                 : Math.max(0, host.clock().wallMs() - slowest.timeMs());
-    }
-
-    /// Shares the thread's time out among all bins, followed ones too, by their events and timers.
-    private List<WorkerMessage.LaneLoad> detail(Collection<LaneWorker> lanes, long nowMs) {
-        float seconds = (nowMs - detailedMs) / 1e3f;
-        long items = lanes.stream()
-                .flatMap(lane -> lane.holdings().stream())
-                .mapToLong(holding -> holding.items)
-                .sum();
-        float microsPerItem = busyNsSinceDetail / 1e3f / Math.max(items, 1);
-        List<WorkerMessage.LaneLoad> loads = new ArrayList<>();
-        for (LaneWorker lane : lanes) {
-            List<Holding> owned = owned(lane);
-            if (!owned.isEmpty()) {
-                loads.add(new WorkerMessage.LaneLoad(
-                        lane.id,
-                        owned.stream().mapToLong(Holding::frontierMs).max().orElseThrow(),
-                        numbers(owned),
-                        owned.stream().map(holding -> holding.events / seconds).toList(),
-                        owned.stream()
-                                .map(holding -> holding.items * microsPerItem / seconds)
-                                .toList(),
-                        owned.stream().map(LoadMeter::sizeOf).toList()));
-            }
-            for (Holding holding : lane.holdings()) {
-                holding.events = 0;
-                holding.items = 0;
-            }
-        }
-        eventsReported = 0;
-        busyNsSinceDetail = 0;
-        detailedMs = nowMs;
-        return loads;
-    }
-
-    private static List<Holding> owned(LaneWorker lane) {
-        return lane.holdings().stream()
-                .filter(holding -> holding.ownership != null)
-                .toList();
-    }
-
-    private static BinSet numbers(List<Holding> holdings) {
-        return BinSet.of(holdings.stream().mapToInt(holding -> holding.number));
-    }
-
-    private static long sizeOf(Holding holding) {
-        return holding.copy == null ? 0 : holding.copy.bin.cells().sizeBytes();
     }
 }

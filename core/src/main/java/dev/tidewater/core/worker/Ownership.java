@@ -57,6 +57,10 @@ final class Ownership {
         return diverged;
     }
 
+    long timeMs() {
+        return timeMs;
+    }
+
     boolean isStopped() {
         return stopped;
     }
