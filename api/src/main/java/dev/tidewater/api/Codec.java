@@ -9,4 +9,10 @@ public interface Codec<T> {
 
     /// Reads one value and keeps no reference to `bytes`. Any exception makes the record a reject.
     T decode(byte[] bytes, int offset, int length);
+
+    /// Reads a value of state from bytes that it may keep and change, which spares a large value its copy. They are
+    /// reused after the event or timer in hand, and changing them has no effect until the value is put back.
+    default T borrow(byte[] bytes, int offset, int length) {
+        return decode(bytes, offset, length);
+    }
 }

@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codec;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 
-/// What one vehicle's signals usually look like in one cell of the map.
+/// What one vehicle's signals usually look like in one cell of the map. It works on its stored form, in place.
 final class Codebook {
     static final int SIGNALS = 8;
     static final int MAX_SIGNAL = 0xfff;
@@ -16,28 +18,32 @@ final class Codebook {
 
     private static final int PROTOTYPES = 64;
     private static final int PAIRS = SIGNALS / 2;
-    private static final int BYTES = 2 * Long.BYTES + PAIRS * PROTOTYPES * Integer.BYTES;
+    private static final int HITS_AT = 0;
+    private static final int TYPICAL_AT = Long.BYTES;
+    private static final int PAIRS_AT = 2 * Long.BYTES;
+    private static final int BYTES = PAIRS_AT + PAIRS * PROTOTYPES * Integer.BYTES;
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
 
-    /// Signals `2i` and `2i + 1` of prototype `p` are the low and high half of the int at `i * PROTOTYPES + p`. The
-    /// JIT turns the search into vector instructions because neighbouring prototypes are adjacent, and all is ints.
-    private final int[] pairs = new int[PAIRS * PROTOTYPES];
-
-    private long hits;
-    private long typical;
+    private final byte[] bytes;
+    private final int start;
 
     /// How far an event was from the nearest prototype, and whether that is unusually far.
     record Match(int score, boolean anomalous) {}
 
-    private Codebook() {}
+    private Codebook(byte[] bytes, int start) {
+        this.bytes = bytes;
+        this.start = start;
+    }
 
     static Codebook seeded(String vehicle, long cell) {
-        Codebook codebook = new Codebook();
+        Codebook codebook = new Codebook(new byte[BYTES], 0);
         SplittableRandom random = new SplittableRandom(fnv1a64(vehicle.getBytes(UTF_8)) ^ cell);
         for (int p = 0; p < PROTOTYPES; p++) {
             for (int i = 0; i < PAIRS; i += 2) {
                 long draw = random.nextLong() & 0x0fff_0fff_0fff_0fffL;
-                codebook.pairs[i * PROTOTYPES + p] = (int) draw;
-                codebook.pairs[(i + 1) * PROTOTYPES + p] = (int) (draw >>> 32);
+                codebook.setPair(i, p, (int) draw);
+                codebook.setPair(i + 1, p, (int) (draw >>> 32));
             }
         }
         return codebook;
@@ -62,15 +68,28 @@ final class Codebook {
         while (distances[winner] != score) {
             winner++;
         }
-        boolean anomalous = hits >= 16 && score > 8 * typical + 10_000;
         for (int i = 0; i < PAIRS; i++) {
-            int at = i * PROTOTYPES + winner;
-            pairs[at] =
-                    halfway(pairs[at] & 0xffff, signals[2 * i]) | (halfway(pairs[at] >>> 16, signals[2 * i + 1]) << 16);
+            int pair = pair(i, winner);
+            setPair(
+                    i,
+                    winner,
+                    halfway(pair & 0xffff, signals[2 * i]) | (halfway(pair >>> 16, signals[2 * i + 1]) << 16));
         }
-        typical = hits == 0 ? score : typical + ((score - typical) >> 2);
-        hits++;
-        return new Match(score, anomalous);
+        long hits = (long) LONG.get(bytes, start + HITS_AT);
+        long typical = (long) LONG.get(bytes, start + TYPICAL_AT);
+        LONG.set(bytes, start + HITS_AT, hits + 1);
+        LONG.set(bytes, start + TYPICAL_AT, hits == 0 ? score : typical + ((score - typical) >> 2));
+        return new Match(score, hits >= 16 && score > 8 * typical + 10_000);
+    }
+
+    /// A prototype's signals `2i` and `2i + 1`, as the low and high half of an int. The JIT turns the search into
+    /// vector instructions because neighbouring prototypes are adjacent, and all is ints.
+    private int pair(int i, int prototype) {
+        return (int) INT.get(bytes, start + PAIRS_AT + (i * PROTOTYPES + prototype) * Integer.BYTES);
+    }
+
+    private void setPair(int i, int prototype, int pair) {
+        INT.set(bytes, start + PAIRS_AT + (i * PROTOTYPES + prototype) * Integer.BYTES, pair);
     }
 
     /// Copies the signals to locals first, so that the loop reads only the prototypes.
@@ -85,10 +104,10 @@ final class Codebook {
         int s7 = signals[7];
         int[] distances = new int[PROTOTYPES];
         for (int p = 0; p < PROTOTYPES; p++) {
-            distances[p] = distance(pairs[p], s0, s1)
-                    + distance(pairs[PROTOTYPES + p], s2, s3)
-                    + distance(pairs[2 * PROTOTYPES + p], s4, s5)
-                    + distance(pairs[3 * PROTOTYPES + p], s6, s7);
+            distances[p] = distance(pair(0, p), s0, s1)
+                    + distance(pair(1, p), s2, s3)
+                    + distance(pair(2, p), s4, s5)
+                    + distance(pair(3, p), s6, s7);
         }
         return distances;
     }
@@ -106,23 +125,20 @@ final class Codebook {
     private record Stored(String type) implements Codec<Codebook> {
         @Override
         public void encode(Codebook codebook, ByteWriter out) {
-            int at = out.reserve(BYTES);
-            ByteBuffer.wrap(out.array(), at, BYTES)
-                    .order(LITTLE_ENDIAN)
-                    .putLong(codebook.hits)
-                    .putLong(codebook.typical)
-                    .asIntBuffer()
-                    .put(codebook.pairs);
+            out.putBytes(codebook.bytes, codebook.start, BYTES);
         }
 
         @Override
         public Codebook decode(byte[] bytes, int offset, int length) {
-            ByteBuffer in = ByteBuffer.wrap(bytes, offset, length).order(LITTLE_ENDIAN);
-            Codebook codebook = new Codebook();
-            codebook.hits = in.getLong();
-            codebook.typical = in.getLong();
-            in.asIntBuffer().get(codebook.pairs);
-            return codebook;
+            return borrow(Arrays.copyOfRange(bytes, offset, offset + length), 0, length);
+        }
+
+        @Override
+        public Codebook borrow(byte[] bytes, int offset, int length) {
+            if (length != BYTES) {
+                throw new IllegalArgumentException("a codebook has " + BYTES + " bytes, not " + length);
+            }
+            return new Codebook(bytes, offset);
         }
     }
 }

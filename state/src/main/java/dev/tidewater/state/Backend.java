@@ -4,6 +4,7 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.Prefetcher;
 import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.state.Scheduler.Pool;
 import java.util.ArrayList;
@@ -91,6 +92,11 @@ public final class Backend implements StateBackend, AutoCloseable {
             new Upload(storage, lane, id, snapshots, done).start();
         });
         return done;
+    }
+
+    @Override
+    public Prefetcher prefetcher() {
+        return table.habits;
     }
 
     /// Zero or less lifts the limit.

@@ -48,6 +48,7 @@ final class Bin implements BinState {
     @Override
     public Lookup get(Slice key, ByteWriter into) {
         int hash = hash(key);
+        table.habits.onRead(hash);
         int reference = table.index.find(hash, number, key);
         if (reference == 0) {
             return resident || !files.tree().mayContain(hash) ? Lookup.ABSENT : fetch(hash, key);

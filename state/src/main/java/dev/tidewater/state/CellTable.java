@@ -18,6 +18,7 @@ final class CellTable {
     final Memory.Account memory;
     final Pages pages;
     final CellIndex index;
+    final Habits habits;
 
     /// The bins that may have changed cells, oldest first.
     final Deque<Bin> changedBins = new ArrayDeque<>();
@@ -38,6 +39,7 @@ final class CellTable {
         this.memory = memory;
         pages = new Pages(memory);
         index = new CellIndex(memory, pages);
+        habits = new Habits(index, pages, limit());
     }
 
     Bin open(BinFiles files, ColdReads reads) {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class Step {
     static final int PUT = 0;
     static final int REMOVE = 1;
+    /// An input that reads more than this leaves what it has read to the collector.
+    private static final int MAX_FOUND_BYTES = 1 << 20;
 
     /// Unwinds job code. It is an error so that a function's own `catch` is unlikely to stop it; [#isCold] and
     /// [#failure] are what count.
@@ -40,11 +42,14 @@ final class Step {
     RuntimeException failure;
 
     private final Slice cell = new Slice();
-    private final ByteWriter found = new ByteWriter();
+    /// The values that this input has read, which codecs may have borrowed.
+    private ByteWriter found = new ByteWriter();
+
     private @Nullable BinState cells;
 
     void begin(BinState binCells, long time, Slice inputKey) {
         effects.clear();
+        found.truncate(0);
         cells = binCells;
         timeMs = time;
         keyBytes.set(inputKey.array(), inputKey.offset(), inputKey.length());
@@ -72,7 +77,10 @@ final class Step {
                     ? null
                     : codec.decode(cell.array(), cell.offset(), cell.length());
         }
-        found.truncate(0);
+        if (found.length() > MAX_FOUND_BYTES) {
+            found = new ByteWriter();
+        }
+        int at = found.length();
         BinState.Lookup lookup;
         try {
             lookup = requireNonNull(cells).get(cell, found);
@@ -84,7 +92,7 @@ final class Step {
             isCold = true;
             throw new Abandoned();
         }
-        return lookup == BinState.Lookup.FOUND ? codec.decode(found.array(), 0, found.length()) : null;
+        return lookup == BinState.Lookup.FOUND ? codec.borrow(found.array(), at, found.length() - at) : null;
     }
 
     <T> void write(int cellAt, Codec<T> codec, T value) {

@@ -44,6 +44,10 @@ public interface StateBackend {
     /// It fails with [DamagedCheckpointException] if a captured bin turns out damaged, and is then no bin's base.
     CompletableFuture<Void> checkpoint(LaneId lane, CheckpointId id, List<Capture> bins);
 
+    default Prefetcher prefetcher() {
+        return Prefetcher.NONE;
+    }
+
     /// Limits paced copying.
     void setCopyRate(long bytesPerSecond);
 

@@ -14,6 +14,7 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.state.Prefetcher;
 import dev.tidewater.core.wire.Control;
 import java.util.BitSet;
 import java.util.Collection;
@@ -67,6 +68,8 @@ final class Cursor implements AutoCloseable {
     private final BinRunner runner;
     private final Upgrades upgrades;
     private final Listener listener;
+    private final Prefetcher prefetcher;
+    private final Lookahead lookahead;
     private final @Nullable Holding[] byNumber;
     private final Set<Holding> members = new LinkedHashSet<>();
     private final PriorityQueue<Alarm> alarms = new PriorityQueue<>();
@@ -101,6 +104,8 @@ final class Cursor implements AutoCloseable {
         this.upgrades = new Upgrades(host, runner, start.versions());
         this.listener = listener;
         this.byNumber = new Holding[stage.binsPerLane()];
+        this.prefetcher = host.state().prefetcher();
+        this.lookahead = new Lookahead(prefetcher, keyHash -> byNumber[stage.binOf(keyHash)] != null);
         this.position = start.offset();
         this.timeMs = start.timeMs();
         this.frontierMs = start.timeMs();
@@ -146,6 +151,9 @@ final class Cursor implements AutoCloseable {
 
     private void read(LogReader records, long limit) {
         while (budget > 0) {
+            if (stage.kind() == Stage.Kind.SOURCE) {
+                lookahead.keepAhead(records);
+            }
             LogRecord record = records.peek();
             position = record == null ? records.position() : record.offset();
             if (record == null || position >= limit) {
@@ -219,11 +227,13 @@ final class Cursor implements AutoCloseable {
                 return false;
             }
         }
-        if (runner.apply(bin, holding.number, record, timeMs)) {
-            return true;
+        prefetcher.beginKey(Lookahead.hashOf(record.key()));
+        boolean applied = runner.apply(bin, holding.number, record, timeMs);
+        prefetcher.endKey();
+        if (!applied) {
+            rehearse(records);
         }
-        rehearse(records);
-        return false;
+        return applied;
     }
 
     /// Works off what is due, as far as the budget and warm cells allow, and returns whether all of it is done.

@@ -1,0 +1,17 @@
+package dev.tidewater.core.state;
+
+/// Learns which cells each key reads, and brings them close before its next event. All of this is advice, which
+/// changes no result. Keys are named by their [dev.tidewater.core.model.KeyHash].
+public interface Prefetcher {
+    int MAX_EXPECTED = 32;
+
+    Prefetcher NONE = new Prefetcher() {};
+
+    /// Says that events for the first `count` of these keys come next. `count` is at most [#MAX_EXPECTED].
+    default void expect(int[] keyHashes, int count) {}
+
+    /// The reads from here to [#endKey] are for one event of this key.
+    default void beginKey(int keyHash) {}
+
+    default void endKey() {}
+}

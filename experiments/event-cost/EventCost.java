@@ -1,0 +1,91 @@
+package dev.tidewater.core.worker;
+
+import dev.tidewater.api.Flow;
+import dev.tidewater.core.bin.*;
+import dev.tidewater.core.ledger.*;
+import dev.tidewater.core.log.*;
+import dev.tidewater.core.model.*;
+import dev.tidewater.core.state.*;
+import dev.tidewater.core.wire.Signer;
+import dev.tidewater.fleet.FleetJob;
+import dev.tidewater.kafka.MemoryLane;
+import dev.tidewater.state.*;
+import dev.tidewater.tools.load.*;
+import java.lang.management.ManagementFactory;
+import java.nio.file.*;
+import java.util.*;
+
+/// Times one worker's share of T1 or T2 without brokers or checkpoints: fetched batch to outgoing batch.
+/// Arguments: an empty folder, cells for each vehicle, MiB for state, rounds.
+public final class EventCost {
+    public static void main(String[] args) throws Exception {
+        Path dir = Path.of(args[0]);
+        int cells = Integer.parseInt(args[1]);
+        Layout layout = new Layout(Flow.graphOf(new FleetJob(), Map.of("window", "10s")), new JobSpec(12, 1024, 4, 64, "secret", Map.of()));
+        List<MemoryLane> input = new ArrayList<>();
+        var prefill = LaneTraffic.class.getDeclaredMethod("sendPrefill", long.class, long.class, LaneTraffic.Records.class);
+        var prefills = LaneTraffic.class.getDeclaredMethod("prefillEvents");
+        prefill.setAccessible(true);
+        prefills.setAccessible(true);
+        for (LaneTraffic traffic : LaneTraffic.of(new Traffic(1, 100_000, 1000, cells, Set.of()), 12, List.of(0, 1, 2))) {
+            MemoryLane lane = new MemoryLane(true);
+            LaneTraffic.Records to = (_, key, value) -> lane.append(key, value);
+            for (long i = 0, n = (long) prefills.invoke(traffic); i < n; i++) prefill.invoke(traffic, i, 1_800_000_000_000_000L, to);
+            lane.repeatFrom = lane.seal();
+            for (int i = 0; i < 1_500_000; i++) traffic.sendNext(1_800_000_000_000_000L, to);
+            lane.seal();
+            input.add(lane);
+        }
+        Log log = (Log) java.lang.reflect.Proxy.newProxyInstance(Log.class.getClassLoader(), new Class<?>[] {Log.class},
+                (_, method, given) -> method.getName().equals("read") ? input.get(((Partition) given[0]).index()) : new MemoryLane(false));
+        Clock clock = new Clock() {
+            public long nowNs() { return System.nanoTime(); }
+            public long wallMs() { return 1_900_000_000_000L; }
+        };
+        Thread main = Thread.currentThread();
+        CheckpointStore store = CheckpointStore.open(Files.createDirectories(dir.resolve("store")).toString());
+        StateBackend state = StateHost.open(dir.resolve("cache"), store, Long.parseLong(args[2]) << 20)
+                .backend(1, () -> java.util.concurrent.locks.LockSupport.unpark(main));
+        Host host = new Host(new Writer(1, "w", 0), layout, WorkerSettings.DEFAULT, log, state, clock, new Signer(layout.spec()), new HeldOutput.Budget(1 << 20));
+        Stage stage = layout.stage(0);
+        List<Cursor> cursors = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            LaneId lane = new LaneId(0, index);
+            Outlet outlet = new Outlet(log, layout, lane);
+            Cursor cursor = new Cursor(host, lane, new BinRunner(layout, lane, host.signer()), (_, _) -> {}, new Checkpoint(null, 0, 0, List.of()));
+            for (int bin = 0; bin < stage.binsPerLane(); bin++) {
+                Holding holding = new Holding(bin, outlet, host.held());
+                holding.copy = new Holding.Copy(new Bin(state.empty(lane, bin), stage, 1 << 17, holding), cursor, null);
+                int channels = stage.channels().size();
+                holding.ownership = new Ownership(1, new Cut(0, Collections.nCopies(channels, 0L), Collections.nCopies(channels, 0)));
+                cursor.add(holding);
+            }
+            cursors.add(cursor);
+        }
+        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        var os = (com.sun.management.OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        int rounds = Integer.parseInt(args[3]);
+        long[][] figures = new long[3][rounds];
+        long done = 0;
+        for (int round = -4; round < rounds; round++) {
+            long[] before = {threads.getCurrentThreadCpuTime(), os.getProcessCpuTime(), threads.getCurrentThreadAllocatedBytes()};
+            long from = done;
+            while (done - from < 1_000_000) {
+                boolean worked = state.doWork();
+                done = 0;
+                for (Cursor cursor : cursors) {
+                    worked |= !state.isFull() && cursor.advance(Long.MAX_VALUE, 512);
+                    done += cursor.position();
+                }
+                if (!worked) java.util.concurrent.locks.LockSupport.parkNanos(1_000_000);
+            }
+            long[] after = {threads.getCurrentThreadCpuTime(), os.getProcessCpuTime(), threads.getCurrentThreadAllocatedBytes()};
+            for (int i = 0; i < 3 && round >= 0; i++) figures[i][round] = (after[i] - before[i]) / (done - from);
+        }
+        long sum = Arrays.stream(figures[1]).sum();
+        for (long[] each : figures) Arrays.sort(each);
+        System.out.printf("thread %d ns (%d to %d), process %d ns (mean), %d bytes allocated%n",
+                figures[0][rounds / 2], figures[0][0], figures[0][rounds - 1], sum / rounds, figures[2][rounds / 2]);
+        System.exit(0);
+    }
+}

@@ -1,0 +1,51 @@
+package dev.tidewater.kafka;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.*;
+import java.nio.ByteBuffer;
+import java.util.*;
+import java.util.function.Consumer;
+
+/// A partition without a broker. It uses the real batch writer and parser, and repeats its batches without end.
+public final class MemoryLane implements Appender, LogReader {
+    private final List<ByteBuffer> stored = new ArrayList<>();
+    private final FetchedRecords fetched = new FetchedRecords(0, null, null);
+    private final boolean keeps;
+    private OutgoingBatch open = new OutgoingBatch(new ByteWriter(), 0);
+    private int next;
+    public int repeatFrom;
+
+    public MemoryLane(boolean keeps) { this.keeps = keeps; }
+
+    public void append(Slice key, Slice value, Header... headers) {
+        int size = OutgoingBatch.payloadBytes(key, value, headers);
+        if (!open.hasRoomFor(size)) seal();
+        open.append(size, key, value, headers);
+    }
+
+    /// Ends the open batch, and returns how many are stored.
+    public int seal() {
+        ByteBuffer batch = open.seal(1, 0, 1_800_000_000_000L).buffer();
+        if (keeps) stored.add(ByteBuffer.allocateDirect(batch.remaining()).put(batch).flip());
+        open = new OutgoingBatch(open.bytes, 0);
+        return stored.size();
+    }
+
+    public LogRecord peek() {
+        LogRecord record = fetched.peek();
+        if (record != null) return record;
+        ByteBuffer batch = stored.get(next);
+        next = next + 1 == stored.size() ? repeatFrom : next + 1;
+        fetched.add(ByteBuffer.allocate(batch.remaining()).put(batch.duplicate()).putLong(0, fetched.fetchOffset()).flip(), null);
+        return fetched.peek();
+    }
+
+    public void advance() { fetched.advance(); }
+    public long position() { return fetched.position(); }
+    public void preview(int limit, Consumer<LogRecord> visitor) { fetched.preview(limit, visitor); }
+    public boolean atEnd() { return false; }
+    public void close() {}
+    public long appended() { return 0; }
+    public long acknowledged() { return 0; }
+    public long backlogBytes() { return 0; }
+}
