@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 
 /// Fences a real writer on a scratch topic, and sees that it can no longer append. The fence goes beyond the
 /// documented use of Kafka's requests, and exactly-once output rests on it, so it is tried on each cluster.
@@ -29,17 +30,22 @@ public final class FenceSelfTest {
         try {
             run(config.withFencing(Fencing.MARKER), job);
             return Fencing.MARKER;
-        } catch (RetriableException outage) {
-            throw outage;
+        } catch (RetriableException | TopicAuthorizationException sameEitherWay) {
+            throw sameEitherWay;
         } catch (KafkaException first) {
             try {
                 run(config.withFencing(Fencing.TRANSACTION), job);
                 return Fencing.TRANSACTION;
             } catch (KafkaException second) {
                 throw new KafkaException(
-                        ("Tidewater cannot fence writers on this cluster. It needs Alter on the cluster, or Write on"
+                        ("Tidewater cannot fence writers on this cluster. It needs Read and Write on %s, and"
+                                        + " either Alter on the cluster or Write on"
                                         + " transactional ids that start with '%s'. With a marker: %s. With a transaction: %s")
-                                .formatted(config.transactionalIdPrefix(), first.getMessage(), second.getMessage()),
+                                .formatted(
+                                        topic(job),
+                                        config.transactionalIdPrefix(),
+                                        first.getMessage(),
+                                        second.getMessage()),
                         second);
             }
         }

@@ -36,6 +36,7 @@ import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
@@ -96,8 +97,15 @@ public final class Topics implements AutoCloseable {
 
     /// Creates the topics that do not exist, checks all, and returns when every partition's leader answers.
     public void create(List<Topic> topics, Durability durability) {
-        createMissing(topics, durability, REPLICAS);
-        retrying(TIMEOUT, () -> checkSettings(topics, durability));
+        try {
+            createMissing(topics, durability, REPLICAS);
+            retrying(TIMEOUT, () -> checkSettings(topics, durability));
+        } catch (TopicAuthorizationException e) {
+            throw (TopicAuthorizationException)
+                    new TopicAuthorizationException("Tidewater needs Create and DescribeConfigs on "
+                                    + topics.stream().map(Topic::name).toList())
+                            .initCause(e);
+        }
         List<TopicPartition> all = topics.stream()
                 .flatMap(topic -> partitions(topic.name(), topic.partitions()))
                 .toList();

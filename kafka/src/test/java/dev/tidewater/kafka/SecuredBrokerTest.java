@@ -81,6 +81,8 @@ class SecuredBrokerTest {
         assertThat(FenceSelfTest.choose(as("job"), "t-job")).isEqualTo(Fencing.TRANSACTION);
         assertThatThrownBy(() -> FenceSelfTest.choose(as("plain"), "t-job"))
                 .hasMessageContainingAll("CLUSTER_AUTHORIZATION_FAILED", "TRANSACTIONAL_ID_AUTHORIZATION_FAILED");
+        assertThatThrownBy(() -> FenceSelfTest.choose(as("job"), "forbidden"))
+                .hasMessage("Tidewater needs Create and DescribeConfigs on [forbidden.fence-test]");
     }
 
     @Test
