@@ -131,9 +131,10 @@ public record LocalBroker(int id, List<Endpoint> cluster, Path dir, int cores, M
         settings.put("replica.socket.receive.buffer.bytes", -1);
         settings.put("socket.listen.backlog.size", 1024);
         settings.put("replica.fetch.max.bytes", 4 << 20);
-        settings.put("num.replica.fetchers", Math.clamp(cores * 3L / 8, 1, 12));
-        settings.put("num.io.threads", Math.clamp(cores, 4, 32));
-        settings.put("num.network.threads", Math.clamp(cores / 4, 2, 8));
+        // A busy thread takes several requests for each time that it is woken, so more threads cost more.
+        settings.put("num.replica.fetchers", Math.clamp(cores / 8, 1, 4));
+        settings.put("num.io.threads", Math.clamp(cores / 4, 4, 8));
+        settings.put("num.network.threads", Math.clamp(cores / 8, 2, 3));
         settings.put("num.recovery.threads.per.data.dir", Math.clamp(cores / 4, 2, 8));
         settings.put("log.cleaner.dedupe.buffer.size", 8 << 20);
         // Trimmed segments leave the disk within seconds.
@@ -142,10 +143,11 @@ public record LocalBroker(int id, List<Endpoint> cluster, Path dir, int cores, M
         settings.put("log.segment.delete.delay.ms", 1000);
     }
 
+    /// Left to itself, ZGC allocates its way through the whole heap, and requests wait for each page's first use.
     private List<String> jvmFlags() {
         List<String> flags = new ArrayList<>(
                 cores >= MANY_CORES
-                        ? List.of("-XX:+UseZGC", "-Xms1g", "-Xmx3g")
+                        ? List.of("-XX:+UseZGC", "-Xms1g", "-XX:SoftMaxHeapSize=1g", "-Xmx3g", "-XX:+AlwaysPreTouch")
                         : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-Xms256m", "-Xmx768m"));
         flags.addAll(List.of(
                 "-XX:+ExitOnOutOfMemoryError",

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /// producer takes any sequence as the first, so a second batch in flight could land without the first.
 final class KafkaAppender implements Appender {
     private static final long RETRY_NS = 20 * MS;
+    private static final int SMALL_BATCH_BYTES = 16 << 10;
 
     final Route route;
     private final Producer producer;
@@ -29,6 +30,8 @@ final class KafkaAppender implements Appender {
     private long acknowledgedEnd;
 
     private long notBeforeNs;
+    private long gatherNs;
+    private long gatherUntilNs;
     private boolean inFlight;
     private boolean stopped;
 
@@ -70,6 +73,11 @@ final class KafkaAppender implements Appender {
         return backlogBytes;
     }
 
+    @Override
+    public void gather(long intervalMs) {
+        gatherNs = intervalMs * MS;
+    }
+
     /// When the oldest unacknowledged batch was opened, or the greatest long if there is none.
     long waitingSinceNs() {
         return batches.isEmpty() ? Long.MAX_VALUE : batches.getFirst().openedNs;
@@ -86,11 +94,15 @@ final class KafkaAppender implements Appender {
             stop(obstacle);
             return null;
         }
+        if (backlogBytes < SMALL_BATCH_BYTES && !time.reached(gatherUntilNs)) {
+            return null;
+        }
         return time.reached(notBeforeNs) ? route.leader : null;
     }
 
     MemoryRecords send(long producerId) {
         inFlight = true;
+        gatherUntilNs = time.nowNs() + gatherNs;
         // Sequences count records from 0, and wrap to 0 after the greatest int.
         int sequence = (int) (acknowledged & Integer.MAX_VALUE);
         return batches.getFirst().seal(producerId, sequence, System.currentTimeMillis());

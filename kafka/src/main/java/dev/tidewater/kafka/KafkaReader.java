@@ -34,6 +34,8 @@ final class KafkaReader implements LogReader {
     private long end = -1;
 
     private long notBeforeNs;
+    private long gatherNs;
+    private long gatherUntilNs;
     private long lastDataNs;
     /// By when an answer should have come, or the greatest long if none is wanted.
     private long answerDueNs = Long.MAX_VALUE;
@@ -95,6 +97,11 @@ final class KafkaReader implements LogReader {
     }
 
     @Override
+    public void gather(long intervalMs) {
+        gatherNs = intervalMs * MS;
+    }
+
+    @Override
     public void close() {
         if (!closed) {
             closed = true;
@@ -150,6 +157,9 @@ final class KafkaReader implements LogReader {
                 return null;
             }
             rangeCheck = null;
+        }
+        if (hasCaughtUp() && !time.reached(gatherUntilNs)) {
+            return null;
         }
         return time.reached(notBeforeNs) ? route.target() : null;
     }
@@ -218,6 +228,7 @@ final class KafkaReader implements LogReader {
         }
         if (records.fetchOffset() > before) {
             lastDataNs = time.nowNs();
+            gatherUntilNs = lastDataNs + gatherNs;
             return true;
         }
         if (!hasCaughtUp()) {

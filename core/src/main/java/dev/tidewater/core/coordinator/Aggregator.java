@@ -23,7 +23,7 @@ final class Aggregator {
     /// The leader gets about this many reports a millisecond at most, however many writers there are.
     private static final int REPORTS_PER_MS = 30;
 
-    private static final long LEAST_INTERVAL_MS = 3;
+    private static final long LEAST_INTERVAL_MS = 5;
 
     private final Layout layout;
     private final Clock clock;

@@ -25,7 +25,9 @@ final class ExchangeFrontier {
     /// For how long after a want has been met records count as flowing, and how often the frontier is appended then.
     private static final long FLOWING_MS = 100;
 
-    private static final long FLOWING_APPEND_MS = 10;
+    private static final long FLOWING_APPEND_MS = 20;
+    /// Each append is replicated, perhaps synced, and fetched by every writer in the lane.
+    private static final long LEAST_APPEND_MS = 5;
     /// A want that is not repeated for this long no longer stands.
     private static final long WANT_MS = 3_500;
 
@@ -159,7 +161,7 @@ final class ExchangeFrontier {
 
     private long announcementGapMs(long reportIntervalMs, long nowMs) {
         if (isWanted()) {
-            return reportIntervalMs / 2;
+            return Math.max(reportIntervalMs / 2, LEAST_APPEND_MS);
         }
         return nowMs - lastMetMs < FLOWING_MS ? FLOWING_APPEND_MS : IDLE_APPEND_MS;
     }

@@ -14,4 +14,8 @@ public interface Appender {
 
     /// The size of the records not yet acknowledged.
     long backlogBytes();
+
+    /// Allows small batches to be sent this far apart. A trickle costs the brokers as many requests as a flood, and
+    /// those delay every other partition. A lone record does not wait.
+    default void gather(long intervalMs) {}
 }

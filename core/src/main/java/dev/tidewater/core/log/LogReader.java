@@ -26,6 +26,9 @@ public interface LogReader extends AutoCloseable {
     /// Call [#peek] again afterwards.
     void preview(int limit, Consumer<LogRecord> visitor);
 
+    /// Allows it to ask for new records only this often, once it has caught up. See [Appender#gather].
+    default void gather(long intervalMs) {}
+
     @Override
     void close();
 }

@@ -47,6 +47,8 @@ final class Cursor implements AutoCloseable {
     private static final long PREPARE_MS = 1_000;
 
     private static final int BINS_CHECKED_PER_SLICE = 16;
+    /// An exchange's records come from every writer, and are of no use until a frontier follows them.
+    private static final long EXCHANGE_GATHER_MS = 4;
 
     /// Hears of the handoff records that a cursor meets.
     interface Listener {
@@ -118,6 +120,7 @@ final class Cursor implements AutoCloseable {
         }
         if (reader == null) {
             reader = host.log().read(stage.partition(lane.index()), position, Log.Isolation.COMMITTED);
+            reader.gather(stage.kind() == Stage.Kind.EXCHANGE ? EXCHANGE_GATHER_MS : 0);
         }
         budget = items * SKIPS_PER_ITEM;
         mayDefer = stage.kind() == Stage.Kind.SOURCE

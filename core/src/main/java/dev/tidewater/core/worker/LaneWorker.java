@@ -74,6 +74,7 @@ final class LaneWorker implements AutoCloseable {
         this.outlet = new Outlet(host.log(), host.layout(), id);
         this.cursors = new Cursors(host, outlet);
         this.runner = new BinRunner(host.layout(), id, host.signer());
+        outlet.favourEvents(runner::isTimed);
         this.ledgerReader = new LedgerReader(host.log(), host.layout(), id);
         this.ledger = ledgerReader.ledger();
         this.ledgerAppender = host.log().appender(host.layout().ledger(id));

@@ -16,10 +16,13 @@ import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.OutputPosition;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /// Writes the output of one lane's bins to the partitions of their channels.
 final class Outlet {
+    private static final long GATHER_MS = 10;
+
     private final Layout layout;
     private final Stage stage;
     private final LaneId lane;
@@ -44,6 +47,17 @@ final class Outlet {
                 i -> partitionsOf(channels[i]).stream().map(log::appender).toArray(Appender[]::new));
         this.all = Arrays.stream(appenders).flatMap(Arrays::stream).toArray(Appender[]::new);
         this.latestMs = new long[channels.length];
+    }
+
+    /// Where events and timers have separate outputs, lets the timers' gather, so that the events' go faster.
+    void favourEvents(IntPredicate isTimed) {
+        boolean eventsHaveSink = IntStream.range(0, channels.length)
+                .anyMatch(i -> i != Stage.REJECTS && channels[i] instanceof Channel.Sink && !isTimed.test(i));
+        for (int i = 0; i < channels.length; i++) {
+            if (eventsHaveSink && isTimed.test(i)) {
+                Arrays.stream(appenders[i]).forEach(appender -> appender.gather(GATHER_MS));
+            }
+        }
     }
 
     private List<Partition> partitionsOf(Channel channel) {

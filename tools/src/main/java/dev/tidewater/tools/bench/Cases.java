@@ -69,6 +69,10 @@ final class Cases {
                     c.bins = 100_000;
                     c.vehicles = 1_000_000;
                 }),
+                of("M4", "Move bins between two workers while a third is paused for 60 s and a fourth is slow", c -> {
+                    bystanders(c, Disturbance.MOVE_BESIDE_PAUSED_AND_SLOW);
+                    c.atMost("move_time_ratio", 1.25);
+                }),
                 of(
                         "M4-pause",
                         "Move bins between two workers while a third is paused",

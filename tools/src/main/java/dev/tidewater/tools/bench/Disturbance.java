@@ -6,6 +6,7 @@ enum Disturbance {
     REBALANCE(false),
     MOVE_BESIDE_PAUSED(true),
     MOVE_BESIDE_SLOW(true),
+    MOVE_BESIDE_PAUSED_AND_SLOW(true),
     OVERLOAD(true),
     KILL_WORKER(true),
     PAUSE_WORKER(true),

@@ -11,23 +11,32 @@ import dev.tidewater.node.Waits;
 import dev.tidewater.node.http.Unavailable;
 import dev.tidewater.node.local.LocalCluster;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /// Carries out a [Disturbance] on Tidewater, as an operator or a fault would.
 final class Disturber {
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration LIMIT = Duration.ofMinutes(10);
+    private static final Duration LONG_PAUSE = Duration.ofSeconds(60);
+    /// Long enough for the pace of moves to go back to where it starts, and too short for an eviction.
+    private static final Duration BETWEEN_MOVES = Duration.ofMillis(1100);
+
+    private static final double SLOW_SHARE = 0.1;
     private static final double OVERLOAD = 1.5;
     private static final long NO_LAG_MS = 250;
 
     private final LocalCluster nodes;
     private final Operator operator;
     private final Brokers brokers;
+    private final List<Runnable> cures = new ArrayList<>();
     private String victim = "";
-    private Runnable cure = () -> {};
 
     Disturber(LocalCluster nodes, Operator operator, Brokers brokers) {
         this.nodes = nodes;
@@ -35,12 +44,16 @@ final class Disturber {
         this.brokers = brokers;
     }
 
-    String chooseVictim() {
+    /// Chooses the victim, and returns the workers whose keys are expected to suffer.
+    List<String> chooseVictims(@Nullable Disturbance disturbance) {
         victim = operator.status().workers().stream()
                 .max(Comparator.comparingLong(WorkerView::stateBytes))
                 .orElseThrow()
                 .name();
-        return victim;
+        if (disturbance == Disturbance.MOVE_BESIDE_PAUSED_AND_SLOW) {
+            return List.of(victim, others(3).get(1));
+        }
+        return disturbance != null && disturbance.hurtsVictim ? List.of(victim) : List.of();
     }
 
     /// Returns when the move is complete or the fault has been dealt with.
@@ -59,8 +72,11 @@ final class Disturber {
                 moveBetweenOthers();
             }
             case MOVE_BESIDE_SLOW -> {
-                throttle(0.1);
+                throttle(victim, SLOW_SHARE);
                 moveBetweenOthers();
+            }
+            case MOVE_BESIDE_PAUSED_AND_SLOW -> {
+                return moveBesideBoth();
             }
             case OVERLOAD -> {
                 return overload();
@@ -84,46 +100,81 @@ final class Disturber {
     }
 
     void heal() {
-        cure.run();
-        cure = () -> {};
+        cures.forEach(Runnable::run);
+        cures.clear();
     }
 
     private void pause() {
         nodes.pause(victim);
-        cure = () -> nodes.resume(victim);
+        cures.add(() -> nodes.resume(victim));
     }
 
-    private Throttle throttle(double share) {
+    private Throttle throttle(String worker, double share) {
         long pid = nodes.nodes().stream()
-                .filter(node -> node.name().equals(victim))
+                .filter(node -> node.name().equals(worker))
                 .findAny()
                 .orElseThrow()
                 .pid();
         Throttle throttle = new Throttle(pid, share);
-        cure = throttle::close;
+        cures.add(throttle::close);
         return throttle;
     }
 
-    private void moveBetweenOthers() {
+    private List<String> others(int least) {
         List<String> others = operator.status().workers().stream()
                 .map(WorkerView::name)
                 .filter(name -> !name.equals(victim))
+                .sorted()
                 .toList();
-        if (others.size() < 2) {
-            throw new IllegalArgumentException("This case needs at least three workers.");
+        if (others.size() < least) {
+            throw new IllegalArgumentException("This case needs at least " + (least + 1) + " workers.");
         }
-        BinSet bins = BinSet.of(operator.owners(false).stream()
-                .filter(span -> span.stage() == 0 && span.worker().equals(others.getFirst()))
+        return others;
+    }
+
+    private BinSet binsOf(String worker) {
+        return BinSet.of(operator.owners(false).stream()
+                .filter(span -> span.stage() == 0 && span.worker().equals(worker))
                 .mapToInt(History.Span::bin));
-        long plan = operator.move(0, bins, others.getLast(), Tenure.AT_ONCE, Start.NOW)
-                .id();
+    }
+
+    /// Returns how many seconds it took.
+    private double move(BinSet bins, String to) {
+        long startNs = System.nanoTime();
+        long plan = operator.move(0, bins, to, Tenure.AT_ONCE, Start.NOW).id();
         await("the move", _ -> operator.plan(plan).stepsPending() == 0);
+        return (System.nanoTime() - startNs) / 1e9;
+    }
+
+    private void moveBetweenOthers() {
+        List<String> others = others(2);
+        move(binsOf(others.getFirst()), others.getLast());
+    }
+
+    /// Moves a worker's bins a third at a time. The first warms the code, and the second is the control.
+    private Map<String, Double> moveBesideBoth() {
+        List<String> others = others(3);
+        BinSet bins = binsOf(others.getFirst());
+        IntToDoubleFunction moveThird = third -> {
+            Waits.sleep(BETWEEN_MOVES);
+            return move(BinSet.of(bins.stream().filter(bin -> bin % 3 == third)), others.getLast());
+        };
+        var _ = moveThird.applyAsDouble(0);
+        double undisturbed = moveThird.applyAsDouble(1);
+        Instant end = Instant.now().plus(LONG_PAUSE);
+        pause();
+        throttle(others.get(1), SLOW_SHARE);
+        double disturbed = moveThird.applyAsDouble(2);
+        Waits.sleep(Duration.between(Instant.now(), end));
+        heal();
+        return Map.of(
+                "undisturbed_move_s", undisturbed, "move_s", disturbed, "move_time_ratio", disturbed / undisturbed);
     }
 
     /// A worker's cost per event falls as its batches grow, so its capacity has to be found by slowing it down.
     private Map<String, Double> overload() {
         double offered = victim(operator.status()).eventsPerSecond();
-        Throttle throttle = throttle(0.3);
+        Throttle throttle = throttle(victim, 0.3);
         double done = offered;
         for (int round = 0; round < 12 && done > offered / OVERLOAD * 1.1; round++) {
             throttle.setShare(throttle.share() * Math.min(1, offered / OVERLOAD / done));

@@ -72,12 +72,11 @@ final class Tidewater implements Engine {
 
     @Override
     public Cohorts prepare() {
-        String victim = disturber.chooseVictim();
+        List<String> watched = disturber.chooseVictims(spec.disturbance);
         if (spec.spare) {
             nodes.start("worker-" + spec.workers);
         }
-        boolean watch = spec.disturbance != null && spec.disturbance.hurtsVictim;
-        return Cohorts.read(ledgers, Shard.ALL, watch ? List.of(victim) : List.of());
+        return Cohorts.read(ledgers, Shard.ALL, watched);
     }
 
     @Override
