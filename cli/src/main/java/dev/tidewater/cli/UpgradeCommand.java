@@ -9,7 +9,6 @@ import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.job.VersionStore;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -85,7 +84,7 @@ final class UpgradeCommand extends Action {
         try {
             return jar == null ? null : Files.readAllBytes(jar);
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw new UserError("Cannot read the jar: " + e, e);
         }
     }
 

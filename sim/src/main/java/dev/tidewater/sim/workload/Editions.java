@@ -1,16 +1,20 @@
 package dev.tidewater.sim.workload;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.State;
+import dev.tidewater.api.ValueState;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import java.util.List;
+import java.util.stream.Stream;
 
 /// Later versions of any job. Each marks every output and changes the numbers that its functions take in, so a step
-/// that runs under the wrong version shows. All of its functions count as having timers, unlike the first version's.
+/// that runs under the wrong version shows. Its timers also write to sinks that only events did.
 public final class Editions {
     private Editions() {}
 
@@ -25,10 +29,48 @@ public final class Editions {
                                 new Node.Sink(sink.id(), sink.input(), sink.topic(), new Marked(sink.codec(), mark));
                             case Node.Keyed keyed ->
                                 new Node.Keyed(
-                                        keyed.id(), keyed.input(), keyed.name(), new Salted(keyed.function(), mark));
+                                        keyed.id(),
+                                        keyed.input(),
+                                        keyed.name(),
+                                        new Salted(echoing(first, keyed), mark));
                             case Node.Source _, Node.Transform _, Node.Exchange _ -> node;
                         })
                         .toList());
+    }
+
+    private static KeyedFunction<Object, Object, Object> echoing(Graph graph, Node.Keyed keyed) {
+        return graph.nodes().get(keyed.input()) instanceof Node.Source source
+                ? new Echoing(keyed.function(), new ValueState<>("echo", source.valueCodec()))
+                : keyed.function();
+    }
+
+    /// Takes some events a second time, from a new state and a timer.
+    private record Echoing(KeyedFunction<Object, Object, Object> function, ValueState<Object> kept)
+            implements KeyedFunction<Object, Object, Object> {
+        private static final long TAG = Long.MAX_VALUE;
+
+        @Override
+        public List<State> states() {
+            return Stream.concat(function.states().stream(), Stream.of(kept)).toList();
+        }
+
+        @Override
+        public void onEvent(Object value, Context<Object, Object> context) {
+            function.onEvent(value, context);
+            if (context.timeMs() % 3 == 0) {
+                context.put(kept, value);
+                context.setTimer((context.timeMs() / 100 + 1) * 100, TAG);
+            }
+        }
+
+        @Override
+        public void onTimer(long tag, Context<Object, Object> context) {
+            if (tag == TAG) {
+                function.onEvent(requireNonNull(context.get(kept)), context);
+            } else {
+                function.onTimer(tag, context);
+            }
+        }
     }
 
     private record Marked(Codec<Object> codec, int mark) implements Codec<Object> {
