@@ -46,13 +46,13 @@ public final class EventCost {
         CheckpointStore store = CheckpointStore.open(Files.createDirectories(dir.resolve("store")).toString());
         StateBackend state = StateHost.open(dir.resolve("cache"), store, Long.parseLong(args[2]) << 20)
                 .backend(1, () -> java.util.concurrent.locks.LockSupport.unpark(main));
-        Host host = new Host(new Writer(1, "w", 0), layout, WorkerSettings.DEFAULT, log, state, clock, new Signer(layout.spec()), new HeldOutput.Budget(1 << 20));
+        Host host = new Host(new Writer(1, "w", 0), layout, null, WorkerSettings.DEFAULT, log, state, clock, new Signer(layout.spec()), new HeldOutput.Budget(1 << 20));
         Stage stage = layout.stage(0);
         List<Cursor> cursors = new ArrayList<>();
         for (int index = 0; index < 3; index++) {
             LaneId lane = new LaneId(0, index);
             Outlet outlet = new Outlet(log, layout, lane);
-            Cursor cursor = new Cursor(host, lane, new BinRunner(layout, lane, host.signer()), (_, _) -> {}, new Checkpoint(null, 0, 0, List.of()));
+            Cursor cursor = new Cursor(host, lane, new BinRunner(layout, lane, host.signer()), (_, _) -> {}, new Checkpoint(null, 0, 0, List.of(), List.of()));
             for (int bin = 0; bin < stage.binsPerLane(); bin++) {
                 Holding holding = new Holding(bin, outlet, host.held());
                 holding.copy = new Holding.Copy(new Bin(state.empty(lane, bin), stage, 1 << 17, holding), cursor, null);

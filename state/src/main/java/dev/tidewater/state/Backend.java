@@ -111,6 +111,7 @@ public final class Backend implements StateBackend, AutoCloseable {
             return false;
         }
         boolean worked = jobs.takeResults();
+        reads.dispatch();
         worked |= spill();
         worked |= cleaner.doWork();
         worked |= warmer.doWork();

@@ -9,19 +9,20 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/// Fetches cells that are not in memory. Local reads share a few readers, since waking a thread costs more than a
-/// read from the page cache; a read that needs the store gets a thread to itself.
+/// Fetches cells that are not in memory. Local reads gather for a duty cycle and share a few readers, since waking a
+/// thread costs more than a read from the page cache; a read that needs the store gets a thread to itself.
 final class ColdReads {
     private record Read(Bin bin, int hash, Slice key, int ticket) {}
 
     private static final int MAX_READERS = 16;
-    private static final int READS_PER_READER = 4;
+    private static final int READS_PER_READER = 16;
 
     private final Jobs jobs;
     private final Queue<Read> queue = new ConcurrentLinkedQueue<>();
     private final AtomicInteger waiting = new AtomicInteger();
     private final AtomicInteger readers = new AtomicInteger();
     private int lastTicket;
+    private boolean gathered;
 
     ColdReads(Jobs jobs) {
         this.jobs = jobs;
@@ -30,13 +31,22 @@ final class ColdReads {
     /// Returns the ticket with which the answer comes to [Bin#onFetched].
     int start(Bin bin, int hash, byte[] key) {
         queue.add(new Read(bin, hash, Slice.of(key), ++lastTicket));
-        int queued = waiting.incrementAndGet();
-        int running = readers.get();
-        if (running < MAX_READERS && queued > running * READS_PER_READER) {
-            readers.incrementAndGet();
-            jobs.start(Pool.DISK_READ, this::drain);
-        }
+        waiting.incrementAndGet();
+        gathered = true;
+        jobs.wake();
         return lastTicket;
+    }
+
+    /// Starts enough readers for the reads that have gathered.
+    void dispatch() {
+        if (gathered) {
+            gathered = false;
+            int wanted = Math.min(MAX_READERS, Math.ceilDiv(waiting.get(), READS_PER_READER));
+            for (int running = readers.get(); running < wanted; running++) {
+                readers.incrementAndGet();
+                jobs.start(Pool.DISK_READ, this::drain);
+            }
+        }
     }
 
     private long drain() {

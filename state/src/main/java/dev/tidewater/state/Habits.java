@@ -57,14 +57,14 @@ final class Habits implements Prefetcher {
     }
 
     @Override
-    public void expect(int[] keyHashes, int keys) {
+    public void expect(int[] keyHashes, int from, int keys) {
         long sum = 0;
         for (int i = 0; i < keys; i++) {
-            sum += remembered[slotOf(keyHashes[i])];
+            sum += remembered[slotOf(keyHashes[from + i])];
         }
         int count = 0;
         for (int i = 0; i < keys * CELLS_PER_KEY; i++) {
-            hashes[count] = remembered[slotOf(keyHashes[i / CELLS_PER_KEY]) + i % CELLS_PER_KEY];
+            hashes[count] = remembered[slotOf(keyHashes[from + i / CELLS_PER_KEY]) + i % CELLS_PER_KEY];
             count += hashes[count] == 0 ? 0 : 1;
         }
         for (int i = 0; i < count; i++) {

@@ -7,8 +7,8 @@ public interface Prefetcher {
 
     Prefetcher NONE = new Prefetcher() {};
 
-    /// Says that events for the first `count` of these keys come next. `count` is at most [#MAX_EXPECTED].
-    default void expect(int[] keyHashes, int count) {}
+    /// Says that events for `count` of these keys come next, starting at `from`. `count` is at most [#MAX_EXPECTED].
+    default void expect(int[] keyHashes, int from, int count) {}
 
     /// The reads from here to [#endKey] are for one event of this key.
     default void beginKey(int keyHash) {}

@@ -38,7 +38,6 @@ final class Cursor implements AutoCloseable {
     private static final int SKIPS_PER_ITEM = 16;
 
     private static final int BYTES_PER_SKIP = 128;
-    private static final int REHEARSED_RECORDS = 1024;
     /// Events pass timers only if they are fresher than this. In a backlog, that would be work for nothing.
     private static final long FRESH_MS = 1_000;
 
@@ -88,7 +87,13 @@ final class Cursor implements AutoCloseable {
     /// Whether the record at the position has begun to take effect.
     private boolean isMidRecord;
 
-    private long rehearsedThrough = -1;
+    /// The last record that a detour has seen, and the last that one has applied.
+    private long detouredThrough = -1;
+
+    private long aheadThrough = -1;
+    /// The lane's time where the detour stands, or [Long#MAX_VALUE] once it may apply no more.
+    private long detourMs;
+
     private int budget;
     private boolean mayDefer;
     private int preparing;
@@ -169,6 +174,9 @@ final class Cursor implements AutoCloseable {
             isMidRecord = false;
             position++;
             records.advance();
+            if (position == aheadThrough + 1) {
+                return; // It is settled here, which a checkpoint may be waiting for.
+            }
         }
     }
 
@@ -197,7 +205,7 @@ final class Cursor implements AutoCloseable {
             upgrades.add(version.notBefore(untouchedMs()));
         }
         Holding holding = control == null ? byNumber[runner.binOf(record.key())] : null;
-        if (holding != null) {
+        if (holding != null && !isAhead(holding, record)) {
             if (!applyTo(holding, records, record)) {
                 setAlarm(holding);
                 return false;
@@ -230,12 +238,17 @@ final class Cursor implements AutoCloseable {
                 return false;
             }
         }
-        prefetcher.beginKey(Lookahead.hashOf(record.key()));
-        boolean applied = runner.apply(bin, holding.number, record, timeMs);
-        prefetcher.endKey();
-        if (!applied) {
-            rehearse(records);
+        if (applyAt(holding, record, timeMs)) {
+            return true;
         }
+        detour(records, holding);
+        return false;
+    }
+
+    private boolean applyAt(Holding holding, LogRecord record, long atMs) {
+        prefetcher.beginKey(Lookahead.hashOf(record.key()));
+        boolean applied = runner.apply(binOf(holding), holding.number, record, atMs);
+        prefetcher.endKey();
         return applied;
     }
 
@@ -293,18 +306,44 @@ final class Cursor implements AutoCloseable {
         return null;
     }
 
-    /// Starts the cold reads of the records that follow, so that they overlap with this one's.
-    private void rehearse(LogReader records) {
-        if (position <= rehearsedThrough) {
+    /// Goes on past the record at the position, which has met a cold cell. Bins that need not wait apply their records
+    /// now. The others rehearse theirs, so that their cold reads overlap with this one's.
+    private void detour(LogReader records, Holding cold) {
+        if (position <= detouredThrough) {
             return;
         }
-        records.preview(REHEARSED_RECORDS, record -> {
-            Holding holding = byNumber[runner.binOf(record.key())];
-            if (holding != null) {
-                runner.rehearse(binOf(holding), record, timeMs);
-            }
-            rehearsedThrough = record.offset();
-        });
+        requireNonNull(cold.copy).blockedAt = position;
+        detourMs = timeMs;
+        lookahead.scan(records, Lookahead.MAX_RECORDS);
+        records.preview(Lookahead.MAX_RECORDS, this::passBy);
+    }
+
+    private void passBy(LogRecord record) {
+        detouredThrough = record.offset();
+        // A record without a key may be a handoff or an upgrade, which must find that no later record has been applied.
+        detourMs = Math.max(detourMs, record.timestampMs());
+        if (record.key().isNull() || (detourMs != Long.MAX_VALUE && !upgrades.isLoadedThrough(detourMs))) {
+            detourMs = Long.MAX_VALUE;
+        }
+        Holding holding = byNumber[runner.binOf(record.key())];
+        if (holding == null || isAhead(holding, record)) {
+            return;
+        }
+        lookahead.reach(record.offset());
+        Holding.Copy copy = requireNonNull(holding.copy);
+        if (copy.blockedAt != position && copy.bin.nextDueMs() > detourMs && applyAt(holding, record, detourMs)) {
+            copy.aheadThrough = record.offset();
+            aheadThrough = Math.max(aheadThrough, record.offset());
+            holding.events++;
+            charge(holding, 1);
+        } else {
+            copy.blockedAt = position;
+            runner.rehearse(copy.bin, record, timeMs);
+        }
+    }
+
+    private static boolean isAhead(Holding holding, LogRecord record) {
+        return record.offset() <= requireNonNull(holding.copy).aheadThrough;
     }
 
     private static Bin binOf(Holding holding) {
@@ -334,6 +373,7 @@ final class Cursor implements AutoCloseable {
         }
         frontierMs = Math.min(frontierMs, other.frontierMs);
         isMidRecord |= other.isMidRecord;
+        aheadThrough = Math.max(aheadThrough, other.aheadThrough);
         triggers.putAll(other.triggers);
         upgrades.absorb(other.upgrades);
         other.members.forEach(this::add);
@@ -381,7 +421,7 @@ final class Cursor implements AutoCloseable {
 
     /// Whether its bins reflect exactly the records before the position, with no timer left over.
     boolean isSettled() {
-        return !isMidRecord && frontierMs == timeMs;
+        return !isMidRecord && frontierMs == timeMs && position > aheadThrough;
     }
 
     /// Whether events are passing timers that are due.

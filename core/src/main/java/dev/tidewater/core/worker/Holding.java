@@ -14,6 +14,10 @@ final class Holding implements Consumer<Output> {
         final Bin bin;
         Cursor cursor;
         CheckpointId base;
+        /// The bin has applied all of its records up to this offset, although its cursor may not have reached it.
+        long aheadThrough = -1;
+        /// Where the cursor stood when it last found that the bin has to wait for a cold cell.
+        long blockedAt = -1;
 
         Copy(Bin bin, Cursor cursor, CheckpointId base) {
             this.bin = bin;
