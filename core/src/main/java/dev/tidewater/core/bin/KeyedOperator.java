@@ -134,7 +134,14 @@ final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
         return at;
     }
 
+    /// A function nearly always passes the very object that it declared.
+    @SuppressWarnings("ReferenceEquality")
     private int cell(State state) {
+        for (int i = 0; i < states.length; i++) {
+            if (states[i] == state) {
+                return step.startCell(stateNumbers[i]);
+            }
+        }
         String name = state.name();
         for (int i = 0; i < states.length; i++) {
             if (states[i].name().equals(name)) {
