@@ -8,6 +8,7 @@ import dev.tidewater.core.worker.WorkerSettings;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.node.Retries;
+import dev.tidewater.node.StallWatch;
 import dev.tidewater.node.SystemClock;
 import dev.tidewater.node.link.LinkClient;
 import dev.tidewater.node.link.WriterLink;
@@ -71,18 +72,20 @@ final class EventLoop implements Runnable {
                             log,
                             state,
                             opened,
-                            new SystemClock())) {
+                            new SystemClock());
+                    StallWatch stalls = StallWatch.ofThisThread()) {
                 LOG.info("Writer {} has started", writer);
                 link = opened;
-                drive(worker, log);
+                drive(worker, log, stalls);
                 link = null;
                 LOG.warn("Writer {} has retired: {}", writer, worker.retired());
             }
         }
     }
 
-    private void drive(Worker worker, KafkaLog log) {
+    private void drive(Worker worker, KafkaLog log, StallWatch stalls) {
         while (worker.retired() == null) {
+            stalls.onTurn();
             boolean worked = worker.doWork();
             if (leaving) {
                 worker.leave();
