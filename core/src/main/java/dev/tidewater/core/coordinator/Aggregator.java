@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator;
 
+import dev.tidewater.core.coordinator.view.StatusView.ExchangeView;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.message.WorkerMessage.Frontiers;
@@ -9,35 +10,37 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Signer;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /// Turns the writers' frontier reports into the exchanges' frontier records, and their wants into ticks.
-final class Aggregator {
-    /// The leader gets about this many reports a millisecond at most, however many writers there are.
-    private static final int REPORTS_PER_MS = 30;
-
-    private static final long LEAST_INTERVAL_MS = 5;
+///
+/// It needs no term, since a frontier is a fact whoever appends it. Writers report to the leader's, and the others
+/// idle.
+public final class Aggregator {
+    private static final long NOTICE_MS = 100;
 
     private final Layout layout;
     private final Clock clock;
+    private final ExchangeBoard board;
     private final SortedMap<Integer, ExchangeFrontier> exchanges = new TreeMap<>();
     /// For each exchange, itself and all those before it, whose frontiers it needs.
     private final Map<Integer, List<ExchangeFrontier>> needs = new HashMap<>();
 
     private final Every rounds = new Every(1);
     private final Every expiries = new Every(1_000);
-    private long intervalMs = LEAST_INTERVAL_MS;
+    private final Every notices = new Every(NOTICE_MS);
 
-    Aggregator(Layout layout, Log log, Clock clock) {
+    public Aggregator(Layout layout, ExchangeBoard board, Log log, Clock clock) {
+        this.board = board;
         this.layout = layout;
-        this.clock = clock;
+        this.clock = new AwakeClock(clock);
         Signer signer = new Signer(layout.spec());
         Map<LaneId, Ticker> tickers = new HashMap<>();
         Function<LaneId, Ticker> tickerOf = id -> tickers.computeIfAbsent(
@@ -60,16 +63,7 @@ final class Aggregator {
         return Stream.concat(earlier, Stream.ofNullable(exchanges.get(stage)));
     }
 
-    /// The least time between two of a writer's reports.
-    long intervalMs() {
-        return intervalMs;
-    }
-
-    void scaleTo(int writers) {
-        intervalMs = Math.max(LEAST_INTERVAL_MS, writers / REPORTS_PER_MS);
-    }
-
-    void onReport(Frontiers report) {
+    public void onReport(Frontiers report) {
         for (WorkerMessage.Frontier frontier : report.frontiers()) {
             ExchangeFrontier exchange = exchanges.get(frontier.exchange());
             if (exchange != null) {
@@ -82,7 +76,7 @@ final class Aggregator {
     }
 
     /// Runs at most one round a millisecond. Returns whether it appended anything.
-    boolean doWork() {
+    public boolean doWork() {
         long nowMs = clock.nowMs();
         if (!rounds.isDue(nowMs)) {
             return false;
@@ -92,20 +86,31 @@ final class Aggregator {
         }
         boolean worked = false;
         for (ExchangeFrontier exchange : exchanges.values()) {
-            worked |= exchange.round(intervalMs, nowMs, clock.wallMs());
+            worked |= exchange.round(board.intervalMs(), nowMs, clock.wallMs());
+        }
+        if (notices.isDue(nowMs)) {
+            board.post(notice());
         }
         return worked;
     }
 
-    long idleMs() {
-        long idleMs = Long.MAX_VALUE;
+    /// How long the driver may wait for I/O or a report after [#doWork] returned false.
+    public long idleNs() {
+        long idleMs = NOTICE_MS;
         for (ExchangeFrontier exchange : exchanges.values()) {
-            idleMs = Math.min(idleMs, exchange.idleMs(intervalMs, clock.nowMs(), clock.wallMs()));
+            idleMs = Math.min(idleMs, exchange.idleMs(board.intervalMs(), clock.nowMs(), clock.wallMs()));
         }
-        return idleMs;
+        return TimeUnit.MILLISECONDS.toNanos(idleMs);
     }
 
-    Collection<ExchangeFrontier> exchanges() {
-        return exchanges.values();
+    private ExchangeBoard.Notice notice() {
+        return new ExchangeBoard.Notice(
+                exchanges.values().stream()
+                        .map(each -> new ExchangeView(
+                                each.stage().index(), each.stage().topic(), each.frontierMs()))
+                        .toList(),
+                exchanges.values().stream()
+                        .flatMap(each -> each.problem(clock.wallMs()).stream())
+                        .toList());
     }
 }

@@ -48,7 +48,14 @@ public final class Coordinator implements AutoCloseable {
     private @Nullable Leader leader;
     private @Nullable String gap;
 
-    public Coordinator(String name, Layout layout, CoordinatorSettings settings, Log log, Outbox outbox, Clock clock) {
+    public Coordinator(
+            String name,
+            Layout layout,
+            CoordinatorSettings settings,
+            Log log,
+            Outbox outbox,
+            ExchangeBoard board,
+            Clock clock) {
         this.name = name;
         log.confirmConnectionsWith(() -> true); // A coordinator writes to no sink, so no fence concerns it.
         Clock awake = new AwakeClock(clock);
@@ -57,10 +64,11 @@ public final class Coordinator implements AutoCloseable {
         layout.lanes().forEach(lane -> readers.put(lane, new LedgerReader(log, layout, lane)));
         ledger = new ClusterLedger(log, layout);
         election = new Election(name, settings.leaderTimeoutMs(), log, layout, ledger, roster, awake);
-        base = new Leader.Base(layout, settings, log, outbox, awake, ledger, readers, roster, new Fencer.Recent());
+        base = new Leader.Base(
+                layout, settings, log, outbox, board, awake, ledger, readers, roster, new Fencer.Recent());
     }
 
-    /// Takes in a writer's message.
+    /// Takes in a writer's message, unless it is for the [Aggregator].
     public void onMessage(WorkerMessage message) {
         if (message instanceof Heartbeat heartbeat) {
             Member known = base.roster().find(heartbeat.writer().id());
@@ -126,7 +134,7 @@ public final class Coordinator implements AutoCloseable {
     }
 
     /// A standby reads them too, so that it has nothing to catch up on when it takes over. A leader may be woken by
-    /// every frontier report, so it looks at them at most once a millisecond.
+    /// every heartbeat, so it looks at them at most once a millisecond.
     private boolean readLaneLedgers() {
         pollDue = !ledgerPolls.isDue(base.clock().nowMs());
         if (pollDue) {

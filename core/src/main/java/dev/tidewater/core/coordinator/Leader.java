@@ -40,6 +40,7 @@ final class Leader {
             CoordinatorSettings settings,
             Log log,
             Outbox outbox,
+            ExchangeBoard board,
             Clock clock,
             ClusterLedger ledger,
             SortedMap<LaneId, LedgerReader> readers,
@@ -57,7 +58,6 @@ final class Leader {
     private final FailureDetector detector;
     private final Placer placer;
     private final Fencer fencer;
-    private final Aggregator aggregator;
     private final Loads loads;
     private final Vitals vitals;
     private final Pacer pacer;
@@ -105,7 +105,6 @@ final class Leader {
         detector = new FailureDetector(base.settings(), roster, base.log(), clock);
         placer = new Placer(layout, roster, muster);
         fencer = new Fencer(layout, base.log(), clock, base.fences());
-        aggregator = new Aggregator(layout, base.log(), clock);
         loads = new Loads(layout, clock);
         vitals = new Vitals(roster, loads, clock);
         pacer = new Pacer(base.settings().pace());
@@ -139,7 +138,7 @@ final class Leader {
 
     void onReport(WorkerMessage message) {
         switch (message) {
-            case Frontiers report -> aggregator.onReport(report);
+            case Frontiers _ -> throw new AssertionError("frontiers go to the aggregator");
             case WorkerMessage.Load load -> loads.onLoad(load);
             case KeyState state -> lookups.onAnswer(state);
             case Heartbeat _ -> throw new AssertionError("heartbeats go through the roster");
@@ -164,8 +163,7 @@ final class Leader {
     }
 
     boolean doWork() {
-        boolean worked = aggregator.doWork();
-        worked |= refreshLanes();
+        boolean worked = refreshLanes();
         worked |= fencer.doWork();
         base.ledger().maybeSummarize();
         long nowMs = clock.nowMs();
@@ -207,7 +205,7 @@ final class Leader {
         loads.calibrate(roster);
         int movingSteps = mover.takeStirred();
         pacer.adjust(vitals.sample(movingSteps), movingSteps > 0);
-        aggregator.scaleTo(roster.responsive().size());
+        base.board().scaleTo(roster.responsive().size());
         director.forgetOld();
         mover.syncPlans();
         if (base.settings().standbys() > 0) {
@@ -284,11 +282,15 @@ final class Leader {
         read.addAll(unopened);
         boolean evicted = member.isEvicted() || (member.isDoomed() && read.isEmpty());
         return new Directions(
-                term, List.copyOf(read), evicted, mover.writerBytesPerSecond(member), aggregator.intervalMs());
+                term,
+                List.copyOf(read),
+                evicted,
+                mover.writerBytesPerSecond(member),
+                base.board().intervalMs());
     }
 
     long idleMs() {
-        return Math.min(aggregator.idleMs(), muster.isComplete() && (movesDue || scheduleDue) ? MOVES_MS : SWEEP_MS);
+        return muster.isComplete() && (movesDue || scheduleDue) ? MOVES_MS : SWEEP_MS;
     }
 
     /// Refuses while plans would be made from a partial picture.
@@ -322,16 +324,13 @@ final class Leader {
     }
 
     StatusView status() {
-        List<StatusView.ExchangeView> exchanges = aggregator.exchanges().stream()
-                .map(each -> new StatusView.ExchangeView(
-                        each.stage().index(), each.stage().topic(), each.frontierMs()))
-                .toList();
+        ExchangeBoard.Notice notice = base.board().notice();
         Stream<String> problems = Stream.of(
                         Stream.ofNullable(muster.waitingFor()).map(what -> "the leader waits for " + what),
                         fencer.problems(),
-                        aggregator.exchanges().stream().flatMap(each -> each.problem(clock.wallMs()).stream()))
+                        notice.problems().stream())
                 .flatMap(Function.identity());
-        return statusViews.status(exchanges, upgrader.view(), problems);
+        return statusViews.status(notice.exchanges(), upgrader.view(), problems);
     }
 
     void close() {

@@ -22,7 +22,8 @@ class AggregatorTest {
     private final Fixtures.HandClock clock = new Fixtures.HandClock();
     private final MemoryLog.Topics topics = new MemoryLog.Topics();
     private final Layout layout = Fixtures.layout(2, 8, 2);
-    private final Aggregator aggregator = new Aggregator(layout, new MemoryLog(topics, 1, clock), clock);
+    private final ExchangeBoard board = new ExchangeBoard();
+    private final Aggregator aggregator = new Aggregator(layout, board, new MemoryLog(topics, 1, clock), clock);
 
     @Test
     void saysNothingUntilEveryBinIsCoveredAndThenTheMinimum() {
@@ -99,8 +100,9 @@ class AggregatorTest {
             want(1, dueMs);
             run(1_000);
         }
+        run(1);
         assertThat(records(SECOND)).hasSizeBetween(10, 20);
-        assertThat(aggregator.exchanges().iterator().next().problem(clock.wallMs()))
+        assertThat(board.notice().problems())
                 .contains("job.exchange.x1 has waited 10 s for bins 2-3 of lane 0/1 to report their output");
     }
 

@@ -61,7 +61,7 @@ final class Rig {
                 writer.directions = next;
             }
         };
-        Coordinator coordinator = new Coordinator(name, layout, settings, log, outbox, clock);
+        Coordinator coordinator = new Coordinator(name, layout, settings, log, outbox, new ExchangeBoard(), clock);
         coordinators.put(coordinator, log);
         return coordinator;
     }

@@ -17,21 +17,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Drives the [Coordinator] on one thread, and is every other thread's way to it.
 final class CoordinatorLoop {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorLoop.class);
-    private static final int INBOX_MESSAGES = 1 << 15;
-    private static final int MESSAGES_PER_TURN = 256;
     private static final int WAITING_CALLS = 256;
     private static final Duration CALL_TIME = Duration.ofSeconds(30);
 
-    private final Queue<WorkerMessage> inbox = new ArrayBlockingQueue<>(INBOX_MESSAGES);
+    private final Inbox<WorkerMessage> inbox = new Inbox<>();
     private final Queue<Consumer<Coordinator>> calls = new ArrayBlockingQueue<>(WAITING_CALLS);
-    private volatile @Nullable KafkaLog log;
     private volatile boolean leads;
     private volatile boolean knowsLeader;
     private volatile long logStalledMs;
@@ -41,9 +37,9 @@ final class CoordinatorLoop {
         while (true) {
             try (KafkaLog opened = Retries.untilKafkaAnswers(() -> KafkaLog.open(kafka));
                     Coordinator coordinator = withLog.apply(opened)) {
-                log = opened;
+                inbox.waitOn(opened);
                 drive(opened, coordinator);
-                log = null;
+                inbox.waitOn(null);
                 leads = false;
                 knowsLeader = false;
                 LOG.warn("Starting afresh: {}", coordinator.failure());
@@ -54,7 +50,7 @@ final class CoordinatorLoop {
 
     private void drive(KafkaLog opened, Coordinator coordinator) {
         while (coordinator.failure() == null) {
-            boolean worked = takeMessages(coordinator);
+            boolean worked = inbox.take(coordinator::onMessage);
             Consumer<Coordinator> call = calls.poll();
             if (call != null) {
                 call.accept(coordinator);
@@ -65,17 +61,6 @@ final class CoordinatorLoop {
             logStalledMs = opened.stalledMs();
             opened.poll(worked || call != null ? 0 : coordinator.idleNs());
         }
-    }
-
-    private boolean takeMessages(Coordinator coordinator) {
-        for (int taken = 0; taken < MESSAGES_PER_TURN; taken++) {
-            WorkerMessage message = inbox.poll();
-            if (message == null) {
-                return taken > 0;
-            }
-            coordinator.onMessage(message);
-        }
-        return true;
     }
 
     boolean leads() {
@@ -90,12 +75,8 @@ final class CoordinatorLoop {
         return logStalledMs;
     }
 
-    /// Never blocks. When the loop is behind, the oldest messages are the ones that are lost.
     void deliver(WorkerMessage message) {
-        while (!inbox.offer(message)) {
-            inbox.poll();
-        }
-        wake();
+        inbox.deliver(message);
     }
 
     <T> T view(Function<Coordinator, T> view) {
@@ -109,7 +90,7 @@ final class CoordinatorLoop {
         if (!calls.offer(coordinator -> start(coordinator, command, outcome))) {
             throw new Unavailable("The coordinator has too many calls waiting. Try again.");
         }
-        wake();
+        inbox.wake();
         try {
             return outcome.join();
         } catch (CompletionException e) {
@@ -135,13 +116,6 @@ final class CoordinatorLoop {
             }
         } catch (RefusedException e) {
             outcome.completeExceptionally(e);
-        }
-    }
-
-    private void wake() {
-        KafkaLog current = log;
-        if (current != null) {
-            current.wakeup();
         }
     }
 }

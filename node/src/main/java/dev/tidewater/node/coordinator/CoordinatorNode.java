@@ -1,7 +1,10 @@
 package dev.tidewater.node.coordinator;
 
+import dev.tidewater.core.coordinator.Aggregator;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.CoordinatorSettings;
+import dev.tidewater.core.coordinator.ExchangeBoard;
+import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.plan.PaceLimits;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.SystemClock;
@@ -21,6 +24,7 @@ import java.time.Duration;
 /// A running coordinator. Its ports and threads last as long as the process, which may end at any moment.
 public final class CoordinatorNode {
     private final CoordinatorLoop loop = new CoordinatorLoop();
+    private final AggregatorLoop aggregation = new AggregatorLoop();
 
     public CoordinatorNode(String name, Cluster cluster, Path data) throws IOException {
         Config config = cluster.config();
@@ -30,17 +34,31 @@ public final class CoordinatorNode {
         Janitor janitor = new Janitor(cluster, loop);
         InetSocketAddress address = new InetSocketAddress(config.get(Setting.LISTEN), config.get(Setting.LINK_PORT));
         LinkServer link =
-                new LinkServer(address, Tls.server(config), token, cluster.job().id(), loop::deliver);
+                new LinkServer(address, Tls.server(config), token, cluster.job().id(), this::deliver);
         ApiServer.start(
                 config,
                 new ApiHandler(
                         name, config, token, loop::leads, new Endpoints(cluster, () -> versions, loop).routes()));
+        ExchangeBoard board = new ExchangeBoard();
+        Thread.ofPlatform()
+                .name("aggregator")
+                .start(() -> aggregation.run(
+                        cluster.kafka(), log -> new Aggregator(cluster.layout(), board, log, new SystemClock())));
         Thread.ofPlatform().name("janitor").daemon().start(janitor);
         Thread.ofPlatform()
                 .name("coordinator")
                 .start(() -> loop.run(
                         cluster.kafka(),
-                        log -> new Coordinator(name, cluster.layout(), settings, log, link::send, new SystemClock())));
+                        log -> new Coordinator(
+                                name, cluster.layout(), settings, log, link::send, board, new SystemClock())));
+    }
+
+    private void deliver(WorkerMessage message) {
+        if (message instanceof WorkerMessage.Frontiers report) {
+            aggregation.deliver(report);
+        } else {
+            loop.deliver(message);
+        }
     }
 
     /// Whether it has read who leads.

@@ -81,7 +81,7 @@ public final class Cluster {
 
     void send(WriterThread from, CoordinatorNode to, WorkerMessage message) {
         tap.accept(message);
-        world.network().send(from.actor().machine(), to.machine(), () -> to.run(leader -> leader.onMessage(message)));
+        world.network().send(from.actor().machine(), to.machine(), () -> to.deliver(message));
     }
 
     void send(CoordinatorNode from, long writer, CoordinatorMessage message) {

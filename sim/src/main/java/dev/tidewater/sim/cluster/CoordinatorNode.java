@@ -2,15 +2,19 @@ package dev.tidewater.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.coordinator.Aggregator;
 import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.coordinator.ExchangeBoard;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.sim.world.Actor;
 import dev.tidewater.sim.world.Machine;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/// Drives a [Coordinator].
+/// Drives a [Coordinator] and its [Aggregator].
 public final class CoordinatorNode implements Node {
-    private record Running(Actor actor, Coordinator coordinator) {}
+    private record Running(Actor actor, Coordinator coordinator, Aggregator aggregator) {}
 
     private final Cluster cluster;
     private final Machine machine;
@@ -39,20 +43,26 @@ public final class CoordinatorNode implements Node {
         }
         World world = cluster.world();
         Actor actor = machine.newActor();
+        Log log = world.brokers().connect(actor);
+        ExchangeBoard board = new ExchangeBoard();
+        Aggregator aggregator = new Aggregator(world.layout(), board, log, machine);
         Coordinator coordinator = new Coordinator(
                 machine.name(),
                 world.layout(),
                 world.setup().coordinator(),
-                world.brokers().connect(actor),
+                log,
                 (writer, message) -> cluster.send(this, writer, message),
+                board,
                 machine);
-        process = new Running(actor, coordinator);
-        actor.start(() -> dutyCycle(coordinator));
+        process = new Running(actor, coordinator, aggregator);
+        actor.start(() -> dutyCycle(coordinator, aggregator));
     }
 
-    private long dutyCycle(Coordinator coordinator) {
+    private long dutyCycle(Coordinator coordinator, Aggregator aggregator) {
         long startNs = System.nanoTime();
-        long sleepNs = coordinator.doWork() ? 0 : coordinator.idleNs();
+        boolean worked = aggregator.doWork();
+        worked |= coordinator.doWork();
+        long sleepNs = worked ? 0 : Math.min(coordinator.idleNs(), aggregator.idleNs());
         realNs += System.nanoTime() - startNs;
         if (coordinator.failure() == null) {
             return sleepNs;
@@ -76,6 +86,16 @@ public final class CoordinatorNode implements Node {
 
     Coordinator coordinator() {
         return requireNonNull(process).coordinator();
+    }
+
+    void deliver(WorkerMessage message) {
+        run(coordinator -> {
+            if (message instanceof WorkerMessage.Frontiers report) {
+                requireNonNull(process).aggregator().onReport(report);
+            } else {
+                coordinator.onMessage(message);
+            }
+        });
     }
 
     /// Runs something on the coordinator's thread, unless the process dies first.

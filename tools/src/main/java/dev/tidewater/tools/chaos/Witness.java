@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 
 /// A cluster's users, whoever causes its faults: they send, receive and move bins throughout, and at the end hold each
 /// promise against what they saw.
@@ -96,7 +97,11 @@ final class Witness implements AutoCloseable {
         clients.stopSending();
         progress.accept("Checking");
         Verdict received = checker.checkRecords(recording);
-        clients.stopReceiving();
+        try {
+            clients.stopReceiving();
+        } catch (OffsetOutOfRangeException e) {
+            fail(Promise.LIVE, "the log no longer holds what the consumer has received: " + e.getMessage());
+        }
         return new Report(
                 outages,
                 clients.sent(),
