@@ -11,6 +11,7 @@ import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;
 import dev.tidewater.core.state.StateBackend;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class Checkpointer {
     /// Capturing holds the thread, so a writer with more bins in a lane takes them in turns.
     private static final int MOST_BINS = 2048;
+
+    /// Idle bins are taken this often too. Otherwise retention would in the end remove the part of the sinks that a
+    /// takeover scans, and nobody would notice an absent store until it was needed.
+    private static final long REFRESH_MS = 60_000;
 
     private sealed interface Phase {}
 
@@ -51,6 +56,11 @@ final class Checkpointer {
     private Phase phase;
     private long sequence;
 
+    /// The bins that have not been captured since `refreshedMs`.
+    private final BitSet stale = new BitSet();
+
+    private long refreshedMs;
+
     Checkpointer(Host host, LaneId lane, LaneLedger ledger, Cursors cursors, Outlet outlet) {
         this.host = host;
         this.lane = lane;
@@ -60,7 +70,8 @@ final class Checkpointer {
         // Writers and lanes start at different points of the interval, so that the store sees an even load.
         long stagger = new SplittableRandom(host.writer().id() * 1_000_003 + lane.hashCode())
                 .nextLong(host.settings().checkpointMs());
-        this.phase = new Resting(host.clock().nowMs() + stagger);
+        this.refreshedMs = host.clock().nowMs();
+        this.phase = new Resting(refreshedMs + stagger);
     }
 
     /// Returns a record for the ledger when a checkpoint is durable and all output before it is acknowledged.
@@ -68,6 +79,10 @@ final class Checkpointer {
         switch (phase) {
             case Resting(long untilMs)
             when nowMs >= untilMs -> {
+                if (nowMs - refreshedMs >= REFRESH_MS) {
+                    refreshedMs = nowMs;
+                    stale.set(0, host.layout().stage(lane.stage()).binsPerLane());
+                }
                 Cursor cursor = mostDue();
                 phase = cursor == null ? rest() : locate(cursor);
             }
@@ -159,13 +174,15 @@ final class Checkpointer {
 
     private boolean hasNews(Holding holding) {
         Holding.Copy copy = requireNonNull(holding.copy);
-        return copy.cursor.position() > holding.checkpointOffset
+        return stale.get(holding.number)
+                || copy.cursor.position() > holding.checkpointOffset
                 || !copy.base.equals(ledger.status(holding.number).current().id());
     }
 
     private Phase capture(Cursor cursor, List<Long> sinkEnds) {
         List<Holding> holdings = cursor.members().stream()
                 .sorted(Comparator.<Holding>comparingLong(holding -> holding.checkpointOffset)
+                        .thenComparing(holding -> !stale.get(holding.number))
                         .thenComparingInt(holding -> holding.number))
                 .filter(Checkpointer::canCapture)
                 .limit(MOST_BINS)
@@ -177,6 +194,7 @@ final class Checkpointer {
         for (Holding holding : holdings) {
             Holding.Copy copy = requireNonNull(holding.copy);
             copies.put(holding, copy);
+            stale.clear(holding.number);
             Lineage lineage = new Lineage(requireNonNull(holding.ownership).generation, copy.base);
             lineages.computeIfAbsent(lineage, _ -> IntStream.builder()).add(holding.number);
             captures.add(new StateBackend.Capture(holding.number, copy.bin.cells(), copy.bin.capture()));

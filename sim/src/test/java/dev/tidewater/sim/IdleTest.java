@@ -1,0 +1,44 @@
+package dev.tidewater.sim;
+
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.fleet.Golden;
+import dev.tidewater.sim.cluster.Cluster;
+import dev.tidewater.sim.cluster.Node;
+import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.cluster.World;
+import dev.tidewater.sim.invariant.Ledgers;
+import dev.tidewater.sim.world.Dice;
+import dev.tidewater.sim.world.Scheduler;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/// A cluster that gets no input.
+class IdleTest {
+    private static final Layout LAYOUT = new Layout(Golden.graph(), new JobSpec(1, 4, 1, 2, "secret", Map.of()));
+
+    /// A takeover scans from the checkpoint's offsets in the sinks, and the sinks' retention must not overtake them.
+    @Test
+    void checkpointsKeepUpWithFencesInTheSinks() {
+        World world = World.of(LAYOUT, Setup.standard(2, 1), new Scheduler(null), new Dice(1));
+        Ledgers ledgers = new Ledgers(LAYOUT, world.brokers(), world.scheduler());
+        Cluster cluster = new Cluster(world);
+        world.scheduler().runFor(10 * SECOND);
+        cluster.workers().getFirst().kill();
+        world.scheduler().runFor(70 * SECOND);
+
+        var ledger = ledgers.of(new LaneId(0, 0));
+        assertThat(requireNonNull(cluster.leader()).status().running()).isTrue();
+        assertThat(ledger.groups())
+                .allSatisfy(group -> assertThat(group.status().current().sinkOffsets())
+                        .zipSatisfy(
+                                ledger.fenceOffsets(),
+                                (start, fence) -> assertThat(start).isGreaterThan(fence)));
+        cluster.nodes().forEach(Node::kill);
+    }
+}
