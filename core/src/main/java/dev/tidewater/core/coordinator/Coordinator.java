@@ -42,6 +42,7 @@ public final class Coordinator implements AutoCloseable {
     private final Leader.Base base;
     private final ClusterLedger ledger;
     private final Election election;
+    private final Map<LaneId, NeededInput> neededInput = new TreeMap<>();
     private final Every minutes = new Every(60_000);
     private final Every ledgerPolls = new Every(1);
     private boolean pollDue;
@@ -186,7 +187,11 @@ public final class Coordinator implements AutoCloseable {
     /// The first offset of a lane that recovery may need, or 0 until its ledger has been read.
     public long neededOffset(LaneId lane) {
         LedgerReader reader = requireNonNull(base.readers().get(lane));
-        return reader.hasCaughtUp() ? reader.ledger().neededOffset() : 0;
+        return reader.hasCaughtUp()
+                ? neededInput
+                        .computeIfAbsent(lane, _ -> new NeededInput())
+                        .firstOffset(reader.ledger(), base.clock().nowMs())
+                : 0;
     }
 
     public StatusView status() {

@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator;
 
+import dev.tidewater.core.ledger.BinStatus;
+import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.model.BinSet;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -46,11 +48,26 @@ final class Followers {
         if (spare.isEmpty()) {
             return;
         }
-        BinSet kept = roster.isEmptying(follower) ? BinSet.EMPTY : useful(spare, follower);
+        BinSet kept =
+                roster.isEmptying(follower) ? BinSet.EMPTY : useful(spare.minus(stranded(follower, spare)), follower);
         count(kept, follower);
         if (!kept.equals(spare)) {
             lane.unfollow(spare.minus(kept), follower);
         }
+    }
+
+    /// The bins that it is stuck on, and for which a newer pin may help: [NeededInput] lets an old one's input go.
+    private BinSet stranded(Member follower, BinSet bins) {
+        Member.Trouble trouble = follower.trouble(lane.id(), bins);
+        return trouble == null
+                ? BinSet.EMPTY
+                : BinSet.of(trouble.bins().stream()
+                        .filter(bin -> isPinBehind(lane.ledger().status(bin), follower)));
+    }
+
+    private static boolean isPinBehind(BinStatus status, Member follower) {
+        Checkpoint pin = status.pins().get(follower.id());
+        return pin != null && pin.offset() < status.current().offset();
     }
 
     private void addStandbys(BinSet bins, List<Member> takers) {

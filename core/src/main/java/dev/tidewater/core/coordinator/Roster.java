@@ -25,6 +25,8 @@ final class Roster {
     /// A writer whose log has stalled for longer than this gets no bins if others can take them.
     private static final long SLUGGISH_MS = 1_000;
 
+    private static final long LATELY_MS = 60_000;
+
     private final long silenceMs;
     private final Clock clock;
     private final SortedMap<Long, Member> members = new TreeMap<>();
@@ -110,6 +112,11 @@ final class Roster {
 
     boolean isAlive(Member member) {
         return !member.isDoomed() && clock.nowMs() - member.lastHeardMs() <= silenceMs;
+    }
+
+    /// Whether it has been evicted, and was still heard within the last minute.
+    boolean isLatelyDoomed(Member member) {
+        return member.isDoomed() && clock.nowMs() - member.lastHeardMs() < LATELY_MS;
     }
 
     /// Alive, and not on the way to being found dead.

@@ -136,6 +136,11 @@ final class StatusViews {
                 && roster.takers().isEmpty()) {
             problems.add(worker + " cannot be emptied, because no other worker could take its bins");
         }
+        List<Member> evicted = writers.stream().filter(roster::isLatelyDoomed).toList();
+        if (evicted.size() > 2 * evicted.stream().map(Member::slot).distinct().count()) {
+            problems.add("%s is evicted again and again, lately because: %s"
+                    .formatted(worker, evicted.getLast().doom()));
+        }
         for (Member member : alive) {
             if (member.heartbeat().logStalledMs() > AHEAD_MS) {
                 problems.add("%s has waited %d s for the log"

@@ -298,15 +298,6 @@ public final class LaneLedger {
         return new Retained(live, Map.copyOf(published), Set.copyOf(evicted));
     }
 
-    /// The first offset of the lane that any kept checkpoint replays.
-    public long neededOffset() {
-        return groups().stream()
-                .flatMap(group -> group.status().kept().stream())
-                .mapToLong(Checkpoint::offset)
-                .min()
-                .orElseThrow();
-    }
-
     public Snapshot snapshot() {
         return new Snapshot(
                 term,

@@ -4,12 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.LedgerRecord.Assign;
 import dev.tidewater.core.ledger.LedgerRecord.Evicted;
 import dev.tidewater.core.ledger.LedgerRecord.Follow;
+import dev.tidewater.core.ledger.LedgerRecord.Part;
+import dev.tidewater.core.ledger.LedgerRecord.Published;
+import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.state.CheckpointId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -87,6 +94,47 @@ class TakeoverTest {
                 .extracting(assign -> assign.tenure().writer())
                 .isEqualTo(before.getFirst().writer());
         assertThat(followedBins(rig)).isEqualTo(248);
+    }
+
+    @Test
+    void standbyThatCannotLoadAnOldPinGetsANewOneOnce() {
+        Rig rig = Rig.running(4, 1);
+        Follow follow = rig.records(Follow.class).getFirst();
+        Tenure tenure = rig.records(Assign.class).getFirst().tenure();
+        Checkpoint later = new Checkpoint(new CheckpointId(tenure.writer().id(), 1), 9, 0, List.of(0L), List.of());
+        LedgerCodec.append(
+                new MemoryLog(rig.topics, tenure.writer().id(), rig.clock)
+                        .appender(rig.layout.ledger(new LaneId(0, 0))),
+                new Published(later, List.of(new Part(follow.bins(), tenure.generation(), CheckpointId.ORIGIN))));
+        rig.run(2_000);
+        assertThat(rig.records(Unfollow.class)).isEmpty();
+
+        rig.writer(follow.writer().worker()).broken = true;
+        rig.run(5_000);
+        assertThat(rig.records(Unfollow.class))
+                .singleElement()
+                .extracting(Unfollow::bins)
+                .isEqualTo(follow.bins());
+        assertThat(followedBins(rig)).isEqualTo(248);
+    }
+
+    @Test
+    void statusNamesAWorkerWhoseWritersKeepRetiring() {
+        Rig rig = Rig.running(2, 0);
+        Appender ledger = new MemoryLog(rig.topics, 99, rig.clock).appender(rig.layout.ledger(new LaneId(0, 0)));
+        for (int i = 0; i < 3; i++) {
+            assertThat(rig.leader().status().problems()).isEmpty();
+            rig.writer("w0").running = false;
+            LedgerCodec.append(
+                    ledger,
+                    new Evicted(LedgerRecord.NO_TERM, rig.writer("w0").writer.id(), "no permission"));
+            rig.startWriter("w0");
+            rig.run(2_000);
+        }
+        assertThat(rig.leader().status().problems())
+                .containsExactly("w0 is evicted again and again, lately because: no permission");
+        rig.run(60_000);
+        assertThat(rig.leader().status().problems()).isEmpty();
     }
 
     private static int followedBins(Rig rig) {
