@@ -89,8 +89,8 @@ public final class BinRunner {
         return stage.laneOf(hash) == lane.index() ? stage.binOf(hash) : Stage.HOUSEKEEPING_BIN;
     }
 
-    private boolean isKeyless(Slice key) {
-        return stage.kind() == Stage.Kind.EXCHANGE ? key.isNull() : key.length() <= 0;
+    private static boolean isKeyless(Slice key) {
+        return key.length() <= 0;
     }
 
     /// Applies a record to the bin that [#binOf] gave, at the lane's time. Returns false if a cell is cold.
@@ -211,7 +211,7 @@ public final class BinRunner {
             in.reset(record.value());
             Objects.checkIndex(in.getByte() - Program.EXCHANGE_VERSION, 1);
             timeMs = in.getVarint();
-            in.getSized(cell);
+            Objects.checkIndex(0, in.getSized(cell).length());
             in.getBytes(in.remaining(), content);
         } catch (IndexOutOfBoundsException e) {
             reject(

@@ -1,6 +1,7 @@
 package dev.tidewater.core.bin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Context;
@@ -85,7 +86,7 @@ final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
 
     @Override
     public void emit(Object value) {
-        downstream.accept(value);
+        downstream.accept(requireNonNull(value, "a value is null"));
     }
 
     @Override

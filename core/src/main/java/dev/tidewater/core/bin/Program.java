@@ -129,8 +129,11 @@ final class Program {
         ByteWriter bytes = step.effects.bytes;
         return value -> {
             int keyAt = bytes.length();
-            exchange.keyCodec().encode(feed.key().apply(value), bytes);
+            exchange.keyCodec().encode(requireNonNull(feed.key().apply(value), "a new key is null"), bytes);
             int valueAt = bytes.length();
+            if (valueAt == keyAt) {
+                throw new IllegalArgumentException("the key for stage '" + exchange.name() + "' is empty");
+            }
             cause.truncate(0);
             step.cause.accept(cause);
             cause.putInt(step.sentToExchanges++);
@@ -150,7 +153,8 @@ final class Program {
         }
         try {
             decodeKey();
-            first.accept(valueCodec.decode(value.array(), value.offset(), value.length()));
+            first.accept(requireNonNull(
+                    valueCodec.decode(value.array(), value.offset(), value.length()), "a value is null"));
             return reasonFor(null);
         } catch (Exception | AssertionError | StackOverflowError | Step.Abandoned e) {
             return reasonFor(e);

@@ -1,0 +1,99 @@
+package dev.tidewater.core.bin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.wire.ByteReader;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AgendaTest {
+    private record Due(long timeMs, int id) {}
+
+    private final MapCells cells = new MapCells();
+    private final Queue<Due> expected =
+            new PriorityQueue<>(Comparator.comparingLong(Due::timeMs).thenComparingInt(Due::id));
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2_000, 50_000, 1 << 30})
+    void givesEntriesInOrderThroughSpillsColdPagesAndRestores(int limitBytes) {
+        Random random = new Random(limitBytes);
+        cells.isCold = random::nextBoolean;
+        Agenda agenda = new Agenda(cells, limitBytes);
+        for (long nowMs = 0; nowMs < 2_000; nowMs += random.nextInt(20)) {
+            takeThrough(agenda, nowMs);
+            for (int left = (int) Math.pow(2, random.nextInt(11)); left > 0; left--) {
+                add(agenda, (nowMs / 10 + 1 + random.nextInt(1 + random.nextInt(40))) * 10, random.nextInt(5_000));
+            }
+            agenda.prepareThrough(nowMs + random.nextInt(30));
+            if (random.nextInt(20) == 0) {
+                agenda = restore(agenda.capture(), limitBytes);
+            }
+        }
+        takeThrough(agenda, Agenda.NEVER - 1);
+
+        assertThat(agenda.nextMs()).isEqualTo(Agenda.NEVER);
+        assertThat(cells.cells).isEmpty();
+    }
+
+    @Test
+    void keepsABoundedPartOnTheHeap() {
+        Agenda agenda = new Agenda(cells, 10_000);
+        for (int id = 0; id < 100_000; id++) {
+            add(agenda, 1 + id % 7, id);
+        }
+
+        assertThat(agenda.through(Agenda.NEVER).values().stream()
+                        .mapToInt(moment -> moment.rest().size())
+                        .sum())
+                .isLessThan(10_000 / 24);
+    }
+
+    @Test
+    void aCaptureIsNotChangedByWhatFollows() {
+        Agenda agenda = new Agenda(cells, 1 << 20);
+        add(agenda, 5, 2);
+        add(agenda, 5, 1);
+        Consumer<ByteWriter> capture = agenda.capture();
+        agenda.add(5, new byte[Integer.BYTES]);
+        agenda.prepareThrough(5);
+        agenda.remove(2);
+
+        takeThrough(restore(capture, 1 << 20), 5);
+    }
+
+    private void add(Agenda agenda, long timeMs, int id) {
+        expected.add(new Due(timeMs, id));
+        agenda.add(timeMs, ByteBuffer.allocate(Integer.BYTES).putInt(id).array());
+    }
+
+    private void takeThrough(Agenda agenda, long throughMs) {
+        while (agenda.nextMs() <= throughMs) {
+            long timeMs = agenda.nextMs();
+            agenda.prepareThrough(timeMs);
+            if (agenda.isPreparedThrough(timeMs)) {
+                int id = ByteBuffer.wrap(agenda.first().rest().getFirst()).getInt();
+                assertThat(new Due(timeMs, id)).isEqualTo(expected.remove());
+                agenda.remove(1);
+            }
+        }
+        assertThat(agenda.nextMs())
+                .isEqualTo(
+                        expected.isEmpty() ? Agenda.NEVER : expected.element().timeMs());
+    }
+
+    private Agenda restore(Consumer<ByteWriter> capture, int limitBytes) {
+        ByteWriter out = new ByteWriter();
+        capture.accept(out);
+        Agenda agenda = new Agenda(cells, limitBytes);
+        agenda.restore(new ByteReader().reset(out.array(), 0, out.length()));
+        return agenda;
+    }
+}

@@ -1,0 +1,86 @@
+package dev.tidewater.core.bin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.KeyedStream;
+import dev.tidewater.api.Params;
+import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.wire.Signer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// The only bin of one stage of a job with text for keys and values, driven by hand.
+final class OneBin {
+    record Event(long offset, long timestampMs, Slice key, Slice value) implements LogRecord {
+        static Event of(long timeMs, String key, String value) {
+            return new Event(0, timeMs, Slice.of(key.getBytes(UTF_8)), Slice.of(value.getBytes(UTF_8)));
+        }
+
+        @Override
+        public @Nullable Slice header(byte[] name) {
+            return null;
+        }
+    }
+
+    private record TextJob(String name, Consumer<KeyedStream<String, String>> operators) implements Job {
+        @Override
+        public void define(Flow flow, Params params) {
+            operators.accept(flow.source("in", Codecs.strings(), Codecs.strings()));
+        }
+    }
+
+    final MapCells cells = new MapCells();
+    final BinRunner runner;
+    final Bin bin;
+
+    /// For each channel, its records as `TIME KEY=VALUE`.
+    final List<List<String>> outputs;
+
+    OneBin(int stage, int agendaBytes, Consumer<KeyedStream<String, String>> operators) {
+        JobSpec spec = new JobSpec(1, 1, 1, 1, "secret", Map.of());
+        Layout layout = new Layout(Flow.graphOf(new TextJob("job", operators), Map.of()), spec);
+        outputs = Stream.<List<String>>generate(ArrayList::new)
+                .limit(layout.stage(stage).channels().size())
+                .toList();
+        runner = new BinRunner(layout, new LaneId(stage, 0), new Signer(spec));
+        bin = new Bin(
+                cells,
+                layout.stage(stage),
+                agendaBytes,
+                output -> outputs.get(output.channel)
+                        .add(output.timeMs + " " + text(output.key) + "=" + text(output.value)));
+    }
+
+    /// Applies all that is due by the event's time, and then the event.
+    void applyInTurn(Event event) {
+        workOff(event.timestampMs());
+        while (!runner.apply(bin, 0, event, event.timestampMs())) {
+            Thread.onSpinWait();
+        }
+    }
+
+    boolean applyAhead(Event event) {
+        return runner.applyAhead(bin, event, event.timestampMs());
+    }
+
+    void workOff(long throughMs) {
+        while (bin.nextDueMs() <= throughMs) {
+            runner.applyDue(bin, 0, 100);
+        }
+    }
+
+    private static String text(Slice bytes) {
+        return new String(bytes.toArray(), UTF_8);
+    }
+}
