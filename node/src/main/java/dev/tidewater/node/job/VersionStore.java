@@ -147,7 +147,7 @@ public final class VersionStore {
 
     private String put(byte[] content) {
         String name = nameOf(content);
-        try (CheckpointStore store = CheckpointStore.open(url)) {
+        try (CheckpointStore store = CheckpointStore.attach(url)) {
             store.put(FOLDER, name, out -> out.write(content));
             return name;
         } catch (IOException e) {
@@ -160,7 +160,7 @@ public final class VersionStore {
             throw new UserError("A version's id is 64 hexadecimal digits.");
         }
         byte[] content;
-        try (CheckpointStore store = CheckpointStore.open(url)) {
+        try (CheckpointStore store = CheckpointStore.attach(url)) {
             content = store.get(FOLDER, name);
         } catch (IOException e) {
             throw new UserError("Cannot read a version of the job from the store %s: %s".formatted(url, e), e);

@@ -12,6 +12,7 @@ import dev.tidewater.node.config.Config;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -67,6 +68,18 @@ class JobRecordTest {
         assertThat(job.layout(jar("out", 2), Config.empty()).graph().name()).isEqualTo("copy");
         JobCode changed = jar("elsewhere", 3);
         assertThatThrownBy(() -> job.layout(changed, Config.empty())).hasMessageContaining("its code was sha256:");
+    }
+
+    @Test
+    void lookingForAVersionDoesNotMakeAnEmptyMountPointAStore() {
+        JobCode code = JobCode.load(FLEET);
+        VersionStore versions =
+                new VersionStore(record(code, Map.of()), code, code.graph(Map.of()), dir.toString(), dir);
+
+        assertThatThrownBy(() -> versions.graph("0".repeat(64))).hasMessageContaining("Cannot read");
+        assertThatThrownBy(() -> versions.draft(List.of(), null, Map.of()).store())
+                .hasMessageContaining("Cannot write");
+        assertThat(dir).isEmptyDirectory();
     }
 
     @Test
