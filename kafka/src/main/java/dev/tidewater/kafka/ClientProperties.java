@@ -1,8 +1,11 @@
 package dev.tidewater.kafka;
 
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.config.SaslConfigs;
@@ -13,11 +16,21 @@ import org.apache.kafka.common.security.JaasContext;
 public final class ClientProperties {
     private ClientProperties() {}
 
-    public static boolean isKnown(String name) {
-        return AdminClientConfig.configNames().contains(name);
+    /// Those of Kafka's and of Tidewater's own that have an effect.
+    public static Set<String> names() {
+        Set<String> names = new TreeSet<>(AdminClientConfig.configNames());
+        names.addAll(KafkaConfig.OWN_PROPERTIES);
+        return names;
     }
 
-    /// Names that Kafka does not know pass, since plug-ins have their own. So do references to a config provider.
+    /// Kafka would ignore any other, so a misspelt `security.protocol` would mean plain text.
+    public static boolean isAccepted(String name) {
+        return names().contains(name)
+                || name.startsWith(AbstractConfig.CONFIG_PROVIDERS_CONFIG)
+                || name.startsWith(KafkaConfig.PLUGIN_PREFIX);
+    }
+
+    /// Checks the value, if Kafka declares the name. References to a config provider pass.
     ///
     /// @throws IllegalArgumentException with a message that holds no password
     public static void check(String name, String value) {

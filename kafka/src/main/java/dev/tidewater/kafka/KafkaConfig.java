@@ -5,6 +5,7 @@ import java.net.URI;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.CommonClientConfigs;
 
@@ -35,6 +36,18 @@ public record KafkaConfig(
     /// Other addresses at which a log reaches brokers, such as proxies: `HOST:PORT=HOST:PORT`, separated by commas.
     public static final String ROUTES = "tidewater.routes";
 
+    /// Starts a property that only a plug-in knows, such as a login handler. The plug-in gets the rest of the name.
+    public static final String PLUGIN_PREFIX = "plugin.";
+
+    static final Set<String> OWN_PROPERTIES = Set.of(
+            LINGER_US,
+            FETCH_INTERVAL_US,
+            FETCH_BUFFER_BYTES,
+            PRODUCE_CONNECTIONS,
+            TRANSACTIONAL_ID_PREFIX,
+            TRANSACTIONAL_ID_RENEWAL_MS,
+            ROUTES);
+
     public KafkaConfig {
         properties = Map.copyOf(properties);
         topics = Map.copyOf(topics);
@@ -64,7 +77,9 @@ public record KafkaConfig(
 
     /// A fresh map that Kafka's own clients accept.
     public Map<String, Object> clientProperties() {
-        Map<String, Object> client = new HashMap<>(properties);
+        Map<String, Object> client = new HashMap<>();
+        properties.forEach((name, value) ->
+                client.put(name.startsWith(PLUGIN_PREFIX) ? name.substring(PLUGIN_PREFIX.length()) : name, value));
         client.keySet().removeIf(name -> name.startsWith("tidewater."));
         client.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrap);
         return client;

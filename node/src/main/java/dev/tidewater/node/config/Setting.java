@@ -7,6 +7,7 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.kafka.ClientProperties;
 import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.Fencing;
+import dev.tidewater.kafka.KafkaConfig;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
@@ -79,8 +80,11 @@ public final class Setting<T> {
     public static final Setting<Duration> LEAVE_TIMEOUT =
             of("leave-timeout", Values::duration, "10m", "how long a worker hands bins over after SIGTERM");
 
+    public static final Setting<Integer> HEALTH_PORT =
+            of("health-port", Values::port, null, "the port on which a worker answers probes");
+
     public static final Setting<String> LISTEN =
-            of("listen", Values::host, "127.0.0.1", "the address that a coordinator listens on");
+            of("listen", Values::host, "127.0.0.1", "the address that a node listens on");
     public static final Setting<Integer> API_PORT =
             of("api-port", Values::port, "7001", "the port of a coordinator's API");
     public static final Setting<Integer> LINK_PORT =
@@ -178,19 +182,32 @@ public final class Setting<T> {
         if (setting == null
                 && Stream.of(PARAM_PREFIX, KAFKA_PREFIX, BROKER_PREFIX).noneMatch(name::startsWith)) {
             throw new IllegalArgumentException(
-                    ClientProperties.isKnown(name)
+                    ClientProperties.names().contains(name)
                             ? "write Kafka's property '%s' as '%s%s'".formatted(name, KAFKA_PREFIX, name)
-                            : "there is no setting '%s'; the nearest is '%s'".formatted(name, nearest(name)));
+                            : "there is no setting '%s'; the nearest is '%s'"
+                                    .formatted(name, nearest(name, ALL.keySet())));
         }
         try {
             if (setting != null) {
                 setting.parse(value);
             } else if (name.startsWith(KAFKA_PREFIX)) {
-                ClientProperties.check(name.substring(KAFKA_PREFIX.length()), value);
+                checkKafka(name.substring(KAFKA_PREFIX.length()), value);
             }
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(name + ": " + e.getMessage(), e);
         }
+    }
+
+    private static void checkKafka(String property, String value) {
+        if (!ClientProperties.isAccepted(property)) {
+            throw new IllegalArgumentException(
+                    "Tidewater uses no such property; the nearest is '%1$s%2$s', and a plug-in's own start with '%1$s%3$s'"
+                            .formatted(
+                                    KAFKA_PREFIX,
+                                    nearest(property, ClientProperties.names()),
+                                    KafkaConfig.PLUGIN_PREFIX));
+        }
+        ClientProperties.check(property, value);
     }
 
     /// The same check, for a value that comes from no file.
@@ -203,8 +220,8 @@ public final class Setting<T> {
     }
 
     /// The name with the highest share of letter pairs in common.
-    private static String nearest(String name) {
-        return ALL.keySet().stream()
+    private static String nearest(String name, Set<String> names) {
+        return names.stream()
                 .max(Comparator.comparingDouble(known -> IntStream.range(1, known.length())
                                 .filter(at -> name.contains(known.substring(at - 1, at + 1)))
                                 .count()

@@ -9,6 +9,7 @@ import dev.tidewater.node.config.Token;
 import dev.tidewater.node.link.LinkClient;
 import dev.tidewater.state.StateHost;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,6 +42,9 @@ public final class WorkerNode {
         loops = IntStream.range(0, memory.threads())
                 .mapToObj(thread -> new EventLoop(shared, thread))
                 .toList();
+        config.find(Setting.HEALTH_PORT)
+                .ifPresent(port ->
+                        HealthServer.start(new InetSocketAddress(config.get(Setting.LISTEN), port), this::isReady));
         for (int thread = 0; thread < loops.size(); thread++) {
             Thread.ofPlatform().name("writer-" + thread).start(loops.get(thread));
         }

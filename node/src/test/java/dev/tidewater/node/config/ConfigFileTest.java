@@ -28,6 +28,13 @@ class ConfigFileTest {
     }
 
     @Test
+    void aPlugInGetsItsOwnProperties() {
+        Config config = Config.empty().with(Map.of("kafka", "localhost:1", "kafka.plugin.vault.role", "reader"));
+
+        assertThat(config.kafka().clientProperties()).containsEntry("vault.role", "reader");
+    }
+
+    @Test
     void aSectionOverridesTheCommonSettingsForItsNodeAlone() {
         ConfigFile file = file(
                 "threads = 2",
@@ -56,6 +63,9 @@ class ConfigFileTest {
             listen = host:7001  | with no port
             sasl.mechanism = X  | as 'kafka.sasl.mechanism'
             kafka.security.protocol = SASL-SSL | SASL_SSL
+            kafka.security.protocl = SSL | the nearest is 'kafka.security.protocol'
+            kafka.tidewater.linger.ms = 5 | the nearest is 'kafka.tidewater.linger.us'
+            kafka.acks = 1 | start with 'kafka.plugin.'
             [../up]             | a name of up to 63
             """)
     void anErrorNamesTheLineAndTheFix(String line, String fix) {
