@@ -91,7 +91,7 @@ class PlannerTest {
         cluster(1_000, 900, 128, 131_072, _ -> uneven(random) / 1e3, _ -> (long) (uneven(random) * 3e7));
         List<Step> steps = rebalance();
 
-        assertThat(peakOverMean(BinLoad::cpu)).isLessThan(1.15); // The tolerance, and what idle bins count as.
+        assertThat(peakOverMean(BinLoad::cpu)).isLessThan(1.12); // The tolerance, and what idle bins count as.
         assertThat(movedBins(steps)).isLessThan(131_072 / 6);
         assertThat(bins.stream()
                         .map(bin -> List.of(bin.lane(), bin.host()))

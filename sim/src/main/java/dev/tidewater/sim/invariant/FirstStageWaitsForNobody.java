@@ -17,6 +17,9 @@ import java.util.List;
 
 /// In steady state a first-stage bin waits for no other worker and no coordinator.
 public final class FirstStageWaitsForNobody implements Invariant {
+    /// A worker that held its bins only on a coordinator's lease would pass a probe that ended sooner.
+    private static final long LONGER_THAN_ANY_TIMEOUT_NS = 12 * SECOND;
+
     private final Cluster cluster;
     private final World world;
     private final Ledgers ledgers;
@@ -36,6 +39,13 @@ public final class FirstStageWaitsForNobody implements Invariant {
                 cluster.nodes().stream().filter(node -> !node.equals(survivor)).toList();
         world.scheduler().note(() -> "PROBE pauses all but " + survivor.machine());
         others.forEach(node -> node.machine().pause());
+        expectItsPart(survivor, workload);
+        world.scheduler().runFor(LONGER_THAN_ANY_TIMEOUT_NS);
+        expectItsPart(survivor, workload);
+        others.forEach(node -> node.machine().resume());
+    }
+
+    private void expectItsPart(WorkerNode survivor, Workload workload) {
         workload.feed(world, SECOND / 2);
         world.scheduler().runFor(SECOND / 2);
         List<Output> due = outputs.due();
@@ -45,7 +55,6 @@ public final class FirstStageWaitsForNobody implements Invariant {
                 throw broken(survivor.machine() + " has not sent " + output);
             }
         }
-        others.forEach(node -> node.machine().resume());
     }
 
     private boolean isSteadyOn(WorkerNode worker, Output output) {

@@ -145,7 +145,7 @@ final class FinishedRun {
         return logs.entries(source.partition(lane)).size() - 1L;
     }
 
-    private void write(Output output) {
+    void write(Output output) {
         Stage stage = layout.stage(output.lane().stage());
         int lane = stage.index() == 0 ? output.lane().index() : Homes.lane(output.key(), 2);
         int bin = stage.binNumber(lane, Homes.bin(stage, lane, output.key()));

@@ -5,8 +5,11 @@ import static dev.tidewater.tools.verify.FinishedRun.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.OutputPosition;
+import dev.tidewater.testkit.Lane;
+import dev.tidewater.testkit.Output;
 import dev.tidewater.tools.Shard;
 import dev.tidewater.tools.Tasks;
 import dev.tidewater.tools.verify.Finding.Kind;
@@ -255,6 +258,22 @@ class VerifierTest {
         assertThat(firstFinding().toString())
                 .startsWith("lost")
                 .contains("offset " + (lane.size() - 1), "no copy came");
+    }
+
+    @Test
+    void expectsAMisplacedRecordThatIsTooLargeToForwardAmongTheRejects() throws InterruptedException {
+        List<Entry> lane = run.logs.entries(new Partition("fleet.telemetry", 0));
+        Entry copy = run.logs.entries(new Partition("fleet.telemetry", 1)).stream()
+                .filter(entry -> entry.headers().containsKey(Origin.HEADER))
+                .findFirst()
+                .orElseThrow();
+        long timeMs = lane.getLast().timeMs();
+        byte[] value = new byte[Topic.MAX_FORWARD_BYTES];
+        lane.add(new Entry(timeMs, copy.key(), value, Map.of()));
+        assertThat(firstFinding().toString()).startsWith("lost").contains("fleet.rejects");
+
+        run.write(new Output("fleet.rejects", new Lane(0, 0), timeMs, copy.key(), value, "too large"));
+        assertThat(check().findings()).isEmpty();
     }
 
     @Test
