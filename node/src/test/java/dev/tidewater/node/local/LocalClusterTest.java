@@ -70,8 +70,9 @@ class LocalClusterTest {
         assertThat(grown.config("worker-0").get(Setting.WORKER_MEMORY)).isEqualTo(300L << 20);
         assertThat(LocalConfig.nodes(LocalConfig.resumed(grown, first), Role.WORKER))
                 .hasSize(3);
+        assertThatThrownBy(() -> LocalConfig.resumed(file, first.withParam("window", "5s")))
+                .hasMessageContaining("`tidewater upgrade` changes it");
         for (Blueprint other : List.of(
-                first.withParam("window", "5s"),
                 first.withPorts(new Ports(9000)),
                 first.with(Setting.KAFKA, "127.0.0.1:1"),
                 first.with(Setting.STORE, "/other"))) {
