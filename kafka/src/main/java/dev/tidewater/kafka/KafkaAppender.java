@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class KafkaAppender implements Appender {
     private static final long RETRY_NS = 20 * MS;
     private static final int SMALL_BATCH_BYTES = 16 << 10;
+    private static final int GATHERED_ROUND_TRIPS = 6;
+    private static final long LONGEST_GATHERING_NS = 80 * MS;
 
     final Route route;
     private final Producer producer;
@@ -30,7 +32,9 @@ final class KafkaAppender implements Appender {
     private long acknowledgedEnd;
 
     private long notBeforeNs;
-    private long gatherNs;
+    private boolean gathers;
+    private long hurriedThrough;
+    private long sentNs;
     private long gatherUntilNs;
     private boolean inFlight;
     private boolean stopped;
@@ -74,8 +78,13 @@ final class KafkaAppender implements Appender {
     }
 
     @Override
-    public void gather(long intervalMs) {
-        gatherNs = intervalMs * MS;
+    public void gather() {
+        gathers = true;
+    }
+
+    @Override
+    public void hurry() {
+        hurriedThrough = appended;
     }
 
     /// When the oldest unacknowledged batch was opened, or the greatest long if there is none.
@@ -94,7 +103,10 @@ final class KafkaAppender implements Appender {
             stop(obstacle);
             return null;
         }
-        if (backlogBytes < SMALL_BATCH_BYTES && !time.reached(gatherUntilNs)) {
+        if (gathers
+                && backlogBytes < SMALL_BATCH_BYTES
+                && acknowledged >= hurriedThrough
+                && !time.reached(gatherUntilNs)) {
             return null;
         }
         return time.reached(notBeforeNs) ? route.leader : null;
@@ -102,7 +114,7 @@ final class KafkaAppender implements Appender {
 
     MemoryRecords send(long producerId) {
         inFlight = true;
-        gatherUntilNs = time.nowNs() + gatherNs;
+        sentNs = time.nowNs();
         // Sequences count records from 0, and wrap to 0 after the greatest int.
         int sequence = (int) (acknowledged & Integer.MAX_VALUE);
         return batches.getFirst().seal(producerId, sequence, System.currentTimeMillis());
@@ -145,6 +157,10 @@ final class KafkaAppender implements Appender {
         if (batches.isEmpty()) {
             newest = null;
         }
+        // The rest of a burst is no trickle.
+        gatherUntilNs = batch.bytes.length() < SMALL_BATCH_BYTES
+                ? sentNs + Math.min((time.nowNs() - sentNs) * GATHERED_ROUND_TRIPS, LONGEST_GATHERING_NS)
+                : 0;
         acknowledged += batch.count();
         acknowledgedEnd = baseOffset + batch.count();
         backlogBytes -= batch.bytes.length() - BatchFormat.RECORDS;

@@ -15,7 +15,10 @@ public interface Appender {
     /// The size of the records not yet acknowledged.
     long backlogBytes();
 
-    /// Allows small batches to be sent this far apart. A trickle costs the brokers as many requests as a flood, and
-    /// those delay every other partition. A lone record does not wait.
-    default void gather(long intervalMs) {}
+    /// Lets small batches wait for several of the log's round trips. A trickle costs the brokers as many requests and
+    /// syncs as a flood, and those delay every other partition. A lone record does not wait.
+    default void gather() {}
+
+    /// Ends any such wait for the records appended so far.
+    default void hurry() {}
 }

@@ -71,10 +71,9 @@ final class LaneWorker implements AutoCloseable {
         this.host = host;
         this.id = id;
         this.stage = host.layout().stage(id.stage());
-        this.outlet = new Outlet(host.log(), host.layout(), id);
-        this.cursors = new Cursors(host, outlet);
         this.runner = new BinRunner(host.layout(), id, host.signer());
-        outlet.favourEvents(runner::isTimed);
+        this.outlet = new Outlet(host.log(), host.layout(), id, runner::isTimed);
+        this.cursors = new Cursors(host, outlet);
         this.ledgerReader = new LedgerReader(host.log(), host.layout(), id);
         this.ledger = ledgerReader.ledger();
         this.ledgerAppender = host.log().appender(host.layout().ledger(id));

@@ -68,7 +68,7 @@ final class LoadMeter {
             if (slowest != null
                     && slowest.timeMs() > 0
                     && !Objects.equals(sampledThrough.put(lane.id, slowest.position()), slowest.position())) {
-                samples.add(new Sample(slowest.timeMs(), lane.outlet.barrier()));
+                samples.add(new Sample(slowest.timeMs(), lane.outlet.promptBarrier()));
                 sampledMs = nowMs;
             }
         }

@@ -14,6 +14,7 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.OutputPosition;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -21,14 +22,14 @@ import java.util.stream.IntStream;
 
 /// Writes the output of one lane's bins to the partitions of their channels.
 final class Outlet {
-    private static final long GATHER_MS = 10;
-
     private final Layout layout;
     private final Stage stage;
     private final LaneId lane;
     private final Channel[] channels;
     private final Appender[][] appenders;
     private final Appender[] all;
+    /// Those that do not gather.
+    private final Appender[] prompt;
     /// For each channel, the time of the latest record sent.
     private final long[] latestMs;
 
@@ -36,7 +37,7 @@ final class Outlet {
     private final Slice positionBytes = new Slice();
     private final Header[] sinkHeaders = {new Header(OutputPosition.HEADER, positionBytes)};
 
-    Outlet(Log log, Layout layout, LaneId lane) {
+    Outlet(Log log, Layout layout, LaneId lane, IntPredicate isTimed) {
         this.layout = layout;
         this.stage = layout.stage(lane.stage());
         this.lane = lane;
@@ -46,18 +47,20 @@ final class Outlet {
                 appenders,
                 i -> partitionsOf(channels[i]).stream().map(log::appender).toArray(Appender[]::new));
         this.all = Arrays.stream(appenders).flatMap(Arrays::stream).toArray(Appender[]::new);
+        this.prompt = favourEvents(isTimed);
         this.latestMs = new long[channels.length];
     }
 
-    /// Where events and timers have separate outputs, lets the timers' gather, so that the events' go faster.
-    void favourEvents(IntPredicate isTimed) {
+    /// Where events and timers have separate outputs, lets the timers' gather, so that the events' go faster. Returns
+    /// the other appenders.
+    private Appender[] favourEvents(IntPredicate isTimed) {
         boolean eventsHaveSink = IntStream.range(0, channels.length)
                 .anyMatch(i -> i != Stage.REJECTS && channels[i] instanceof Channel.Sink && !isTimed.test(i));
+        List<Appender> others = new ArrayList<>();
         for (int i = 0; i < channels.length; i++) {
-            if (eventsHaveSink && isTimed.test(i)) {
-                Arrays.stream(appenders[i]).forEach(appender -> appender.gather(GATHER_MS));
-            }
+            List.of(appenders[i]).forEach(eventsHaveSink && isTimed.test(i) ? Appender::gather : others::add);
         }
+        return others.toArray(Appender[]::new);
     }
 
     private List<Partition> partitionsOf(Channel channel) {
@@ -107,9 +110,15 @@ final class Outlet {
         return latestMs[channel];
     }
 
-    /// Stands behind all that has been sent.
+    /// Stands behind all that has been sent, and hurries it.
     Barrier barrier() {
+        List.of(all).forEach(Appender::hurry);
         return new Barrier(all);
+    }
+
+    /// Stands behind the output that is sent without delay.
+    Barrier promptBarrier() {
+        return new Barrier(prompt);
     }
 
     Barrier barrier(int channel) {
