@@ -109,7 +109,8 @@ final class Injector {
     private void attempt(Attempt attempt) {
         try {
             landed = attempt.lands() ? landed : Fault.KILL_WORKER;
-        } catch (IOException | UserError | KafkaException prevented) {
+        } catch (IOException | UserError | KafkaException | IllegalStateException prevented) {
+            // A broker that wakes as a former leader even denies offsets that its successor has handed out.
             landed = Fault.KILL_WORKER;
         }
     }

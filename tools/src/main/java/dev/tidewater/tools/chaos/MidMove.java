@@ -18,6 +18,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -41,8 +42,10 @@ final class MidMove {
     /// Returns whether the victim was killed before the phase was over. Other faults may keep it from starting.
     boolean strike(boolean atSource, boolean inHandoff) {
         Operator operator = rig.cluster().operator();
-        List<Span> owners = operator.owners(false);
-        List<Span> movable = owners.stream()
+        if (atSource) {
+            giveBins(operator);
+        }
+        List<Span> movable = operator.owners(false).stream()
                 .filter(span -> span.worker().equals(victim) == atSource)
                 .filter(span -> rig.local().isRunning(span.worker()))
                 .toList();
@@ -87,6 +90,16 @@ final class MidMove {
             return await(cursor, inHandoff ? releases : assigns, AFTERMATH)
                     .map(overMs -> overMs > killedMs)
                     .orElse(true);
+        }
+    }
+
+    /// A worker that has lately been evicted or drained has nothing to move.
+    private void giveBins(Operator operator) {
+        BooleanSupplier ownsAny = () -> operator.owners(false).stream().anyMatch(span -> span.worker().equals(victim));
+        if (!ownsAny.getAsBoolean()) {
+            operator.undrain(victim);
+            operator.move(0, BinSet.range(0, 4), victim, 0, Start.NOW);
+            Waits.until(PHASE_START, AFTERMATH, ownsAny);
         }
     }
 
