@@ -11,7 +11,11 @@ final class FailureDetector {
     /// therefore don't evict each other in turn.
     private static final long REPLACED_MS = 400;
 
-    private static final long STALLED_MS = 3_000;
+    /// For how long a writer's log may stall. A lost broker shows in this coordinator's own log half a second sooner.
+    private static final long STALLED_MS = 2_000;
+    /// For how long after this coordinator's log has stalled the writers' may still be recovering.
+    private static final long RECOVERY_MS = 3_000;
+
     private static final long HEALTHY_MS = 1_000;
 
     private final CoordinatorSettings settings;
@@ -30,7 +34,7 @@ final class FailureDetector {
     /// Whether the log has lately served this coordinator, which reads from every broker. If not, a broker is to
     /// blame for what writers fail to do.
     boolean isLogHealthy() {
-        return clock.nowMs() - ownStallMs > STALLED_MS;
+        return clock.nowMs() - ownStallMs > RECOVERY_MS;
     }
 
     void sweep() {

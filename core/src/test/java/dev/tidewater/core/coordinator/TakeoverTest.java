@@ -171,6 +171,16 @@ class TakeoverTest {
     }
 
     @Test
+    void writerCutOffFromTheLogLosesItsBinsWithinThreeSeconds() {
+        Rig rig = Rig.running(2, 0);
+        for (int stalledMs = 100; stalledMs <= 2_700; stalledMs += 100) {
+            rig.writer("w0").logStalledMs = stalledMs;
+            rig.run(100);
+        }
+        assertThat(rig.bins()).containsExactly(0, 248);
+    }
+
+    @Test
     void newLeaderFinishesAnUnfencedEviction() {
         Rig rig = Rig.running(3, 0);
         Coordinator first = rig.leader();

@@ -17,6 +17,7 @@ import dev.tidewater.core.coordinator.Start;
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.fleet.proto.Alert;
 import dev.tidewater.fleet.proto.FleetWindow;
 import dev.tidewater.fleet.proto.Score;
@@ -44,6 +45,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -272,6 +274,23 @@ class UserFaultsTest {
         fleet.send("kept", event(2));
         assertCountsTo(2, "kept");
         fleet.awaitStatus(status -> status.movesPending() == 0);
+        fleet.verify();
+    }
+
+    @Test
+    @Order(2)
+    void lostCheckpointsAreRebuiltFromTheInput() throws IOException, InterruptedException {
+        fleet.send("rebuilt", event(1));
+        fleet.await(VEHICLE_WINDOWS, "rebuilt", 1);
+        WORKERS.forEach(fleet.local::kill);
+        for (LaneId lane : fleet.layout.lanes()) {
+            Utils.delete(dir.resolve("store/lane-" + lane.stage() + "-" + lane.index()).toFile());
+        }
+        WORKERS.forEach(new Disks(dir)::empty);
+        fleet.local.up(Blueprint.DEFAULT);
+        fleet.send("rebuilt", event(2));
+
+        assertCountsTo(2, "rebuilt");
         fleet.verify();
     }
 
