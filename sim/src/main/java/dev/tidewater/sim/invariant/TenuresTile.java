@@ -16,6 +16,8 @@ public final class TenuresTile implements Invariant {
     private final Map<Bin, List<Tenure>> unended = new HashMap<>();
     private final Map<Bin, Integer> newest = new HashMap<>();
     private final Map<Bin, Cut> cuts = new HashMap<>();
+    /// The time of each bin's last scan. Until a release passes it, successors fill in the sinks that lagged.
+    private final Map<Bin, Long> scannedMs = new HashMap<>();
 
     @Override
     public void onDecision(LaneId lane, LedgerRecord record, BinSet bins) {
@@ -29,7 +31,10 @@ public final class TenuresTile implements Invariant {
                         throw broken(bin + " was released to nobody");
                     }
                 }
-                case LedgerRecord.Scanned scanned -> cut(bin, scanned.generation(), scanned.bins(), scanned.cuts());
+                case LedgerRecord.Scanned scanned -> {
+                    cut(bin, scanned.generation(), scanned.bins(), scanned.cuts());
+                    scannedMs.put(bin, startMs(bin));
+                }
                 case LedgerRecord.Fenced fenced ->
                     tenures(bin).removeIf(tenure -> tenure.writer().id() == fenced.writer());
                 default -> {}
@@ -66,6 +71,15 @@ public final class TenuresTile implements Invariant {
         if (!named) {
             throw broken(output + " is in none of the unended tenures " + tenures(output.bin()));
         }
+        long startMs = startMs(output.bin());
+        if (output.position().timeMs() < startMs && startMs > scannedMs.getOrDefault(output.bin(), 0L)) {
+            throw broken(output + " is from before its tenure, which starts at " + startMs);
+        }
+    }
+
+    private long startMs(Bin bin) {
+        Cut cut = cuts.get(bin);
+        return cut == null ? 0 : cut.timeMs();
     }
 
     private List<Tenure> tenures(Bin bin) {

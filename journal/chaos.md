@@ -1,0 +1,62 @@
+# Faults on real processes
+
+## Problem
+
+The simulator has no Kafka client, sockets, threads or disks, and `verify` reads the logs only afterwards. Neither
+would notice an acknowledged input that Kafka no longer holds, or an output that a consumer saw and the log later lost.
+
+## Choices
+
+The cases against the options that were not built are reasoning.
+
+- **Proxies on loopback, not packet filters.** They need no privileges, so they run in CI. A cut holds bytes back
+  instead of closing the socket, and half of the cuts deliver them when they heal. That gives what matters most to a
+  fence: a request that arrives seconds after its sender was replaced. The price is that brokers cannot be cut off from
+  each other, only killed and paused.
+- **One verifier, run twice:** on the logs, and on the files in which live consumers noted what they got.
+- **Kills aimed by the ledger.** A handoff is too short to hit at random. The injector tails the ledger, kills when it
+  sees `Follow` or `Assign`, and then reads on to see whether the phase had ended. A miss is counted as a plain kill.
+
+## What it found
+
+### An empty mount point became a second store
+
+Opening a directory store created it if need be. A worker that started while the store was not mounted therefore
+made a new one, found every checkpoint "gone", and published checkpoints that no other node could read. In 20 kills and
+absences of the store, three of four workers wrote 37 files under their mount points, and workers logged 70 reloads.
+
+The run still passed. The whole input was in Kafka, so bins fell back to the job's start and replayed it. A day later,
+with the input trimmed, the state would have been lost. A fallback that keeps results right can hide the loss of what
+it falls back from, so the nodes' warnings are worth reading after a run that passes.
+
+Only creating a job now creates a store, and `up` refuses to resume without the job's own file in it.
+Test: `UserFaultsTest.nothingTakesAnEmptyMountPointForTheStore`.
+
+### A release with no one time to stand at
+
+Two of three runs of 200 faults broke "one owner at every logical time", in 4 of 14,477 tenures. Every output was
+right. A new owner had sent windows from 4 to 104 ms before its tenure began.
+
+Two rules, each sound alone, had met. Events may pass a burst of due timers, and an owner that misses the agreed time
+releases where it stands. In the case that was traced, the owner had sent scores up to time 614 and still had timers
+for 568, so its cut fitted only one of its sinks. It takes a late handoff in the moment that windows close.
+
+Such an owner now fires those timers first, for up to 3 s. The simulator had checked outputs against the cut's time
+only in seeds without faults. `TenuresTile` now does so in all.
+
+### A worker that cannot reach Kafka kept its bins too long
+
+Its heartbeats go on, so it was evicted only once its log had stalled for 3 s, which already misses the aim of 3 s
+in all. The limit is now 2 s. It cannot go much lower: a lost broker stalls every worker, and takes up to 1.5 s to show in
+the coordinator's own log, which is how the two cases are told apart.
+
+## False alarms
+
+- **Ordinals in a scanned cut.** The first run reported 132 cases of two owners, such as "wrote #0 to #11, but its
+  tenure ends before #0". A scan starts at the checkpoint, so it counts nothing in a sink that has been quiet since.
+  The verifier now allows for output that the checkpoint covers.
+- **"The ledger no longer holds offset 41."** Two runs stopped with this from a stock consumer. All three replicas
+  held that record. A paused broker had woken believing that it still led, with a log that ended at 40, and the consumer
+  had been given an offset but no leader epoch.
+- **Manifests that were gone.** Deposed coordinators, and followers that had been dropped but had not yet read so, both
+  look for checkpoints that have rightly been collected. They log a warning and do no harm.
