@@ -95,7 +95,8 @@ final class MidMove {
 
     /// A worker that has lately been evicted or drained has nothing to move.
     private void giveBins(Operator operator) {
-        BooleanSupplier ownsAny = () -> operator.owners(false).stream().anyMatch(span -> span.worker().equals(victim));
+        BooleanSupplier ownsAny = () ->
+                operator.owners(false).stream().anyMatch(span -> span.worker().equals(victim));
         if (!ownsAny.getAsBoolean()) {
             operator.undrain(victim);
             operator.move(0, BinSet.range(0, 4), victim, 0, Start.NOW);

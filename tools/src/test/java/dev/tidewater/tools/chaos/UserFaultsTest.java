@@ -284,7 +284,8 @@ class UserFaultsTest {
         fleet.await(VEHICLE_WINDOWS, "rebuilt", 1);
         WORKERS.forEach(fleet.local::kill);
         for (LaneId lane : fleet.layout.lanes()) {
-            Utils.delete(dir.resolve("store/lane-" + lane.stage() + "-" + lane.index()).toFile());
+            Utils.delete(dir.resolve("store/lane-" + lane.stage() + "-" + lane.index())
+                    .toFile());
         }
         WORKERS.forEach(new Disks(dir)::empty);
         fleet.local.up(Blueprint.DEFAULT);
