@@ -41,14 +41,15 @@ Two rules, each sound alone, had met. Events may pass a burst of due timers, and
 releases where it stands. In the case that was traced, the owner had sent scores up to time 614 and still had timers
 for 568, so its cut fitted only one of its sinks. It takes a late handoff in the moment that windows close.
 
-Such an owner now fires those timers first, for up to 3 s. The simulator had checked outputs against the cut's time
+Such an owner now fires those timers first, for up to 3 s, and both seeds then passed. The simulator had checked outputs against the cut's time
 only in seeds without faults. `TenuresTile` now does so in all.
 
 ### A worker that cannot reach Kafka kept its bins too long
 
 Its heartbeats go on, so it was evicted only once its log had stalled for 3 s, which already misses the aim of 3 s
 in all. The limit is now 2 s. It cannot go much lower: a lost broker stalls every worker, and takes up to 1.5 s to show in
-the coordinator's own log, which is how the two cases are told apart.
+the coordinator's own log, which is how the two cases are told apart. Over the same 12 cuts, of which only two
+lasted more than 3 s, the longest wait for a score fell from 4.4 s to 3.3 s on an overloaded machine. That still misses.
 
 ## False alarms
 
@@ -60,3 +61,6 @@ the coordinator's own log, which is how the two cases are told apart.
   had been given an offset but no leader epoch.
 - **Manifests that were gone.** Deposed coordinators, and followers that had been dropped but had not yet read so, both
   look for checkpoints that have rightly been collected. They log a warning and do no harm.
+- **No output for two minutes.** The machine ran out of memory, and its load average reached 1,670. Two clusters missed
+  the limit at the same moment, one of them before its first fault. Their records were right, with 52,062 sends in doubt.
+  A third got through with waits of up to 142 s and 98,107 sends in doubt. Both failed seeds passed when repeated.
