@@ -24,7 +24,7 @@ public final class KeyedStream<K, V> {
 
     /// Replaces each value.
     public <R> KeyedStream<K, R> map(Function<V, R> function) {
-        return mapWithKey((_, value) -> function.apply(value));
+        return transform((_, value) -> requireNonNull(function.apply(value), "map gave null"));
     }
 
     /// Replaces each value, given its key too.

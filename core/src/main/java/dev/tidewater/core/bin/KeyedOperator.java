@@ -9,6 +9,7 @@ import dev.tidewater.api.MapState;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;
 import java.util.Arrays;
 import java.util.Map;
@@ -16,6 +17,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// Runs one keyed function, and is the context that it sees.
+///
+/// Each access calls its codec itself. Small enough to be inlined into the function, it then has a known codec to call.
 final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
     private final Node.Keyed node;
     private final int stage;
@@ -101,12 +104,16 @@ final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
 
     @Override
     public <T> @Nullable T get(ValueState<T> state) {
-        return step.read(cell(state), state.codec());
+        Slice stored = step.read(cell(state));
+        return stored == null ? null : state.codec().borrow(stored.array(), stored.offset(), stored.length());
     }
 
     @Override
     public <T> void put(ValueState<T> state, T value) {
-        step.write(cell(state), state.codec(), value);
+        int cellAt = cell(state);
+        int valueAt = step.effects.bytes.length();
+        state.codec().encode(value, step.effects.bytes);
+        step.write(cellAt, valueAt);
     }
 
     @Override
@@ -116,12 +123,16 @@ final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
 
     @Override
     public <M, T> @Nullable T get(MapState<M, T> state, M entry) {
-        return step.read(cell(state, entry), state.codec());
+        Slice stored = step.read(cell(state, entry));
+        return stored == null ? null : state.codec().borrow(stored.array(), stored.offset(), stored.length());
     }
 
     @Override
     public <M, T> void put(MapState<M, T> state, M entry, T value) {
-        step.write(cell(state, entry), state.codec(), value);
+        int cellAt = cell(state, entry);
+        int valueAt = step.effects.bytes.length();
+        state.codec().encode(value, step.effects.bytes);
+        step.write(cellAt, valueAt);
     }
 
     @Override

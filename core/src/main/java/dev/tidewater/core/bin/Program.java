@@ -99,7 +99,13 @@ final class Program {
                 case Node.Source _, Node.Transform _, Node.Keyed _, Node.Sink _ -> {}
             }
         }
-        return readers.stream().reduce(Consumer::andThen).orElse(_ -> {});
+        return readers.size() == 1
+                ? readers.getFirst()
+                : value -> {
+                    for (int i = 0; i < readers.size(); i++) {
+                        readers.get(i).accept(value);
+                    }
+                };
     }
 
     private Consumer<Object> transform(Node.Transform node, boolean timed) {

@@ -3,7 +3,6 @@ package dev.tidewater.core.bin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.Codec;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.wire.ByteReader;
@@ -42,6 +41,7 @@ final class Step {
     RuntimeException failure;
 
     private final Slice cell = new Slice();
+    private final Slice value = new Slice();
     /// The values that this input has read, which codecs may have borrowed.
     private ByteWriter found = new ByteWriter();
 
@@ -65,22 +65,28 @@ final class Step {
         return at;
     }
 
-    /// Reads the cell whose name starts at `cellAt`, as this input has left it.
-    <T> @Nullable T read(int cellAt, Codec<T> codec) {
+    /// Reads the cell whose name starts at `cellAt`, as this input has left it. The result is null if there is none,
+    /// and otherwise a copy that a codec may borrow.
+    @Nullable
+    Slice read(int cellAt) {
         ByteWriter bytes = effects.bytes;
         int written = effects.cells.findLast(cellAt);
         cell.set(bytes.array(), cellAt, bytes.length() - cellAt);
         bytes.truncate(cellAt);
-        if (written >= 0) {
-            effects.cells.value(written, cell);
-            return effects.cells.number(written) == REMOVE
-                    ? null
-                    : codec.decode(cell.array(), cell.offset(), cell.length());
-        }
         if (found.length() > MAX_FOUND_BYTES) {
             found = new ByteWriter();
         }
         int at = found.length();
+        if (written < 0 ? !lookUp() : effects.cells.number(written) == REMOVE) {
+            return null;
+        }
+        if (written >= 0) {
+            effects.cells.value(written, cell).copyTo(found);
+        }
+        return value.set(found.array(), at, found.length() - at);
+    }
+
+    private boolean lookUp() {
         BinState.Lookup lookup;
         try {
             lookup = requireNonNull(cells).get(cell, found);
@@ -92,12 +98,11 @@ final class Step {
             isCold = true;
             throw new Abandoned();
         }
-        return lookup == BinState.Lookup.FOUND ? codec.borrow(found.array(), at, found.length() - at) : null;
+        return lookup == BinState.Lookup.FOUND;
     }
 
-    <T> void write(int cellAt, Codec<T> codec, T value) {
-        int valueAt = effects.bytes.length();
-        codec.encode(value, effects.bytes);
+    /// Writes the cell whose name starts at `cellAt`. Its value runs from `valueAt` to the end of the effects' bytes.
+    void write(int cellAt, int valueAt) {
         effects.cells.add(PUT, cellAt, valueAt);
     }
 

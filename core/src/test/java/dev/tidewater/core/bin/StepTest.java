@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.Codec;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.state.BinState;
 import java.nio.ByteBuffer;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.Test;
 
 class StepTest {
     private static final int VALUE_BYTES = 1000;
-    private static final Codec<ByteBuffer> VIEWS = new Views("views");
 
     private final Step step = new Step();
 
@@ -37,32 +35,18 @@ class StepTest {
     void changingABorrowedValueCountsOnlyOnceItIsPut() {
         ByteBuffer value = read(7).putInt(0, 8);
         assertThat(read(7).getInt(0)).isEqualTo(7);
-        step.write(step.startCell(7), VIEWS, value);
+        int cellAt = step.startCell(7);
+        int valueAt = step.effects.bytes.length();
+        step.effects.bytes.putInt(value.getInt(0));
+        step.write(cellAt, valueAt);
         value.putInt(0, 9);
         read(7).putInt(0, 10);
         assertThat(read(7).getInt(0)).isEqualTo(8);
     }
 
     private ByteBuffer read(int state) {
-        return requireNonNull(step.read(step.startCell(state), VIEWS));
-    }
-
-    private record Views(String type) implements Codec<ByteBuffer> {
-        @Override
-        public void encode(ByteBuffer value, ByteWriter out) {
-            int at = out.reserve(VALUE_BYTES);
-            value.get(0, out.array(), at, VALUE_BYTES);
-        }
-
-        @Override
-        public ByteBuffer decode(byte[] bytes, int offset, int length) {
-            return ByteBuffer.wrap(Arrays.copyOfRange(bytes, offset, offset + length));
-        }
-
-        @Override
-        public ByteBuffer borrow(byte[] bytes, int offset, int length) {
-            return ByteBuffer.wrap(bytes).slice(offset, length);
-        }
+        Slice stored = requireNonNull(step.read(step.startCell(state)));
+        return ByteBuffer.wrap(stored.array()).slice(stored.offset(), stored.length());
     }
 
     /// Every cell exists, and starts with the number of its state.
