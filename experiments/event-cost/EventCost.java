@@ -18,7 +18,8 @@ import java.util.*;
 /// Times one worker's share of T1 or T2 without brokers or checkpoints: fetched batch to outgoing batch.
 /// Arguments: an empty folder, cells for each vehicle, MiB for state, rounds.
 public final class EventCost {
-    public static void main(String[] args) throws Exception {
+    /// The result runs about so many events, and returns how many.
+    public static java.util.function.LongUnaryOperator setUp(String[] args) throws Exception {
         Path dir = Path.of(args[0]);
         int cells = Integer.parseInt(args[1]);
         Layout layout = new Layout(Flow.graphOf(new FleetJob(), Map.of("window", "10s")), new JobSpec(12, 1024, 4, 64, "secret", Map.of()));
@@ -27,7 +28,7 @@ public final class EventCost {
         var prefills = LaneTraffic.class.getDeclaredMethod("prefillEvents");
         prefill.setAccessible(true);
         prefills.setAccessible(true);
-        for (LaneTraffic traffic : LaneTraffic.of(new Traffic(1, 100_000, 1000, cells, Set.of()), 12, List.of(0, 1, 2))) {
+        for (LaneTraffic traffic : LaneTraffic.of(new Traffic(1, Integer.getInteger("vehicles", 100_000), 1000, cells, Set.of()), 12, List.of(0, 1, 2))) {
             MemoryLane lane = new MemoryLane(true);
             LaneTraffic.Records to = (_, key, value) -> lane.append(key, value);
             for (long i = 0, n = (long) prefills.invoke(traffic); i < n; i++) prefill.invoke(traffic, i, 1_800_000_000_000_000L, to);
@@ -62,25 +63,32 @@ public final class EventCost {
             }
             cursors.add(cursor);
         }
+        return events -> {
+            long from = done(cursors);
+            while (done(cursors) - from < events) {
+                boolean worked = state.doWork();
+                for (Cursor cursor : cursors) worked |= !state.isFull() && cursor.advance(Long.MAX_VALUE, 512);
+                if (!worked) java.util.concurrent.locks.LockSupport.parkNanos(1_000_000);
+            }
+            return done(cursors) - from;
+        };
+    }
+
+    private static long done(List<Cursor> cursors) {
+        return cursors.stream().mapToLong(Cursor::position).sum();
+    }
+
+    public static void main(String[] args) throws Exception {
+        var run = setUp(args);
         var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
         var os = (com.sun.management.OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
         int rounds = Integer.parseInt(args[3]);
         long[][] figures = new long[3][rounds];
-        long done = 0;
         for (int round = -4; round < rounds; round++) {
             long[] before = {threads.getCurrentThreadCpuTime(), os.getProcessCpuTime(), threads.getCurrentThreadAllocatedBytes()};
-            long from = done;
-            while (done - from < 1_000_000) {
-                boolean worked = state.doWork();
-                done = 0;
-                for (Cursor cursor : cursors) {
-                    worked |= !state.isFull() && cursor.advance(Long.MAX_VALUE, 512);
-                    done += cursor.position();
-                }
-                if (!worked) java.util.concurrent.locks.LockSupport.parkNanos(1_000_000);
-            }
+            long events = run.applyAsLong(1_000_000);
             long[] after = {threads.getCurrentThreadCpuTime(), os.getProcessCpuTime(), threads.getCurrentThreadAllocatedBytes()};
-            for (int i = 0; i < 3 && round >= 0; i++) figures[i][round] = (after[i] - before[i]) / (done - from);
+            for (int i = 0; i < 3 && round >= 0; i++) figures[i][round] = (after[i] - before[i]) / events;
         }
         long sum = Arrays.stream(figures[1]).sum();
         for (long[] each : figures) Arrays.sort(each);

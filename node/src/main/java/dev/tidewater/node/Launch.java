@@ -79,6 +79,11 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                 "-XX:+ExitOnOutOfMemoryError",
                 // Otherwise a pause of the JVM can wait for a write to its statistics file.
                 "-XX:+PerfDisableSharedMem",
+                // Inlined whole, the path of a request to Kafka takes seconds to compile, again and again.
+                "-XX:CompileCommand=quiet",
+                "-XX:CompileCommand=dontinline,dev.tidewater.kafka.Producer::*",
+                "-XX:CompileCommand=dontinline,dev.tidewater.kafka.Connection::*",
+                "-XX:+UseCompactObjectHeaders",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Dio.netty.allocator.type=unpooled",

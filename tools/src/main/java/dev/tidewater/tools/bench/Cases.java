@@ -102,21 +102,15 @@ final class Cases {
                     c.atMost("scores_max_ms", 5000);
                 }),
                 of("T1", "A backlog on four cores, with 1.2 GiB of state in memory", c -> {
-                    catchesUp(c, 12 * GIB / 10);
-                    c.atLeast("events_per_cpu_s", 740_000);
-                    c.peers.put(Peer.Kind.FLINK, "--state heap --checkpoint 10s --linger 100ms");
-                    c.peers.put(Peer.Kind.STREAMS, "--state memory --commit 1s --linger 100ms");
+                    catchesUpInMemory(c);
+                    runsLongInOneProcess(c, 4 * GIB);
                 }),
-                of(
-                        "T2",
-                        "The same with state of five times the workers' memory, though the page cache is not limited",
-                        c -> {
-                            catchesUp(c, 6 * GIB);
-                            c.workerMemory = 300 * MIB;
-                            c.atLeast("events_per_cpu_s", 275_000);
-                            c.peers.put(Peer.Kind.FLINK, "--state rocksdb --checkpoint 10s --linger 100ms");
-                            c.peers.put(Peer.Kind.STREAMS, "--state rocksdb --cache on --commit 10s --linger 100ms");
-                        }),
+                of("T1-short", "The same on four workers, over before they have compiled", Cases::catchesUpInMemory),
+                of("T2", "T1 with state of five times the memory, though the page cache is not limited", c -> {
+                    catchesUpFromDisk(c);
+                    runsLongInOneProcess(c, 1200 * MIB);
+                }),
+                of("T2-short", "The same on four workers, over before they have compiled", Cases::catchesUpFromDisk),
                 of("T3", "2M events/s from 4M vehicles with 8 GiB, through a drain", c -> {
                     c.disturbance = Disturbance.DRAIN;
                     c.workers = 12;
@@ -171,6 +165,29 @@ final class Cases {
         c.atMost("victim_max_ms", 3000);
         c.atMost("victim_recovered_s", 15);
         c.atMost("others_p99_ratio", 2);
+    }
+
+    private static void catchesUpInMemory(Case c) {
+        catchesUp(c, 12 * GIB / 10);
+        c.atLeast("events_per_cpu_s", 740_000);
+        c.peers.put(Peer.Kind.FLINK, "--state heap --checkpoint 10s --linger 100ms");
+        c.peers.put(Peer.Kind.STREAMS, "--state memory --commit 1s --linger 100ms");
+    }
+
+    private static void catchesUpFromDisk(Case c) {
+        catchesUp(c, 6 * GIB);
+        c.workerMemory = 300 * MIB;
+        c.atLeast("events_per_cpu_s", 275_000);
+        c.peers.put(Peer.Kind.FLINK, "--state rocksdb --checkpoint 10s --linger 100ms");
+        c.peers.put(Peer.Kind.STREAMS, "--state rocksdb --cache on --commit 10s --linger 100ms");
+    }
+
+    /// The peers run as one process of four threads too. Each process compiles the same code for itself.
+    private static void runsLongInOneProcess(Case c, long memory) {
+        c.workers = 1;
+        c.threads = 4;
+        c.workerMemory = memory;
+        c.backlog = 40_000_000;
     }
 
     private static void catchesUp(Case c, long stateBytes) {
