@@ -18,7 +18,6 @@ final class Codebook {
 
     private static final int PROTOTYPES = 64;
     private static final int PAIRS = SIGNALS / 2;
-    private static final int SPAN = Integer.MAX_VALUE / PROTOTYPES;
     private static final int HITS_AT = 0;
     private static final int TYPICAL_AT = Long.BYTES;
     private static final int PAIRS_AT = 2 * Long.BYTES;
@@ -60,13 +59,15 @@ final class Codebook {
 
     /// Scores the signals, and moves the nearest prototype halfway towards them.
     Match learn(int[] signals) {
-        int floor = 0;
-        int nearest;
-        while ((nearest = nearest(signals, floor)) / PROTOTYPES == SPAN) {
-            floor += SPAN;
+        int[] distances = distancesTo(signals);
+        int score = Integer.MAX_VALUE;
+        for (int distance : distances) {
+            score = Math.min(score, distance);
         }
-        int score = floor + nearest / PROTOTYPES;
-        int winner = nearest % PROTOTYPES;
+        int winner = 0;
+        while (distances[winner] != score) {
+            winner++;
+        }
         for (int i = 0; i < PAIRS; i++) {
             int pair = pair(i, winner);
             setPair(
@@ -91,9 +92,8 @@ final class Codebook {
         INT.set(bytes, start + PAIRS_AT + (i * PROTOTYPES + prototype) * Integer.BYTES, pair);
     }
 
-    /// The least `distance * PROTOTYPES + prototype`, which is the first of the nearest. To fit an int, distances count
-    /// from `floor` and stop at [#SPAN]. The signals go to locals, so that the loop reads only prototypes.
-    private int nearest(int[] signals, int floor) {
+    /// Copies the signals to locals first, so that the loop reads only the prototypes.
+    private int[] distancesTo(int[] signals) {
         int s0 = signals[0];
         int s1 = signals[1];
         int s2 = signals[2];
@@ -102,15 +102,14 @@ final class Codebook {
         int s5 = signals[5];
         int s6 = signals[6];
         int s7 = signals[7];
-        int least = Integer.MAX_VALUE;
+        int[] distances = new int[PROTOTYPES];
         for (int p = 0; p < PROTOTYPES; p++) {
-            int distance = distance(pair(0, p), s0, s1)
+            distances[p] = distance(pair(0, p), s0, s1)
                     + distance(pair(1, p), s2, s3)
                     + distance(pair(2, p), s4, s5)
                     + distance(pair(3, p), s6, s7);
-            least = Math.min(least, Math.min(distance - floor, SPAN) * PROTOTYPES + p);
         }
-        return least;
+        return distances;
     }
 
     private static int distance(int pair, int lowSignal, int highSignal) {

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 class CodebookTest {
-    /// The golden data never gets this far from all 64 prototypes at once.
+    /// The golden data never gets far from all 64 prototypes at once.
     @Test
     void scoresAreExactAtAnyDistance() {
         for (int signal = 0; signal <= Codebook.MAX_SIGNAL; signal++) {
