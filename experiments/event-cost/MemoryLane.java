@@ -45,6 +45,7 @@ public final class MemoryLane implements Appender, LogReader {
     public void preview(int limit, Consumer<LogRecord> visitor) { fetched.preview(limit, visitor); }
     public boolean atEnd() { return false; }
     public void close() {}
+    public void gather(long intervalMs) {}
     public long appended() { return 0; }
     public long acknowledged() { return 0; }
     public long backlogBytes() { return 0; }

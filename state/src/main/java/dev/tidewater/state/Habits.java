@@ -63,9 +63,11 @@ final class Habits implements Prefetcher {
             sum += remembered[slotOf(keyHashes[from + i])];
         }
         int count = 0;
-        for (int i = 0; i < keys * CELLS_PER_KEY; i++) {
-            hashes[count] = remembered[slotOf(keyHashes[from + i / CELLS_PER_KEY]) + i % CELLS_PER_KEY];
-            count += hashes[count] == 0 ? 0 : 1;
+        for (int i = 0; i < keys; i++) {
+            int slot = slotOf(keyHashes[from + i]);
+            for (int at = 0; at < CELLS_PER_KEY && remembered[slot + at] != 0; at++) {
+                hashes[count++] = remembered[slot + at];
+            }
         }
         for (int i = 0; i < count; i++) {
             sum += index.firstEntry(hashes[i]);
@@ -82,9 +84,11 @@ final class Habits implements Prefetcher {
         }
         for (int i = 0; i < found; i++) {
             long cell = cells[i];
-            for (long at = cell + Math.min(Cell.size(cell), MAX_LOADED_BYTES) - 1; at > cell; at -= LINE_BYTES) {
-                sum += load(at);
+            int size = Math.min(Cell.size(cell), MAX_LOADED_BYTES);
+            for (int at = LINE_BYTES; at < size; at += LINE_BYTES) {
+                sum += load(cell + at);
             }
+            sum += load(cell + size - 1);
         }
         loaded = sum;
     }
