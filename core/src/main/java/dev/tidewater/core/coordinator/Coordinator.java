@@ -7,6 +7,7 @@ import dev.tidewater.core.coordinator.view.LatencySample;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.ledger.LedgerReader;
 import dev.tidewater.core.ledger.LedgerRecord.Fenced;
 import dev.tidewater.core.log.Log;
@@ -196,6 +197,19 @@ public final class Coordinator implements AutoCloseable {
 
     public StatusView status() {
         return leading().status();
+    }
+
+    /// The tenures that last, by stage and bin.
+    public List<History.Span> owners() {
+        if (!base.readers().values().stream().allMatch(LedgerReader::hasCaughtUp)) {
+            throw new RefusedException(
+                    RefusedException.Kind.NOT_LEADER, "the ledgers have not been read yet; try again shortly");
+        }
+        return base.readers().entrySet().stream()
+                .flatMap(lane -> History.lasting(
+                        base.layout(), lane.getKey(), lane.getValue().ledger())
+                        .stream())
+                .toList();
     }
 
     /// The last few minutes, oldest first.

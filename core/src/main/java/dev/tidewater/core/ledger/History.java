@@ -49,6 +49,25 @@ public final class History {
             List<Long> fromOrdinals,
             @Nullable List<Long> toOrdinals,
             long checkpointedMs) {
+        private static Span begun(Stage stage, int lane, int bin, Tenure tenure, long fromMs, Cut cut) {
+            return new Span(
+                    stage.index(),
+                    stage.binNumber(lane, bin),
+                    tenure.generation(),
+                    tenure.writer().worker(),
+                    fromMs,
+                    null,
+                    lane,
+                    tenure.writer().id(),
+                    null,
+                    tenure.plannedMs(),
+                    0,
+                    false,
+                    cut.ordinals(),
+                    null,
+                    0);
+        }
+
         private Span ended(Ending how, long agreed, @Nullable Cut cut, Checkpoint current) {
             return new Span(
                     stage,
@@ -83,6 +102,19 @@ public final class History {
                 .toList();
     }
 
+    /// Only the tenures that last, by bin. They need no history, so the cost does not grow with the ledger.
+    public static List<Span> lasting(Layout layout, LaneId lane, LaneLedger ledger) {
+        List<Span> spans = new ArrayList<>();
+        for (int bin : ledger.all().toArray()) {
+            Tenure head = ledger.status(bin).head();
+            Cut cut = ledger.cut(bin);
+            if (head != null && cut != null) {
+                spans.add(Span.begun(layout.stage(lane.stage()), lane.index(), bin, head, cut.timeMs(), cut));
+            }
+        }
+        return spans;
+    }
+
     /// Takes in the next record, starting with the one at offset 0.
     public void apply(LedgerRecord record) {
         for (int bin : ledger.apply(record).bins().toArray()) {
@@ -113,22 +145,7 @@ public final class History {
         Cut cut = ledger.cut(bin);
         Long fromMs = own.isEmpty() ? Long.valueOf(0) : own.getLast().toMs();
         if (head != null && cut != null && fromMs != null) {
-            own.add(new Span(
-                    stage.index(),
-                    stage.binNumber(lane, bin),
-                    head.generation(),
-                    head.writer().worker(),
-                    fromMs,
-                    null,
-                    lane,
-                    head.writer().id(),
-                    null,
-                    head.plannedMs(),
-                    0,
-                    false,
-                    cut.ordinals(),
-                    null,
-                    0));
+            own.add(Span.begun(stage, lane, bin, head, fromMs, cut));
         }
     }
 

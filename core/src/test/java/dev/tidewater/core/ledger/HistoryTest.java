@@ -44,6 +44,26 @@ class HistoryTest {
                 .containsExactly("a 0-10 RELEASED", "b 10-10 FENCED", "c 10-null null");
     }
 
+    @Test
+    void lastingTenuresFollowFromTheFoldedLedgerAlone() {
+        History history = new History(Script.LAYOUT, Script.LANE);
+        for (LedgerRecord record : List.of(
+                new LedgerRecord.Term(1),
+                assign(1, A),
+                assign(2, B),
+                released(1, 10, 10),
+                evicted(B),
+                assign(3, C),
+                fenced(B),
+                scanned(3, 14))) {
+            history.apply(record);
+            assertThat(History.lasting(Script.LAYOUT, Script.LANE, history.ledger()))
+                    .isEqualTo(history.tenures().stream()
+                            .filter(span -> span.ending() == null)
+                            .toList());
+        }
+    }
+
     private static List<History.Span> fold(LedgerRecord... records) {
         History history = new History(Script.LAYOUT, Script.LANE);
         history.apply(new LedgerRecord.Term(1));

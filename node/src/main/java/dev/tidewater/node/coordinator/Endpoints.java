@@ -86,10 +86,9 @@ final class Endpoints {
     }
 
     private List<History.Span> owners(Request request) {
-        boolean all = flag(request, "history");
-        return Histories.tenures(cluster.kafka(), cluster.layout()).stream()
-                .filter(span -> all || span.ending() == null)
-                .toList();
+        return flag(request, "history")
+                ? Histories.tenures(cluster.kafka(), cluster.layout())
+                : loop.view(Coordinator::owners);
     }
 
     private Object key(Request request) {
