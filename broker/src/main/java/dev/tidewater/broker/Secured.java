@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/// Settings for a test's [LocalCluster] with TLS, SASL and an authorizer, and for its clients. [#ADMIN] may do
+/// Settings for a test's [LocalBrokers] with TLS, SASL and an authorizer, and for its clients. [#ADMIN] may do
 /// anything, and the other users only what ACLs allow.
 public record Secured(SelfSigned tls, List<String> users) {
     public static final String ADMIN = "admin";

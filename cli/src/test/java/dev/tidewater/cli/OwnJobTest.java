@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Job;
+import dev.tidewater.broker.LocalBrokers;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.JobVersion;
@@ -61,7 +62,7 @@ class OwnJobTest {
     @Timeout(900)
     void keepsItsStateAndEveryOutputThroughAMoveUpgradesAndCrashes() throws Exception {
         LocalCluster local = LocalCluster.attached(dir.resolve("cluster"), System.out::println);
-        try (var brokers = dev.tidewater.broker.LocalCluster.start(dir.resolve("kafka"), 1)) {
+        try (var brokers = LocalBrokers.start(dir.resolve("kafka"), 1)) {
             Map<String, Object> kafka = Map.of("bootstrap.servers", brokers.bootstrap());
             try (Admin admin = Admin.create(kafka)) {
                 admin.createTopics(List.of(new NewTopic(PARCELS, PARCEL_PARTITIONS, (short) 1)))

@@ -1,6 +1,6 @@
 package dev.tidewater.cli;
 
-import dev.tidewater.broker.LocalCluster;
+import dev.tidewater.broker.LocalBrokers;
 import dev.tidewater.broker.Secured;
 import dev.tidewater.broker.SelfSigned;
 import dev.tidewater.kafka.Fencing;
@@ -32,13 +32,13 @@ final class SecuredKafka implements AutoCloseable {
             new ResourcePattern(ResourceType.TOPIC, "fleet.", PatternType.PREFIXED);
 
     private final Secured settings;
-    private final LocalCluster broker;
+    private final LocalBrokers broker;
     private final Admin admin;
     private final AclBinding toFence;
 
     SecuredKafka(Path dir, SelfSigned tls, Fencing fencing) {
         settings = new Secured(tls, List.of(USER));
-        broker = LocalCluster.start(dir, 1, settings.broker());
+        broker = LocalBrokers.start(dir, 1, settings.broker());
         admin = Admin.create(new KafkaConfig(bootstrap(), settings.client(Secured.ADMIN)).clientProperties());
         toFence = switch (fencing) {
             case MARKER ->

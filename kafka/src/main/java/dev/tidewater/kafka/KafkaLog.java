@@ -32,7 +32,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final Fetcher fetcher;
     private final Producer producer;
     private final TransactionMarkers transactionMarkers;
-    private final Fencer fencer;
+    private final FenceWatch fences;
 
     private KafkaLog(KafkaConfig config) {
         bootstrap = config.bootstrap();
@@ -49,7 +49,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         }
         DirectMarkers direct = new DirectMarkers(routes);
         transactionMarkers = new TransactionMarkers(routes, time, direct);
-        fencer = new Fencer(
+        fences = new FenceWatch(
                 fetcher,
                 offsets,
                 time,
@@ -103,7 +103,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         if (identity.producerId() >= 0) {
             producer.step(identity.producerId());
         }
-        fencer.step();
+        fences.step();
         fetcher.step();
         offsets.step();
         transactionMarkers.step();
@@ -172,7 +172,7 @@ public final class KafkaLog implements Log, AutoCloseable {
 
     @Override
     public CompletableFuture<Long> fence(Partition partition, long producerId) {
-        return fencer.fence(routes.route(partition), producerId);
+        return fences.fence(routes.route(partition), producerId);
     }
 
     @Override

@@ -1,6 +1,6 @@
 package dev.tidewater.kafka;
 
-import dev.tidewater.broker.LocalCluster;
+import dev.tidewater.broker.LocalBrokers;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,7 +14,7 @@ import org.apache.kafka.clients.admin.Admin;
 
 /// A running cluster, with the clients that tests use to arrange things on it.
 final class Brokers implements AutoCloseable {
-    final LocalCluster cluster;
+    final LocalBrokers cluster;
     final KafkaConfig config;
     final Topics topics;
     final Admin admin;
@@ -26,7 +26,7 @@ final class Brokers implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        cluster = LocalCluster.start(dir, count, settings);
+        cluster = LocalBrokers.start(dir, count, settings);
         config = new KafkaConfig(cluster.bootstrap(), clientProperties);
         topics = Topics.open(config);
         admin = Admin.create(config.clientProperties());

@@ -102,7 +102,7 @@ public final class Backend implements StateBackend, AutoCloseable {
     /// Zero or less lifts the limit.
     @Override
     public void setCopyRate(long bytesPerSecond) {
-        storage.copier.pacer.setRate(bytesPerSecond);
+        storage.copier.rate.setRate(bytesPerSecond);
     }
 
     @Override

@@ -46,7 +46,7 @@ final class Copier {
         }
     }
 
-    final Pacer pacer;
+    final CopyRate rate;
 
     private final Storage storage;
     private final Set<Copy> waiting = new LinkedHashSet<>();
@@ -54,7 +54,7 @@ final class Copier {
 
     Copier(Storage storage) {
         this.storage = storage;
-        pacer = new Pacer(storage.jobs.clock);
+        rate = new CopyRate(storage.jobs.clock);
     }
 
     /// Plans to fetch or verify all runs of the bins, of which there must be some, and then to run `then`.

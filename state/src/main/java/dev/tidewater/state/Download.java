@@ -98,10 +98,10 @@ final class Download implements Jobs.Job {
             beginSpan();
             return 0;
         }
-        Pacer pacer = storage.copier.pacer;
+        CopyRate rate = storage.copier.rate;
         boolean paced = !urgent.getAsBoolean();
-        int length = Math.min(span.end() - offset, paced ? pacer.chunkBytes() : Pacer.MAX_CHUNK_BYTES);
-        long waitNs = paced ? pacer.take(length) : 0;
+        int length = Math.min(span.end() - offset, paced ? rate.chunkBytes() : CopyRate.MAX_CHUNK_BYTES);
+        long waitNs = paced ? rate.take(length) : 0;
         if (waitNs > 0) {
             return waitNs;
         }

@@ -85,16 +85,4 @@ public final class StateHost implements AutoCloseable {
             scheduler.schedule(Pool.UPKEEP, TIDY_NS, this::tidy);
         }
     }
-
-    static final class SystemClock implements Clock {
-        @Override
-        public long nowNs() {
-            return System.nanoTime();
-        }
-
-        @Override
-        public long wallMs() {
-            return System.currentTimeMillis();
-        }
-    }
 }

@@ -49,12 +49,12 @@ final class Driver implements AutoCloseable {
         this.time = time;
         this.host = host;
         this.writer = writer;
-        clock = time == null ? new StateHost.SystemClock() : time;
+        clock = time == null ? new SystemClock() : time;
         backend = host.backend(writer, () -> {});
     }
 
     static Driver onThreads(Path disk, CheckpointStore store, long memoryBytes, long writer) throws IOException {
-        Clock clock = new StateHost.SystemClock();
+        Clock clock = new SystemClock();
         long seed = SEEDS.incrementAndGet();
         return new Driver(
                 null,

@@ -69,7 +69,7 @@ final class Caretaker {
                 .filter(member -> roster.isEmptying(member)
                         && roster.isAlive(member)
                         && !emptiedMs.containsKey(member.worker())
-                        && member.count(Holding::newest) > 0)
+                        && member.count(Portion::newest) > 0)
                 .toList();
         if (emptying.isEmpty()) {
             return false;
@@ -180,7 +180,7 @@ final class Caretaker {
         }
         nextSurveyMs = nowMs
                 + takers.stream()
-                                .mapToInt(taker -> taker.count(Holding::newest))
+                                .mapToInt(taker -> taker.count(Portion::newest))
                                 .sum()
                         / SURVEY_BINS_PER_MS;
         Planner planner = survey.take(takers, Survey.Evacuees.NONE, true).planner();

@@ -76,7 +76,7 @@ final class Followers {
             Member best = null;
             int bestRank = Integer.MAX_VALUE;
             for (Member taker : takers) {
-                int rank = taker.count(Holding::pinned) + (taker.holdings().containsKey(lane.id()) ? 0 : size / 2);
+                int rank = taker.count(Portion::pinned) + (taker.holdings().containsKey(lane.id()) ? 0 : size / 2);
                 if (rank < bestRank && !useful(bins, taker).isEmpty()) {
                     best = taker;
                     bestRank = rank;

@@ -131,7 +131,7 @@ final class Lane {
     }
 
     private void index() {
-        SortedMap<Long, Holding> holdings = new TreeMap<>();
+        SortedMap<Long, Portion> holdings = new TreeMap<>();
         ownerless = BinSet.EMPTY;
         for (LaneLedger.Group group : ledger().groups()) {
             BinStatus status = group.status();
@@ -139,12 +139,12 @@ final class Lane {
                 long writer = roster.member(tenure.writer()).id();
                 holdings.put(
                         writer,
-                        holdings.getOrDefault(writer, Holding.NONE)
+                        holdings.getOrDefault(writer, Portion.NONE)
                                 .withTenure(
                                         group.bins(), tenure.equals(status.head()), tenure.equals(status.newest())));
             }
             for (long writer : status.pins().keySet()) {
-                holdings.put(writer, holdings.getOrDefault(writer, Holding.NONE).withPins(group.bins()));
+                holdings.put(writer, holdings.getOrDefault(writer, Portion.NONE).withPins(group.bins()));
             }
             if (status.newest() == null) {
                 ownerless = ownerless.union(group.bins());
@@ -160,7 +160,7 @@ final class Lane {
         holdings.forEach((writer, holding) -> hold(roster.member(Member.nameless(writer)), holding));
     }
 
-    private void hold(Member member, Holding holding) {
+    private void hold(Member member, Portion holding) {
         holders.put(member.id(), member);
         if (member.holdings().put(id, holding) == null) {
             redirect.accept(member);

@@ -27,7 +27,7 @@ final class Member {
     private SortedMap<LaneId, Trouble> troubles = new TreeMap<>();
 
     /// From the lanes' ledgers, and from decisions on their way there. Like all below, it is known only to a leader.
-    private final SortedMap<LaneId, Holding> holdings = new TreeMap<>();
+    private final SortedMap<LaneId, Portion> holdings = new TreeMap<>();
 
     private @Nullable String doom;
     private boolean evicted;
@@ -112,15 +112,15 @@ final class Member {
                 .orElse(new Followed(lane, BinSet.EMPTY, 0));
     }
 
-    SortedMap<LaneId, Holding> holdings() {
+    SortedMap<LaneId, Portion> holdings() {
         return holdings;
     }
 
-    Holding holding(LaneId lane) {
-        return holdings.getOrDefault(lane, Holding.NONE);
+    Portion holding(LaneId lane) {
+        return holdings.getOrDefault(lane, Portion.NONE);
     }
 
-    int count(Function<Holding, BinSet> which) {
+    int count(Function<Portion, BinSet> which) {
         return holdings.values().stream().map(which).mapToInt(BinSet::size).sum();
     }
 

@@ -113,9 +113,9 @@ final class Move {
     }
 
     /// What the destination holds in the lane, whether or not the step has started.
-    Holding destinationHolding() {
+    Portion destinationHolding() {
         Member member = destination == null ? roster.find(step.to()) : destination;
-        return member == null ? Holding.NONE : member.holding(lane.id());
+        return member == null ? Portion.NONE : member.holding(lane.id());
     }
 
     void start() {

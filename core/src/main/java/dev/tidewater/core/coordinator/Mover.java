@@ -139,7 +139,7 @@ final class Mover {
 
     /// Whether an earlier leader has begun the step, or a standby has spared it the copy.
     private static boolean isUnderWay(Move move, boolean due) {
-        Holding holding = move.destinationHolding();
+        Portion holding = move.destinationHolding();
         return (due ? holding.pinned() : holding.newest())
                 .containsAll(move.step().bins());
     }

@@ -54,7 +54,7 @@ final class Muster {
 
     private @Nullable String lacking() {
         List<Member> owners = roster.members().stream()
-                .filter(member -> member.count(Holding::tenured) > 0)
+                .filter(member -> member.count(Portion::tenured) > 0)
                 .toList();
         if (owners.stream().anyMatch(roster::isResponsive)) {
             return null;

@@ -102,7 +102,7 @@ final class Placer {
                 if (!rest.isEmpty()
                         && roster.isResponsive(holder)
                         && !holder.heartbeat().leaving()) {
-                    Holding holding = holder.holding(lane.id());
+                    Portion holding = holder.holding(lane.id());
                     BinSet warm = holder.followed(lane.id()).ready().union(holding.head());
                     BinSet held = onlyReady ? holding.pinned().intersect(warm) : holding.pinned();
                     rest = give(lane, rest, rest.intersect(held), holder);

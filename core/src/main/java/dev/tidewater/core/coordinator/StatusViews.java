@@ -93,7 +93,7 @@ final class StatusViews {
         return new WorkerView(
                 name,
                 !alive.isEmpty(),
-                writers.stream().mapToInt(member -> member.count(Holding::head)).sum(),
+                writers.stream().mapToInt(member -> member.count(Portion::head)).sum(),
                 writers.stream()
                         .flatMap(member -> member.holdings().entrySet().stream())
                         .mapToLong(held ->
@@ -102,7 +102,7 @@ final class StatusViews {
                 Vitals.events(last),
                 alive.size(),
                 alive.stream()
-                        .mapToInt(member -> member.count(Holding::followed))
+                        .mapToInt(member -> member.count(Portion::followed))
                         .sum(),
                 last.stream().mapToDouble(WorkerMessage.Load::busy).average().orElse(0),
                 Vitals.highest(last, WorkerMessage.Load::p50Us),
@@ -132,7 +132,7 @@ final class StatusViews {
         if (responsive.stream().map(Member::slot).distinct().count() < responsive.size()) {
             problems.add("more than one process seems to be named " + worker + "; give each its own name");
         }
-        if (alive.stream().anyMatch(member -> roster.isEmptying(member) && member.count(Holding::newest) > 0)
+        if (alive.stream().anyMatch(member -> roster.isEmptying(member) && member.count(Portion::newest) > 0)
                 && roster.takers().isEmpty()) {
             problems.add(worker + " cannot be emptied, because no other worker could take its bins");
         }

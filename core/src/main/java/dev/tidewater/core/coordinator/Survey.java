@@ -32,8 +32,7 @@ final class Survey {
     }
 
     /// @param owners in the order of the planner's hosts
-    /// @param evacuees how many bins must move
-    record Result(Planner planner, List<Member> owners, int evacuees) {}
+    record Result(Planner planner, List<Member> owners) {}
 
     private final Collection<Lane> lanes;
     private final ClusterState state;
@@ -113,8 +112,6 @@ final class Survey {
             }
             Arrays.stream(own).filter(Objects::nonNull).forEach(bins::add);
         }
-        int count = (int)
-                bins.stream().filter(bin -> bin.freedom() == Freedom.MUST_MOVE).count();
-        return new Result(new Planner(hosts, bins), owners, count);
+        return new Result(new Planner(hosts, bins), owners);
     }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /// Reads the records of a ledger in order. It starts from a summary near the end, if there is one.
 public final class LedgerCursor<R> {
     /// How many records the leader lets pass between summaries.
-    public static final int SUMMARY_INTERVAL = 1024;
+    private static final int SUMMARY_INTERVAL = 1024;
 
     /// What the cursor has to know about a ledger's summaries.
     public interface Summaries<R> {

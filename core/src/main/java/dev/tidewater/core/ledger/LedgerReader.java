@@ -7,9 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /// Keeps a [LaneLedger] up to date. It starts from a summary near the end, if there is one.
 public final class LedgerReader {
-    /// How many records the leader lets pass between summaries.
-    public static final int SUMMARY_INTERVAL = LedgerCursor.SUMMARY_INTERVAL;
-
     /// A record that has just been applied.
     public record Entry(long offset, long timestampMs, LedgerRecord record, LaneLedger.Verdict verdict) {}
 

@@ -88,7 +88,7 @@ public final class Config {
     }
 
     public Config with(Map<String, String> overrides) {
-        overrides.forEach(Setting::checkGiven);
+        overrides.forEach(Lines::checkGiven);
         Map<String, String> changed = new HashMap<>(values);
         changed.putAll(overrides);
         return new Config(file, changed);

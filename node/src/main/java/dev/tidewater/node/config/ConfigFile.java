@@ -73,7 +73,7 @@ public final class ConfigFile {
             throw new IllegalArgumentException("expected 'name = value' on one line, '[node-name]' or '# comment'");
         }
         String value = Quoting.read(Quoting.trim(sides[1]));
-        Setting.check(name, value);
+        Lines.check(name, value);
         Entry earlier = section.entries.putIfAbsent(name, new Entry(at, value));
         if (earlier != null) {
             throw new IllegalArgumentException(
@@ -112,7 +112,7 @@ public final class ConfigFile {
     }
 
     public ConfigFile with(String node, String name, String value) {
-        Setting.checkGiven(name, value);
+        Lines.checkGiven(name, value);
         Section section = sections.get(node);
         if (section == null) {
             return withSection(node).with(node, name, value);

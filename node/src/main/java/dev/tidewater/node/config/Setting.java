@@ -4,22 +4,18 @@ import static dev.tidewater.node.config.Values.between;
 import static dev.tidewater.node.config.Values.listOf;
 
 import dev.tidewater.core.model.BinSet;
-import dev.tidewater.kafka.ClientProperties;
 import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.Fencing;
-import dev.tidewater.kafka.KafkaConfig;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// One name in the configuration, with its type and default. Every setting is declared here.
@@ -34,6 +30,13 @@ public final class Setting<T> {
     public static final long LEAST_MEMORY = 256 << 20;
 
     private static final Map<String, Setting<?>> ALL = new LinkedHashMap<>();
+
+    /// Lets a file for a later Tidewater say so, if a name should ever change its meaning.
+    public static final Setting<String> FORMAT = of(
+            "format",
+            text -> provided(text, text.equals("1"), "1, the only format that this Tidewater reads", text),
+            "1",
+            "the file's format");
 
     public static final Setting<String> JOB = of("job", Setting::job, null, "fleet, or the job's .jar file");
     public static final Setting<Integer> LANES = of("lanes", between(1, 4096), "4", "partitions of each input topic");
@@ -164,69 +167,16 @@ public final class Setting<T> {
     }
 
     public static Set<String> names() {
-        return Set.copyOf(ALL.keySet());
+        return Collections.unmodifiableSet(ALL.keySet());
+    }
+
+    static @Nullable Setting<?> named(String name) {
+        return ALL.get(name);
     }
 
     /// Whether it is settled when the job is created.
     public static boolean isFixed(String name) {
         return name.startsWith(PARAM_PREFIX) || FIXED.stream().anyMatch(setting -> setting.name.equals(name));
-    }
-
-    /// Throws an [IllegalArgumentException] that says how to put it right, unless this is a valid line.
-    static void check(String name, String value) {
-        if (!name.matches("[\\w.-]+") || value.contains("\n") || value.contains("\r") || !value.equals(value.strip())) {
-            throw new IllegalArgumentException(
-                    "'" + name + "' must be a plain name with a value of one line, not padded with spaces");
-        }
-        Setting<?> setting = ALL.get(name);
-        if (setting == null
-                && Stream.of(PARAM_PREFIX, KAFKA_PREFIX, BROKER_PREFIX).noneMatch(name::startsWith)) {
-            throw new IllegalArgumentException(
-                    ClientProperties.names().contains(name)
-                            ? "write Kafka's property '%s' as '%s%s'".formatted(name, KAFKA_PREFIX, name)
-                            : "there is no setting '%s'; the nearest is '%s'"
-                                    .formatted(name, nearest(name, ALL.keySet())));
-        }
-        try {
-            if (setting != null) {
-                setting.parse(value);
-            } else if (name.startsWith(KAFKA_PREFIX)) {
-                checkKafka(name.substring(KAFKA_PREFIX.length()), value);
-            }
-        } catch (IllegalArgumentException e) {
-            throw new IllegalArgumentException(name + ": " + e.getMessage(), e);
-        }
-    }
-
-    private static void checkKafka(String property, String value) {
-        if (!ClientProperties.isAccepted(property)) {
-            throw new IllegalArgumentException(
-                    "Tidewater uses no such property; the nearest is '%1$s%2$s', and a plug-in's own start with '%1$s%3$s'"
-                            .formatted(
-                                    KAFKA_PREFIX,
-                                    nearest(property, ClientProperties.names()),
-                                    KafkaConfig.PLUGIN_PREFIX));
-        }
-        ClientProperties.check(property, value);
-    }
-
-    /// The same check, for a value that comes from no file.
-    static void checkGiven(String name, String value) {
-        try {
-            check(name, value);
-        } catch (IllegalArgumentException e) {
-            throw new UserError(String.valueOf(e.getMessage()), e);
-        }
-    }
-
-    /// The name with the highest share of letter pairs in common.
-    private static String nearest(String name, Set<String> names) {
-        return names.stream()
-                .max(Comparator.comparingDouble(known -> IntStream.range(1, known.length())
-                                .filter(at -> name.contains(known.substring(at - 1, at + 1)))
-                                .count()
-                        / (double) (known.length() + name.length())))
-                .orElseThrow();
     }
 
     public String name() {

@@ -72,10 +72,15 @@ public final class Directory {
 
     List<Node> nodes() {
         try {
-            return Files.exists(listingFile())
-                    ? Json.read(Files.readAllBytes(listingFile()), Listing.class)
-                            .nodes()
-                    : List.of();
+            if (!Files.exists(listingFile())) {
+                return List.of();
+            }
+            Listing listing = Json.read(Files.readAllBytes(listingFile()), Listing.class);
+            if (listing.version() != Listing.VERSION) {
+                throw new UserError("%s has format %d. Use the Tidewater that started this cluster."
+                        .formatted(listingFile(), listing.version()));
+            }
+            return listing.nodes();
         } catch (IOException | UncheckedIOException e) {
             throw new UserError(listingFile() + " is unreadable. Stop its nodes yourself, then delete it.", e);
         }

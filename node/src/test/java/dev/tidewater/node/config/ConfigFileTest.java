@@ -65,6 +65,7 @@ class ConfigFileTest {
             kafka.security.protocol = SASL-SSL | SASL_SSL
             kafka.security.protocl = SSL | the nearest is 'kafka.security.protocol'
             kafka.tidewater.linger.ms = 5 | the nearest is 'kafka.tidewater.linger.us'
+            format = 2 | the only format
             kafka.acks = 1 | start with 'kafka.plugin.'
             [../up]             | a name of up to 63
             """)

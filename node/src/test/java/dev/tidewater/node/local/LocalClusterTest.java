@@ -35,6 +35,14 @@ class LocalClusterTest {
     }
 
     @Test
+    void aListingOfAnotherFormatIsRefused() {
+        Directory directory = new Directory(dir);
+        directory.write(new Directory.Listing(2, "", "", List.of()));
+
+        assertThatThrownBy(directory::nodes).hasMessageContaining("format 2");
+    }
+
+    @Test
     void aFailedFirstStartLeavesNoProcessAndNoCluster() throws IOException {
         Ports ports = Ports.free();
         LocalCluster local = LocalCluster.attached(dir, _ -> {});

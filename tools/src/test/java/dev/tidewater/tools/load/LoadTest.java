@@ -2,7 +2,7 @@ package dev.tidewater.tools.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.broker.LocalCluster;
+import dev.tidewater.broker.LocalBrokers;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.KafkaConfig;
@@ -25,7 +25,7 @@ class LoadTest {
 
     @Test
     void eachClientFeedsOnlyItsShardAndTimesEveryEvent() throws Exception {
-        try (LocalCluster brokers = LocalCluster.start(dir, 1);
+        try (LocalBrokers brokers = LocalBrokers.start(dir, 1);
                 Topics topics = Topics.open(new KafkaConfig(brokers.bootstrap()))) {
             KafkaConfig config = new KafkaConfig(brokers.bootstrap());
             topics.awaitBrokers(1);

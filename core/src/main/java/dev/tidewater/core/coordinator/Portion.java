@@ -8,15 +8,15 @@ import dev.tidewater.core.model.BinSet;
 /// @param tenured those in which it has a tenure that has not ended
 /// @param head those in which its tenure is the oldest, so that it alone may send
 /// @param newest those that will end up with it
-record Holding(BinSet pinned, BinSet tenured, BinSet head, BinSet newest) {
-    static final Holding NONE = new Holding(BinSet.EMPTY, BinSet.EMPTY, BinSet.EMPTY, BinSet.EMPTY);
+record Portion(BinSet pinned, BinSet tenured, BinSet head, BinSet newest) {
+    static final Portion NONE = new Portion(BinSet.EMPTY, BinSet.EMPTY, BinSet.EMPTY, BinSet.EMPTY);
 
-    Holding withPins(BinSet bins) {
-        return new Holding(pinned.union(bins), tenured, head, newest);
+    Portion withPins(BinSet bins) {
+        return new Portion(pinned.union(bins), tenured, head, newest);
     }
 
-    Holding withTenure(BinSet bins, boolean isHead, boolean isNewest) {
-        return new Holding(
+    Portion withTenure(BinSet bins, boolean isHead, boolean isNewest) {
+        return new Portion(
                 pinned, tenured.union(bins), isHead ? head.union(bins) : head, isNewest ? newest.union(bins) : newest);
     }
 

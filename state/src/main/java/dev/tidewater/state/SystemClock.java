@@ -1,4 +1,4 @@
-package dev.tidewater.node;
+package dev.tidewater.state;
 
 import dev.tidewater.core.model.Clock;
 

@@ -3,7 +3,7 @@ package dev.tidewater.state;
 import dev.tidewater.core.model.Clock;
 
 /// Keeps copying within a rate. Thread-safe.
-final class Pacer {
+final class CopyRate {
     private static final int MIN_CHUNK_BYTES = 16 << 10;
     static final int MAX_CHUNK_BYTES = 1 << 20;
     /// Waits are short, so that a change of rate or urgency soon takes effect.
@@ -14,7 +14,7 @@ final class Pacer {
     private double owedBytes;
     private long updatedNs;
 
-    Pacer(Clock clock) {
+    CopyRate(Clock clock) {
         this.clock = clock;
         updatedNs = clock.nowNs();
     }

@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /// Completes a fence only when its marker has been read from the replicated log. All fences on a partition share one
 /// scan, which starts before any of their markers is asked for.
-final class Fencer {
+final class FenceWatch {
     private final Fetcher fetcher;
     private final OffsetQueries offsets;
     private final LoopTime time;
     private final Consumer<List<Fence>> askForMarkers;
     private final Map<Route, Scan> scans = new HashMap<>();
 
-    Fencer(Fetcher fetcher, OffsetQueries offsets, LoopTime time, Consumer<List<Fence>> askForMarkers) {
+    FenceWatch(Fetcher fetcher, OffsetQueries offsets, LoopTime time, Consumer<List<Fence>> askForMarkers) {
         this.fetcher = fetcher;
         this.offsets = offsets;
         this.time = time;

@@ -16,7 +16,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /// Small brokers on free loopback ports, for tests. They end when this is closed, or when the JVM exits.
-public final class LocalCluster implements AutoCloseable {
+public final class LocalBrokers implements AutoCloseable {
     /// Below the range that the system hands to outgoing connections, so a stopped broker finds its port free again.
     private static final int FIRST_PORT = 11_000;
 
@@ -32,7 +32,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
     private final Thread exitHook = new Thread(this::killAll);
 
-    private LocalCluster(Path dir, int count, Map<String, String> overrides) {
+    private LocalBrokers(Path dir, int count, Map<String, String> overrides) {
         int base = reservation.getLocalPort() + 1;
         List<LocalBroker.Endpoint> cluster = LocalBroker.endpoints("127.0.0.1", count, base + CONTROLLER_PORTS, base);
         brokers = IntStream.range(0, count)
@@ -41,15 +41,15 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /// Returns when every broker accepts connections.
-    public static LocalCluster start(Path dir, int count) {
+    public static LocalBrokers start(Path dir, int count) {
         return start(dir, count, Map.of());
     }
 
-    public static LocalCluster start(Path dir, int count, Map<String, String> overrides) {
+    public static LocalBrokers start(Path dir, int count, Map<String, String> overrides) {
         if (count < 1 || count >= BLOCK_PORTS - CONTROLLER_PORTS) {
             throw new IllegalArgumentException(count + " brokers: need 1 to " + (BLOCK_PORTS - CONTROLLER_PORTS - 1));
         }
-        LocalCluster cluster = new LocalCluster(dir, count, overrides);
+        LocalBrokers cluster = new LocalBrokers(dir, count, overrides);
         Runtime.getRuntime().addShutdownHook(cluster.exitHook);
         try {
             cluster.startStopped();
