@@ -42,7 +42,8 @@ releases where it stands. In the case that was traced, the owner had sent scores
 for 568, so its cut fitted only one of its sinks. It takes a late handoff in the moment that windows close.
 
 Such an owner now fires those timers first, for up to 3 s, and both seeds then passed. The simulator had checked outputs against the cut's time
-only in seeds without faults. `TenuresTile` now does so in all.
+only in seeds without faults. `TenuresTile` now does so in all, but with the fix removed, none of 3,000 seeds
+reached this case. So far only long runs of `chaos` guard it.
 
 ### A worker that cannot reach Kafka kept its bins too long
 
