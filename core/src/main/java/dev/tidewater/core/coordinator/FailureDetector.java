@@ -22,13 +22,15 @@ final class FailureDetector {
     private final Roster roster;
     private final Log log;
     private final Clock clock;
-    private long ownStallMs = Member.NEVER;
+    /// A term starts as if after a stall, since a lost broker is a likely reason for the election.
+    private long ownStallMs;
 
     FailureDetector(CoordinatorSettings settings, Roster roster, Log log, Clock clock) {
         this.settings = settings;
         this.roster = roster;
         this.log = log;
         this.clock = clock;
+        ownStallMs = clock.nowMs();
     }
 
     /// Whether the log has lately served this coordinator, which reads from every broker. If not, a broker is to

@@ -181,6 +181,19 @@ class TakeoverTest {
     }
 
     @Test
+    void newLeaderDoesNotBlameWritersForTheStallThatElectedIt() {
+        Rig rig = Rig.running(2, 0);
+        rig.coordinators.remove(rig.leader());
+        rig.writer("w0").logStalledMs = 4_000;
+        rig.run(3_500);
+        assertThat(rig.leader().status().term()).isEqualTo(2);
+        assertThat(rig.records(Evicted.class)).isEmpty();
+
+        rig.run(3_000);
+        assertThat(rig.bins()).containsExactly(0, 248);
+    }
+
+    @Test
     void newLeaderFinishesAnUnfencedEviction() {
         Rig rig = Rig.running(3, 0);
         Coordinator first = rig.leader();
