@@ -71,6 +71,7 @@ final class Cursor implements AutoCloseable {
     private final Listener listener;
     private final Prefetcher prefetcher;
     private final Lookahead lookahead;
+    private final Detour detour;
     private final @Nullable Holding[] byNumber;
     private final Set<Holding> members = new LinkedHashSet<>();
     private final PriorityQueue<Alarm> alarms = new PriorityQueue<>();
@@ -86,13 +87,6 @@ final class Cursor implements AutoCloseable {
     private long frontierMs;
     /// Whether the record at the position has begun to take effect.
     private boolean isMidRecord;
-
-    /// The last record that a detour has seen, and the last that one has applied.
-    private long detouredThrough = -1;
-
-    private long aheadThrough = -1;
-    /// The lane's time where the detour stands, or [Long#MAX_VALUE] once it may apply no more.
-    private long detourMs;
 
     private int budget;
     private boolean mayDefer;
@@ -113,6 +107,7 @@ final class Cursor implements AutoCloseable {
         this.byNumber = new Holding[stage.binsPerLane()];
         this.prefetcher = host.state().prefetcher();
         this.lookahead = new Lookahead(prefetcher, keyHash -> byNumber[stage.binOf(keyHash)] != null);
+        this.detour = new Detour(runner, upgrades, lookahead, byNumber, this::applyAt);
         this.position = start.offset();
         this.timeMs = start.timeMs();
         this.frontierMs = start.timeMs();
@@ -174,7 +169,7 @@ final class Cursor implements AutoCloseable {
             isMidRecord = false;
             position++;
             records.advance();
-            if (position == aheadThrough + 1) {
+            if (position == detour.appliedThrough() + 1) {
                 return; // It is settled here, which a checkpoint may be waiting for.
             }
         }
@@ -205,13 +200,9 @@ final class Cursor implements AutoCloseable {
             upgrades.add(version.notBefore(untouchedMs()));
         }
         Holding holding = control == null ? byNumber[runner.binOf(record.key())] : null;
-        if (holding != null && !isAhead(holding, record)) {
-            if (!applyTo(holding, records, record)) {
-                setAlarm(holding);
-                return false;
-            }
-            holding.events++;
-            charge(holding, 1);
+        if (holding != null && !Detour.hasApplied(holding, record) && !applyTo(holding, records, record)) {
+            setAlarm(holding);
+            return false;
         }
         budget -= 1 + Math.max(record.value().length(), 0) / BYTES_PER_SKIP;
         return true;
@@ -232,6 +223,7 @@ final class Cursor implements AutoCloseable {
         Bin bin = binOf(holding);
         if (bin.nextDueMs() < untouchedMs()) {
             if (runner.applyAhead(bin, record, timeMs)) {
+                countEvent(holding);
                 return true;
             }
             if (!applyDue(holding)) {
@@ -241,7 +233,7 @@ final class Cursor implements AutoCloseable {
         if (applyAt(holding, record, timeMs)) {
             return true;
         }
-        detour(records, holding);
+        detour.take(records, holding, position, timeMs);
         return false;
     }
 
@@ -249,7 +241,15 @@ final class Cursor implements AutoCloseable {
         prefetcher.beginKey(Lookahead.hashOf(record.key()));
         boolean applied = runner.apply(binOf(holding), holding.number, record, atMs);
         prefetcher.endKey();
+        if (applied) {
+            countEvent(holding);
+        }
         return applied;
+    }
+
+    private void countEvent(Holding holding) {
+        holding.events++;
+        charge(holding, 1);
     }
 
     /// Works off what is due, as far as the budget and warm cells allow, and returns whether all of it is done.
@@ -306,46 +306,6 @@ final class Cursor implements AutoCloseable {
         return null;
     }
 
-    /// Goes on past the record at the position, which has met a cold cell. Bins that need not wait apply their records
-    /// now. The others rehearse theirs, so that their cold reads overlap with this one's.
-    private void detour(LogReader records, Holding cold) {
-        if (position <= detouredThrough) {
-            return;
-        }
-        requireNonNull(cold.copy).blockedAt = position;
-        detourMs = timeMs;
-        lookahead.scan(records, Lookahead.MAX_RECORDS);
-        records.preview(Lookahead.MAX_RECORDS, this::passBy);
-    }
-
-    private void passBy(LogRecord record) {
-        detouredThrough = record.offset();
-        // A record without a key may be a handoff or an upgrade, which must find that no later record has been applied.
-        detourMs = Math.max(detourMs, record.timestampMs());
-        if (record.key().isNull() || (detourMs != Long.MAX_VALUE && !upgrades.isLoadedThrough(detourMs))) {
-            detourMs = Long.MAX_VALUE;
-        }
-        Holding holding = byNumber[runner.binOf(record.key())];
-        if (holding == null || isAhead(holding, record)) {
-            return;
-        }
-        lookahead.reach(record.offset());
-        Holding.Copy copy = requireNonNull(holding.copy);
-        if (copy.blockedAt != position && copy.bin.nextDueMs() > detourMs && applyAt(holding, record, detourMs)) {
-            copy.aheadThrough = record.offset();
-            aheadThrough = Math.max(aheadThrough, record.offset());
-            holding.events++;
-            charge(holding, 1);
-        } else {
-            copy.blockedAt = position;
-            runner.rehearse(copy.bin, record, timeMs);
-        }
-    }
-
-    private static boolean isAhead(Holding holding, LogRecord record) {
-        return record.offset() <= requireNonNull(holding.copy).aheadThrough;
-    }
-
     private static Bin binOf(Holding holding) {
         return requireNonNull(holding.copy).bin;
     }
@@ -373,7 +333,7 @@ final class Cursor implements AutoCloseable {
         }
         frontierMs = Math.min(frontierMs, other.frontierMs);
         isMidRecord |= other.isMidRecord;
-        aheadThrough = Math.max(aheadThrough, other.aheadThrough);
+        detour.absorb(other.detour);
         triggers.putAll(other.triggers);
         upgrades.absorb(other.upgrades);
         other.members.forEach(this::add);
@@ -421,7 +381,7 @@ final class Cursor implements AutoCloseable {
 
     /// Whether its bins reflect exactly the records before the position, with no timer left over.
     boolean isSettled() {
-        return !isMidRecord && frontierMs == timeMs && position > aheadThrough;
+        return !isMidRecord && frontierMs == timeMs && position > detour.appliedThrough();
     }
 
     /// Whether events are passing timers that are due.

@@ -1,0 +1,83 @@
+package dev.tidewater.core.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.log.LogRecord;
+import org.jspecify.annotations.Nullable;
+
+/// Goes on past a source's record that has met a cold cell, while its [Cursor] stands still. Bins that need not wait
+/// apply their records now. The others rehearse theirs, so that their cold reads overlap with the first.
+///
+/// Each bin still applies its own records and timers in order, so no result depends on where detours are taken.
+final class Detour {
+    /// Applies a record to its bin. Returns false if a cell is cold.
+    interface Applier {
+        boolean apply(Holding holding, LogRecord record, long timeMs);
+    }
+
+    private final BinRunner runner;
+    private final Upgrades upgrades;
+    private final Lookahead lookahead;
+    private final @Nullable Holding[] byNumber;
+    private final Applier applier;
+    private long seenThrough = -1;
+    private long appliedThrough = -1;
+    /// The lane's time where the detour stands, or [Long#MAX_VALUE] once it may apply no more.
+    private long timeMs;
+
+    Detour(BinRunner runner, Upgrades upgrades, Lookahead lookahead, @Nullable Holding[] byNumber, Applier applier) {
+        this.runner = runner;
+        this.upgrades = upgrades;
+        this.lookahead = lookahead;
+        this.byNumber = byNumber;
+        this.applier = applier;
+    }
+
+    /// Whether a bin has applied a record already, which its cursor then has to pass over.
+    static boolean hasApplied(Holding holding, LogRecord record) {
+        return record.offset() <= requireNonNull(holding.copy).aheadThrough;
+    }
+
+    /// The offset of the last record that any of the bins has applied on a detour, or -1.
+    long appliedThrough() {
+        return appliedThrough;
+    }
+
+    void absorb(Detour other) {
+        appliedThrough = Math.max(appliedThrough, other.appliedThrough);
+    }
+
+    /// Starts at the reader's next record, which is `cold`'s and at `position`, unless the last detour covered that.
+    void take(LogReader records, Holding cold, long position, long laneMs) {
+        if (position > seenThrough) {
+            requireNonNull(cold.copy).blockedAt = position;
+            timeMs = laneMs;
+            lookahead.scan(records, Lookahead.MAX_RECORDS);
+            records.preview(Lookahead.MAX_RECORDS, record -> pass(record, position, laneMs));
+        }
+    }
+
+    private void pass(LogRecord record, long position, long laneMs) {
+        seenThrough = record.offset();
+        timeMs = Math.max(timeMs, record.timestampMs());
+        // A record without a key may be a handoff or an upgrade, which must find that no later record has been applied.
+        if (record.key().isNull() || (timeMs != Long.MAX_VALUE && !upgrades.isLoadedThrough(timeMs))) {
+            timeMs = Long.MAX_VALUE;
+        }
+        Holding holding = byNumber[runner.binOf(record.key())];
+        if (holding == null || hasApplied(holding, record)) {
+            return;
+        }
+        lookahead.reach(record.offset());
+        Holding.Copy copy = requireNonNull(holding.copy);
+        if (copy.blockedAt != position && copy.bin.nextDueMs() > timeMs && applier.apply(holding, record, timeMs)) {
+            copy.aheadThrough = record.offset();
+            appliedThrough = Math.max(appliedThrough, record.offset());
+        } else {
+            copy.blockedAt = position;
+            runner.rehearse(copy.bin, record, laneMs);
+        }
+    }
+}
