@@ -24,6 +24,7 @@ final class Codebook {
     private static final int BYTES = PAIRS_AT + PAIRS * PROTOTYPES * Integer.BYTES;
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
+    private static final ThreadLocal<int[]> DISTANCES = ThreadLocal.withInitial(() -> new int[PROTOTYPES]);
 
     private final byte[] bytes;
     private final int start;
@@ -102,7 +103,7 @@ final class Codebook {
         int s5 = signals[5];
         int s6 = signals[6];
         int s7 = signals[7];
-        int[] distances = new int[PROTOTYPES];
+        int[] distances = DISTANCES.get();
         for (int p = 0; p < PROTOTYPES; p++) {
             distances[p] = distance(pair(0, p), s0, s1)
                     + distance(pair(1, p), s2, s3)

@@ -103,7 +103,7 @@ final class Cases {
                 }),
                 of("T1", "A backlog on four cores, with 1.2 GiB of state in memory", c -> {
                     catchesUpInMemory(c);
-                    runsLongInOneProcess(c, 4 * GIB);
+                    runsLongInOneProcess(c, 8 * GIB);
                 }),
                 of("T1-short", "The same on four workers, over before they have compiled", Cases::catchesUpInMemory),
                 of("T2", "T1 with state of five times the memory, though the page cache is not limited", c -> {
