@@ -10,8 +10,9 @@ import java.lang.foreign.ValueLayout;
 /// them. Keys that collide here, or change their habits, only lose that gain.
 final class Habits implements Prefetcher {
     private static final int CELLS_PER_KEY = 4;
+    private static final int MIN_KEYS = 1 << 16;
     private static final int MAX_KEYS = 1 << 20;
-    private static final int MEMORY_PER_KEY = 512;
+    private static final int MEMORY_PER_KEY = 2048;
     private static final int LINE_BYTES = 64;
     /// The processor streams the rest of a larger cell by itself.
     private static final int MAX_LOADED_BYTES = 2048;
@@ -32,7 +33,7 @@ final class Habits implements Prefetcher {
     Habits(CellIndex index, Pages pages, long memoryBytes) {
         this.index = index;
         this.pages = pages;
-        int keys = Integer.highestOneBit(Math.clamp(memoryBytes / MEMORY_PER_KEY, 2, MAX_KEYS));
+        int keys = Integer.highestOneBit(Math.clamp(memoryBytes / MEMORY_PER_KEY, MIN_KEYS, MAX_KEYS));
         remembered = new int[keys * CELLS_PER_KEY];
         shift = Integer.numberOfLeadingZeros(keys) + 1;
     }
