@@ -52,7 +52,7 @@ public final class EventCost {
         List<Cursor> cursors = new ArrayList<>();
         for (int index = 0; index < 3; index++) {
             LaneId lane = new LaneId(0, index);
-            Outlet outlet = new Outlet(log, layout, lane);
+            Outlet outlet = new Outlet(log, layout, lane, _ -> false);
             Cursor cursor = new Cursor(host, lane, new BinRunner(layout, lane, host.signer()), (_, _) -> {}, new Checkpoint(null, 0, 0, List.of(), List.of()));
             for (int bin = 0; bin < stage.binsPerLane(); bin++) {
                 Holding holding = new Holding(bin, outlet, host.held());
