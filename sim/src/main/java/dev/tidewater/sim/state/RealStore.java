@@ -21,8 +21,11 @@ import java.util.function.BooleanSupplier;
 
 /// A store in memory for the production state backend and collector.
 public final class RealStore implements Store {
+    /// Names repeat from lane to lane.
+    private record Copied(Folder folder, String name) {}
+
     private final Map<String, Folder> folders = new HashMap<>();
-    private final Set<String> copied = new HashSet<>();
+    private final Set<Copied> copied = new HashSet<>();
     private final Network network;
     private final Dice dice;
     private final StateHabits habits;
@@ -63,7 +66,9 @@ public final class RealStore implements Store {
     @Override
     public void corruptFiles(LaneId lane, CheckpointId id) {
         if (!holds(lane, new CheckpointId(id.writer(), id.sequence() + 1), 0)) {
-            folder(lane).corrupt(name -> name.startsWith(prefixOf(id) + "-") && !copied.contains(name));
+            folder(lane)
+                    .corrupt(name ->
+                            name.startsWith(prefixOf(id) + "-") && !copied.contains(new Copied(folder(lane), name)));
         }
     }
 
@@ -110,7 +115,7 @@ public final class RealStore implements Store {
             @Override
             public void read(String folder, String name, long offset, byte[] into, int length) throws IOException {
                 reach(folder).read(name, offset, into, length);
-                copied.add(name);
+                copied.add(new Copied(folder(folder), name));
             }
 
             @Override
