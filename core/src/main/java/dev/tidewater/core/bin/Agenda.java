@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// A bin's future: its timers and, in a later stage, the records that wait for the frontier.
 ///
@@ -42,6 +43,7 @@ final class Agenda {
     private final int limitBytes;
     private final TreeMap<Long, Moment> moments = new TreeMap<>();
     private final TreeSet<Page> pages = new TreeSet<>();
+    private @Nullable DueIndex due;
     private long pagesWritten;
     private long heapBytes;
     private long spillAtBytes;
@@ -77,6 +79,9 @@ final class Agenda {
             heapBytes += MOMENT_OVERHEAD_BYTES;
         }
         moment.add(entry);
+        if (due != null && timeMs <= due.throughMs()) {
+            due = null;
+        }
         preparedThroughMs = Math.min(preparedThroughMs, timeMs - 1);
         heapBytes += entry.length + ENTRY_OVERHEAD_BYTES;
         nextMs = Math.min(nextMs, timeMs);
@@ -113,9 +118,12 @@ final class Agenda {
         return moments.firstEntry().getValue();
     }
 
-    /// The entries up to `timeMs`, which must have been prepared, by time.
-    Map<Long, Moment> through(long timeMs) {
-        return moments.headMap(timeMs, true);
+    /// The moments up to `timeMs`, which must have been prepared, that may have an entry that starts with `prefix`.
+    Map<Long, Moment> through(long timeMs, byte[] prefix) {
+        if (due == null) {
+            due = new DueIndex(moments);
+        }
+        return due.candidates(timeMs, prefix);
     }
 
     /// Removes `count` entries from the start of the [#first] moment.
@@ -131,6 +139,9 @@ final class Agenda {
             nextMs = Math.min(
                     moments.isEmpty() ? NEVER : moments.firstKey(),
                     pages.isEmpty() ? NEVER : pages.first().firstMs());
+            if (due != null && nextMs > due.throughMs()) {
+                due = null;
+            }
         }
     }
 

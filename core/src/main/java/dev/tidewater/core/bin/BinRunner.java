@@ -137,7 +137,8 @@ public final class BinRunner {
             if (!bin.agenda.isPreparedThrough(throughMs)) {
                 return false;
             }
-            for (Map.Entry<Long, Moment> moment : bin.agenda.through(throughMs).entrySet()) {
+            for (Map.Entry<Long, Moment> moment :
+                    bin.agenda.through(throughMs, prefix).entrySet()) {
                 byte[] timer = moment.getValue().firstWaiting(prefix);
                 if (timer != null) {
                     ByteWriter kept = new ByteWriter();

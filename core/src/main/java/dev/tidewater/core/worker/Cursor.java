@@ -133,7 +133,8 @@ final class Cursor implements AutoCloseable {
         }
         boolean worked = budget < items * SKIPS_PER_ITEM;
         if (mayDefer || !isMidRecord) {
-            int spare = Math.ceilDiv(items, 2) * SKIPS_PER_ITEM;
+            // While events are waiting too, the timers that they may pass get less.
+            int spare = Math.ceilDiv(items, mayDefer && budget <= 0 && !isMidRecord ? 8 : 2) * SKIPS_PER_ITEM;
             budget = spare;
             worked |= (applyDue() && mayDefer && prepare()) || budget < spare;
         }

@@ -50,7 +50,7 @@ class AgendaTest {
             add(agenda, 1 + id % 7, id);
         }
 
-        assertThat(agenda.through(Agenda.NEVER).values().stream()
+        assertThat(agenda.through(Agenda.NEVER, new byte[0]).values().stream()
                         .mapToInt(moment -> moment.rest().size())
                         .sum())
                 .isLessThan(10_000 / 24);
