@@ -268,6 +268,12 @@ final class Cursor implements AutoCloseable {
         return true;
     }
 
+    /// Works off some of one bin's due timers before the others', and returns whether it has none left.
+    boolean applyDueFirst(Holding holding, int items) {
+        budget = items * SKIPS_PER_ITEM;
+        return binOf(holding).nextDueMs() >= untouchedMs() || applyDue(holding);
+    }
+
     private boolean applyDue(Holding holding) {
         Bin bin = binOf(holding);
         while (bin.nextDueMs() < untouchedMs()) {

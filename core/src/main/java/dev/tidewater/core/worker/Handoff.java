@@ -88,6 +88,7 @@ final class Handoff {
 
     /// Stops the bins that are due to. Returns the release once all have stopped and their output is acknowledged.
     LedgerRecord.@Nullable Released advance(long nowMs) {
+        fireTimersFirst(nowMs);
         stop(holding -> nowMs - (hasPassedTimers(holding) ? LONGEST_DELAY_MS : 0) >= deadlineMs
                 || ownershipOf(holding).hasEnded(holding.frontierMs()));
         if (!running.isEmpty()) {
@@ -99,6 +100,19 @@ final class Handoff {
         return sent.hasPassed()
                 ? new LedgerRecord.Released(generation, bins, agreedMs, List.copyOf(cuts.values()))
                 : null;
+    }
+
+    /// The successor's output waits for these bins' timers, so they do not queue behind those of the bins that stay.
+    private void fireTimersFirst(long nowMs) {
+        for (Holding holding : running) {
+            Holding.Copy copy = holding.copy;
+            if (copy != null
+                    && copy.cursor.isDeferring()
+                    && (nowMs >= deadlineMs || ownershipOf(holding).hasEnded(copy.cursor.timeMs()))
+                    && !copy.cursor.applyDueFirst(holding, host.settings().sliceItems())) {
+                return;
+            }
+        }
     }
 
     private void stop(Predicate<Holding> isDue) {

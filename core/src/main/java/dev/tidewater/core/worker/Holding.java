@@ -95,7 +95,7 @@ final class Holding implements Consumer<Output> {
 
     /// The bin has applied everything before this time.
     long frontierMs() {
-        return copy == null ? 0 : copy.cursor.frontierMs();
+        return copy == null ? 0 : Math.min(copy.cursor.timeMs(), copy.bin.nextDueMs());
     }
 
     void unload() {
