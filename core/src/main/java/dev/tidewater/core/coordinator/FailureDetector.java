@@ -76,7 +76,7 @@ final class FailureDetector {
                 .filter(member -> !member.isDoomed() && !member.holdings().isEmpty() && !roster.isResponsive(member))
                 .toList();
         boolean most = Muster.workers(quiet) > Muster.workers(roster.responsive());
-        return settings.silenceMs() + (most ? settings.leaderTimeoutMs() * 3 / 2 : 0);
+        return roster.silenceLimitMs() + (most ? settings.leaderTimeoutMs() * 3 / 2 : 0);
     }
 
     private boolean isReplaced(Member member) {

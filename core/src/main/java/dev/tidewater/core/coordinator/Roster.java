@@ -29,6 +29,7 @@ final class Roster {
 
     private final long silenceMs;
     private final Clock clock;
+    private final Lateness lateness;
     private final SortedMap<Long, Member> members = new TreeMap<>();
     /// The latest writer on each.
     private final SortedMap<Slot, Member> slots = new TreeMap<>();
@@ -42,6 +43,7 @@ final class Roster {
     Roster(long silenceMs, Clock clock) {
         this.silenceMs = silenceMs;
         this.clock = clock;
+        this.lateness = new Lateness(silenceMs);
     }
 
     Member onHeartbeat(Heartbeat heartbeat) {
@@ -54,6 +56,7 @@ final class Roster {
         if (member.firstHeardMs() == Member.NEVER) {
             lastArrivalMs = nowMs;
         }
+        noteSilence(slots.get(member.slot()), nowMs);
         member.onHeartbeat(heartbeat, nowMs);
         Member other = slots.get(member.slot());
         if (other == null
@@ -61,6 +64,20 @@ final class Roster {
             slots.put(member.slot(), member);
         }
         return member;
+    }
+
+    /// A writer that was evicted for its silence comes back as another, so the silence is its thread's.
+    private void noteSilence(@Nullable Member latest, long nowMs) {
+        if (latest != null
+                && latest.lastHeardMs() >= hearingSinceMs
+                && !latest.heartbeat().leaving()) {
+            lateness.onHeard(latest.worker(), nowMs - latest.lastHeardMs(), nowMs);
+        }
+    }
+
+    /// For how long a writer may be unheard before it is evicted.
+    long silenceLimitMs() {
+        return lateness.limitMs(clock.nowMs());
     }
 
     /// Finds or adds a writer.

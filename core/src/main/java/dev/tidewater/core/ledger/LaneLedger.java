@@ -1,7 +1,5 @@
 package dev.tidewater.core.ledger;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidewater.core.ledger.LedgerRecord.Assign;
 import dev.tidewater.core.ledger.LedgerRecord.Evicted;
 import dev.tidewater.core.ledger.LedgerRecord.Fenced;
@@ -67,7 +65,7 @@ public final class LaneLedger {
     private final Checkpoint origin;
     private final BinStatus[] bins;
     /// Each bin's latest released or scanned cut.
-    private final Map<Integer, Cut> cuts = new TreeMap<>();
+    private final Cut[] cuts;
 
     private final Set<Long> evicted = new TreeSet<>();
     private final Set<Long> unfenced = new TreeSet<>();
@@ -90,7 +88,8 @@ public final class LaneLedger {
         Arrays.fill(bins, new BinStatus(List.of(), 0, Map.of(), origin, origin));
         int channels = stage.channels().size();
         Cut start = new Cut(0, Collections.nCopies(channels, 0L), Collections.nCopies(channels, 0));
-        IntStream.range(0, bins.length).forEach(bin -> cuts.put(bin, start));
+        cuts = new Cut[bins.length];
+        Arrays.fill(cuts, start);
     }
 
     /// Takes in the next record.
@@ -153,7 +152,7 @@ public final class LaneLedger {
         int[] numbers = named.toArray();
         for (int i = 0; i < numbers.length; i++) {
             if (valid.contains(numbers[i])) {
-                cuts.put(numbers[i], theirCuts.get(i));
+                cuts[numbers[i]] = theirCuts.get(i);
             }
         }
     }
@@ -166,7 +165,7 @@ public final class LaneLedger {
         unfenced.add(writer);
         published.remove(writer);
         return new Verdict(
-                true, update(all(), status -> status.pins().containsKey(writer) ? status.unpinned(writer) : null));
+                true, update(where(status -> status.pins().containsKey(writer)), status -> status.unpinned(writer)));
     }
 
     private Verdict onFenced(Fenced fenced) {
@@ -178,9 +177,10 @@ public final class LaneLedger {
         fenceOffsets = IntStream.range(0, before.size())
                 .mapToObj(sink -> Math.max(before.get(sink), fenced.offsets().get(sink)))
                 .toList();
-        unscanned = unscanned.union(BinSet.of(all().stream().filter(bin -> bins[bin].isHeadedBy(writer))));
+        unscanned = unscanned.union(where(status -> status.isHeadedBy(writer)));
         Predicate<Tenure> its = tenure -> tenure.writer().id() == writer;
-        return new Verdict(true, update(all(), status -> status.hasTenure(writer) ? status.ended(writer, its) : null));
+        return new Verdict(
+                true, update(where(status -> status.hasTenure(writer)), status -> status.ended(writer, its)));
     }
 
     private Verdict onPublished(Published publication) {
@@ -211,6 +211,22 @@ public final class LaneLedger {
                         && !isEvicted(head.writer().id())
                 ? head
                 : null;
+    }
+
+    /// Every reader of a lane does this for every eviction in it, so it tests a run of bins with one status only once.
+    @SuppressWarnings("ReferenceEquality") // Bins that agree share one instance.
+    private BinSet where(Predicate<BinStatus> test) {
+        IntStream.Builder found = IntStream.builder();
+        boolean passes = false;
+        for (int bin = 0; bin < bins.length; bin++) {
+            if (bin == 0 || bins[bin] != bins[bin - 1]) {
+                passes = test.test(bins[bin]);
+            }
+            if (passes) {
+                found.add(bin);
+            }
+        }
+        return BinSet.of(found.build());
     }
 
     /// Applies `change` once to each distinct status among the bins, and returns those for which it gave a new one.
@@ -245,7 +261,7 @@ public final class LaneLedger {
 
     /// The bin's latest cut, which a scan never goes below: an owner may have released after its successor's fence.
     public Cut lastCut(int bin) {
-        return requireNonNull(cuts.get(bin));
+        return cuts[bin];
     }
 
     public Checkpoint origin() {
@@ -299,11 +315,13 @@ public final class LaneLedger {
     }
 
     public Snapshot snapshot() {
+        Map<Integer, Cut> byBin = new TreeMap<>();
+        IntStream.range(0, cuts.length).forEach(bin -> byBin.put(bin, cuts[bin]));
         return new Snapshot(
                 term,
                 generation,
                 groups(),
-                new TreeMap<>(cuts),
+                byBin,
                 unscanned,
                 List.copyOf(evicted),
                 unfenced(),
@@ -317,7 +335,8 @@ public final class LaneLedger {
         generation = snapshot.generation();
         snapshot.groups().forEach(group -> group.bins().stream().forEach(bin -> bins[bin] = group.status()));
         unscanned = snapshot.unscanned();
-        cuts.putAll(snapshot.cuts());
+        Map<Cut, Cut> shared = new HashMap<>();
+        snapshot.cuts().forEach((bin, cut) -> cuts[bin] = shared.computeIfAbsent(cut, first -> first));
         evicted.addAll(snapshot.evicted());
         unfenced.addAll(snapshot.unfenced());
         fenceOffsets = snapshot.fenceOffsets();

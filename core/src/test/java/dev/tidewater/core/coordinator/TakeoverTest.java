@@ -194,6 +194,25 @@ class TakeoverTest {
     }
 
     @Test
+    void silenceIsBorneLongerWhileSeveralWorkersHaveComeBackFromOne() {
+        Rig rig = Rig.running(8, 0);
+        List.of("w0", "w1", "w2").forEach(worker -> silence(rig, worker, 1_200));
+        silence(rig, "w3", 2_000);
+        assertThat(rig.records(Evicted.class)).isEmpty();
+
+        rig.run(31_000);
+        silence(rig, "w3", 2_000);
+        assertThat(rig.worker("w3").bins()).isZero();
+    }
+
+    private static void silence(Rig rig, String worker, long durationMs) {
+        rig.writer(worker).running = false;
+        rig.run(durationMs);
+        rig.writer(worker).running = true;
+        rig.run(400);
+    }
+
+    @Test
     void newLeaderFinishesAnUnfencedEviction() {
         Rig rig = Rig.running(3, 0);
         Coordinator first = rig.leader();
