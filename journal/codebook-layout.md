@@ -36,5 +36,5 @@ variants side by side on a heavily loaded machine, gave these medians:
 
 Single rounds ranged from 651 to 1776, so only the first gap is clear. In a quieter run, the first two took 1199 and 747.
 
-**Choice.** Pairs in an `int[]`. What remains, by a profile, is spread over the codebook's two copies, Protobuf and the
-search.
+**Choice.** Pairs in an `int[]` at first. What remained, by a profile, was spread over the codebook's two copies, Protobuf
+and the search. The same pairs are now searched in their stored bytes; see [throughput](throughput.md).
