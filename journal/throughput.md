@@ -5,7 +5,7 @@
 T1 asks for 740,000 events per engine CPU-second, which is 1.35 µs an event, and T2 for 275,000. The first system did
 158,000 to 193,000 in T1. **Neither target was reached in the runs below.**
 
-Every figure here comes from a 32-processor AMD EPYC VM that other work kept at a load average of 70 to 190. There the
+Every figure here comes from a 32-processor AMD EPYC VM that other work kept at a load average of 70 to 230. There the
 first system did 117,000, so CPU time itself was inflated, by about half. Two runs of one build could differ by a third.
 So shares of a profile say more than totals, and a difference under a tenth says nothing.
 
@@ -14,7 +14,7 @@ So shares of a profile say more than totals, and a difference under a tenth says
 
 ## Whole runs
 
-All with async-profiler on, and all verified.
+All were verified. Those with shares had async-profiler on. The load is the average as the run ended, or its range.
 
 | Build | Case | Load | Events per CPU-second | Compiler | Collector |
 |---|---|---|---|---|---|
@@ -23,7 +23,12 @@ All with async-profiler on, and all verified.
 | Detours, cheaper compiling | T1, with 4 GiB | 74 | 216,000 | 5% | 9% |
 | The same | T2, 20M events | 82 | 118,000 | 7% | 18% |
 | A smaller table of habits, and G1 | T2, 20M events | 70 to 190 | 188,000 | 9% | 9% |
-RUNS
+| The same with ZGC, and no page cache | T2, 14M events | 80 to 230 | 142,000 | 6% | 14% |
+| The same, not profiled | T1 | 96 | **333,000** | | |
+
+"No page cache" is `uncache.py`, which drops the worker's files from it five times a second. That run read 4,775 MiB from
+the disk in the measured span, and its readers took 15% of the CPU. The other T2 runs read nothing. No run had a real
+memory limit, and the peers were not run beside these.
 
 ## What was tried
 
@@ -75,13 +80,17 @@ and T2 now run as the peers do, in one process, and for 40 million events, for t
 
 **Collectors.** In the harness, ZGC, G1 and Serial took 3,309, 3,221 and 3,144 ns in all at first, and 2,458, 2,566 and
 2,213 later. A young generation of 16 MiB, to stay in the cache, gained nothing. With T2's heap of 400 MiB, G1 costs half as
-much as ZGC. But asked for pauses of 5 ms it gave a median of 6 ms and a p99 of 20 ms, on the busy machine. Tail latency
-comes first, so ZGC stays.
+much as ZGC. But asked for pauses of 5 ms it gave a median of 6 ms and a p99 of 20 ms, on the busy machine. ZGC at that
+heap size could not keep up either: in the run without a page cache, threads stalled 1,176 times, for a median of 7 ms. Tail
+latency below saturation comes first, and G1's was not measured, so ZGC stays.
 
 **Detours (kept).** With 3% of events cold, every event was run twice: once as a rehearsal, to start the cold reads, and
 once in earnest. Now bins that are not waiting apply their records at once, and only the rest rehearse. Rehearsal fell from
 37% of the harness's profile to 7 or 8%. The harness's thread time fell from 6,480 to 5,430 ns with 50 MiB for state, and was
-3,580 with 160 MiB. MUTATIONS
+3,580 with 160 MiB.
+
+The simulation catches the removal of three of a detour's four rules, by seed 75. It missed the fourth in 2,500 seeds, that
+no checkpoint is taken while a bin is ahead of its cursor, so `DetourTest` checks that.
 
 Cold reads now start once for each duty cycle, 16 to a reader. The readers' share did not clearly fall: 12% before, and
 9 to 13% after.

@@ -60,7 +60,8 @@ class DetourTest {
             assertThat(cursor.advance(Long.MAX_VALUE, 1)).isTrue();
             if (cursor.isSettled()) {
                 assertThat(applied.stream().sorted())
-                        .containsExactlyElementsOf(LongStream.range(0, cursor.position()).boxed().toList());
+                        .containsExactlyElementsOf(
+                                LongStream.range(0, cursor.position()).boxed().toList());
             }
         }
         assertThat(cursor.isSettled()).isTrue();
@@ -110,7 +111,9 @@ class DetourTest {
 
         @Override
         public void define(Flow flow, Params params) {
-            flow.source("in", Codecs.bytes(), Codecs.bytes()).process("read", this).sink("out", Codecs.longs());
+            flow.source("in", Codecs.bytes(), Codecs.bytes())
+                    .process("read", this)
+                    .sink("out", Codecs.longs());
         }
 
         @Override
