@@ -5,7 +5,7 @@
 T1 asks for 740,000 events per engine CPU-second, which is 1.35 µs an event, and T2 for 275,000. The first system did
 158,000 to 193,000 in T1. **Neither target was reached in the runs below.**
 
-Every figure here comes from a 32-processor AMD EPYC VM that other work kept at a load average of 70 to 230. There the
+Every figure here comes from a 32-processor AMD EPYC VM that other work kept at a load average of 70 to 400. There the
 first system did 117,000, so CPU time itself was inflated, by about half. Two runs of one build could differ by a third.
 So shares of a profile say more than totals, and a difference under a tenth says nothing.
 
@@ -25,6 +25,7 @@ All were verified. Those with shares had async-profiler on. The load is the aver
 | A smaller table of habits, and G1 | T2, 20M events | 70 to 190 | 188,000 | 9% | 9% |
 | The same with ZGC, and no page cache | T2, 14M events | 80 to 230 | 142,000 | 6% | 14% |
 | The same, not profiled | T1 | 96 | **333,000** | | |
+| The same | T1-short | 400 | 149,000 | | |
 
 "No page cache" is `uncache.py`, which drops the worker's files from it five times a second. That run read 4,775 MiB from
 the disk in the measured span, and its readers took 15% of the CPU. The other T2 runs read nothing. No run had a real
