@@ -18,17 +18,17 @@ All were verified. Those with shares had async-profiler on. The load is the aver
 
 | Build | Case | Load | Events per CPU-second | Compiler | Collector |
 |---|---|---|---|---|---|
-| The first system | T1-short | 99 | 117,000 | 21% | 14% |
-| No leak, prefetching, borrowing | T1-short | 149 | 109,000 | 33% | 3% |
-| Detours, cheaper compiling | T1, with 4 GiB | 74 | 216,000 | 5% | 9% |
-| The same | T2, 20M events | 82 | 118,000 | 7% | 18% |
-| A smaller table of habits, and G1 | T2, 20M events | 70 to 190 | 188,000 | 9% | 9% |
-| The same with ZGC, and no page cache | T2, 14M events | 80 to 230 | 142,000 | 6% | 14% |
-| The same, not profiled | T1 | 96 | **333,000** | | |
-| The same | T1-short | 400 | 149,000 | | |
+| The first system | T1 | 99 | 117,000 | 21% | 14% |
+| No leak, prefetching, borrowing | T1 | 149 | 109,000 | 33% | 3% |
+| Detours, cheaper compiling | T1-long, with 4 GiB | 74 | 216,000 | 5% | 9% |
+| The same | T2-long, 20M events | 82 | 118,000 | 7% | 18% |
+| A smaller table of habits, and G1 | T2-long, 20M events | 70 to 190 | 188,000 | 9% | 9% |
+| The same with ZGC, and no page cache | T2-long, 14M events | 80 to 230 | 142,000 | 6% | 14% |
+| The same, not profiled | T1-long | 96 | **333,000** | | |
+| The same | T1 | 400 | 149,000 | | |
 
 "No page cache" is `uncache.py`, which drops the worker's files from it five times a second. That run read 4,775 MiB from
-the disk in the measured span, and its readers took 15% of the CPU. The other T2 runs read nothing. No run had a real
+the disk in the measured span, and its readers took 15% of the CPU. The other T2-long runs read nothing. No run had a real
 memory limit, and the peers were not run beside these.
 
 ## What was tried
@@ -48,7 +48,7 @@ link of the chain in a loop of its own, where the loads overlap.
 | Every fourth | 35% |
 
 Groups of 12 records, and loading by a block copy, made no difference that could be seen. The table was first up to
-16 MiB for each thread, which took a sixth of T2's heap.
+16 MiB for each thread, which took a sixth of T2-long's heap.
 
 **Borrowing (kept): 2,340 to 2,160 ns, and 2,260 to 1,230 bytes allocated.** `Codec.borrow` lets a value be a view of the
 input's private copy of a cell. Three copies remain, all within the cache. Changing the cell itself would need an undo
@@ -73,14 +73,14 @@ to add, and warn about.
 it. Inlining limits, `-UseJumpTables`, AVX2 and allocation prefetching showed nothing either. Compact object headers
 save 6% of the allocation, and are on.
 
-**Compiling.** In T1-short the optimising compiler used 54 CPU-seconds, and the target allows the whole run 16. Four
+**Compiling.** In T1 the optimising compiler used 54 CPU-seconds, and the target allows the whole run 16. Four
 workers each compile the same code, where the peers run as one process. Half of a worker's later compiling went on
-`Producer.step` and `send`, chiefly in escape analysis of the inlined request. Those classes are no longer inlined. T1
-and T2 now run as the peers do, in one process, and for 40 million events, for the peers too. The old set-up remains as
-`-short`. An ahead-of-time cache was not tried: it holds profiles, but the compiling would remain (reasoning).
+`Producer.step` and `send`, chiefly in escape analysis of the inlined request. Those classes are no longer inlined. The cases
+T1-long and T2-long run as the peers do, in one process, and for 40 million events, for the peers too. T1 and T2 stay as
+they were at `baseline`. An ahead-of-time cache was not tried: it holds profiles, but the compiling would remain (reasoning).
 
 **Collectors.** In the harness, ZGC, G1 and Serial took 3,309, 3,221 and 3,144 ns in all at first, and 2,458, 2,566 and
-2,213 later. A young generation of 16 MiB, to stay in the cache, gained nothing. With T2's heap of 400 MiB, G1 costs half as
+2,213 later. A young generation of 16 MiB, to stay in the cache, gained nothing. With T2-long's heap of 400 MiB, G1 costs half as
 much as ZGC. But asked for pauses of 5 ms it gave a median of 6 ms and a p99 of 20 ms, on the busy machine. ZGC at that
 heap size could not keep up either: in the run without a page cache, threads stalled 1,176 times, for a median of 7 ms. Tail
 latency below saturation comes first, and G1's was not measured, so ZGC stays.
@@ -98,7 +98,7 @@ Cold reads now start once for each duty cycle, 16 to a reader. The readers' shar
 
 ## The limit
 
-No large cost is left in T1. This is the profile of the run that gave 216,000:
+No large cost is left in T1-long. This is the profile of the run that gave 216,000:
 
 | | Share |
 |---|---|
@@ -117,6 +117,6 @@ The processor runs at about 2.6 GHz, so the target is 3,500 cycles an event. Clo
 of 5% each (reasoning): the Vector API, a Protobuf parser that fills a reused object, timers kept off the heap, and
 checkpoints of changed bytes in place of whole cells.
 
-With four workers of 300 MiB, as in T2-short, each has 50 MiB for state, and its keys' current cells alone take 31 MiB.
+With four workers of 300 MiB, as in T2, each has 50 MiB for state, and its keys' current cells alone take 31 MiB.
 They are then written out again and again: flushing and merging took 22% of the harness's time, against 7% with 160 MiB.
 Spilling only cells that have gone cold should cure that, and was not built.

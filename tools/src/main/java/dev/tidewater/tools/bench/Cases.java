@@ -101,16 +101,19 @@ final class Cases {
                     c.disturbance = Disturbance.KILL_BROKER;
                     c.atMost("scores_max_ms", 5000);
                 }),
-                of("T1", "A backlog on four cores, with 1.2 GiB of state in memory", c -> {
+                of("T1", "A backlog on four cores, with 1.2 GiB of state in memory", Cases::catchesUpInMemory),
+                of("T1-long", "The same in one process, as the peers run, and long enough for the JIT", c -> {
                     catchesUpInMemory(c);
                     runsLongInOneProcess(c, 8 * GIB);
                 }),
-                of("T1-short", "The same on four workers, over before they have compiled", Cases::catchesUpInMemory),
-                of("T2", "T1 with state of five times the memory, though the page cache is not limited", c -> {
+                of(
+                        "T2",
+                        "T1 with state of five times the memory, though the page cache is not limited",
+                        Cases::catchesUpFromDisk),
+                of("T2-long", "The same in one process, as the peers run, and long enough for the JIT", c -> {
                     catchesUpFromDisk(c);
                     runsLongInOneProcess(c, 1200 * MIB);
                 }),
-                of("T2-short", "The same on four workers, over before they have compiled", Cases::catchesUpFromDisk),
                 of("T3", "2M events/s from 4M vehicles with 8 GiB, through a drain", c -> {
                     c.disturbance = Disturbance.DRAIN;
                     c.workers = 12;
