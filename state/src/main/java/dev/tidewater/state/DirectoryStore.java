@@ -51,7 +51,7 @@ final class DirectoryStore implements CheckpointStore {
         try {
             try (FileChannel file =
                     FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-                OutputStream out = new BufferedOutputStream(new SyncingStream(file), 64 << 10);
+                OutputStream out = new BufferedOutputStream(Channels.newOutputStream(file), 64 << 10);
                 content.writeTo(out);
                 out.flush();
                 file.force(true);
