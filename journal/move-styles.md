@@ -57,7 +57,8 @@ five minutes. All figures are in `experiments/move-styles/runs.csv`.
   170 ms for ten bins and 17 ms for one. All at once and batched break the promise of 2x for the moved keys.
 - **A wrong guess: that follow first would have the best p99.** With bins of 2 MiB, fluid's is better, 9.9 ms against
   12.7, and follow first's is 1.7 times its steady value. Fluid does less at a time, and so few events meet a waiting
-  bin that they show only in the maximum: 85 ms against 23. It takes four times as long.
+  bin that they show only in the maximum: 85 ms against 23. Its first steps are its slowest, and it takes four times as
+  long.
 - **Switch first was not told apart from follow first** in latency: the moved keys were at 1.17 times the others
   against 1.09, well within the noise. With block reads that hold only one bin, it is a serious design.
 
