@@ -17,6 +17,10 @@ final class Placer {
     /// Among how many writers one writer's bins in a lane are spread. More would load faster, but all read the lane.
     private static final int SPREAD = 8;
 
+    /// Reading this many lanes weighs like a whole share of the bins. Otherwise an empty writer would be given a few
+    /// bins of every lane, stall on all their ledgers, be evicted, and come back empty.
+    private static final int LANES_PER_SHARE = 4;
+
     private record Orphans(Lane lane, BinSet bins) {}
 
     private final Layout layout;
@@ -132,11 +136,18 @@ final class Placer {
         }
         record Candidate(Member member, int owned, int rank) {}
         int size = orphans.size();
+        Stage stage = layout.stage(lane.id().stage());
+        int laneCost = Math.ceilDiv(stage.lanes() * stage.binsPerLane(), takers.size() * LANES_PER_SHARE);
         List<Candidate> chosen = takers.stream()
                 .map(taker -> {
                     int owned = taker.ownedIn(lane.id().stage());
                     boolean reads = taker.holdings().containsKey(lane.id());
-                    return new Candidate(taker, owned, reads ? owned : owned + size / SPREAD);
+                    return new Candidate(
+                            taker,
+                            owned,
+                            reads
+                                    ? owned
+                                    : owned + size / SPREAD + taker.holdings().size() * laneCost);
                 })
                 .sorted(Comparator.comparingInt(Candidate::rank))
                 .limit(SPREAD)

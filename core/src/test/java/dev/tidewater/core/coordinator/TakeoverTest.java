@@ -19,6 +19,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TakeoverTest {
@@ -210,6 +211,21 @@ class TakeoverTest {
         rig.run(durationMs);
         rig.writer(worker).running = true;
         rig.run(400);
+    }
+
+    @Test
+    void emptyWriterIsNotGivenBinsOfEveryLane() {
+        Rig rig = new Rig(Fixtures.layout(16, 1_920, 1), CoordinatorSettings.DEFAULT.withExpectedWorkers(160));
+        rig.startCoordinator("c0");
+        IntStream.range(0, 160).forEach(worker -> rig.startWriter("w%03d".formatted(worker)));
+        rig.run(2_000);
+        IntStream.range(0, 16).forEach(worker -> rig.startWriter("spare" + worker));
+        IntStream.range(0, 16).forEach(lane -> rig.writer("w%03d".formatted(lane * 10 + 1)).running = false);
+        rig.run(3_000);
+
+        assertThat(rig.leader().status().running()).isTrue();
+        assertThat(rig.writers.values())
+                .allSatisfy(writer -> assertThat(writer.directions.lanes()).hasSizeLessThanOrEqualTo(5));
     }
 
     @Test
