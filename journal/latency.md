@@ -60,6 +60,10 @@ At 500,000 events/s, the seconds above 50 ms came with the closings. The highest
 after the fix. The other shapes ran only on an overloaded machine, where all finished runs had right outputs and no
 handoff fell back.
 
+M4 ran once, on a shared machine with a load average of about 20 (3719c4b). A third of a worker's bins moved in 2.05 s
+beside a paused and a slowed worker, and in 2.46 s without them. Other keys' p99 was 40 ms and moved keys' 23 ms,
+against a noisy 47 ms before. The two victims' keys, and so the alerts, were up to 7.9 s late until both were healed.
+
 ## Still missed
 
 - **Windows take 114 to 135 ms at p99 in L1, and fleet windows 166 to 199 ms**, against 50. A closing is about 25,000
