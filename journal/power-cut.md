@@ -4,16 +4,35 @@
 an acknowledged record was on disk, and its partitions are made by proxies that close or hold connections, which a real
 network does not do.
 
-**What was run, and what was not.** The plan was eleven virtual machines, but none could be had. The runs below are on
-one machine (32 cores, busy with other work, load average 80 to 150), with `experiments/power-cut`. Each of ten hosts
-has a network namespace and an ext4 file system on a loop device: three brokers, SeaweedFS, two coordinators and four
-workers. A cut stops every process, shuts each file system down without flushing its journal, kills the processes and
-mounts the disks again. That drops what was not synced. It does not model torn sectors, a disk's own cache, or separate
-kernels and clocks; a clock step was therefore not run here, and only the simulator covers it.
+The clients in every run are `chaos watch`, on a host that is spared: Kafka's own producer at 4,000 events/s, its
+`read_committed` consumer on every sink, and an operator who moves bins all the time. The ten other hosts are three
+brokers, SeaweedFS, two coordinators and four workers. Each result is one run.
 
-The clients are `chaos watch`, in an eleventh namespace that is spared: Kafka's own producer at 4,000 events/s, its
-`read_committed` consumer on every sink, and an operator who moves bins all the time. Each row is one run of three
-minutes, with default settings apart from 10 s windows and the nodes' sizes.
+## On eleven virtual machines
+
+Brokers, store and client had two cores, the others one. Settings were the defaults (`synced`), apart from 10 s windows
+and `expected-workers`. The store's directory was synchronous, and its buckets had `fs.configure -fsync`. In 130 s:
+
+| At | Fault | Longest wait for a score |
+|---|---|---|
+| 16, 46, 76 s | The power of all ten cut within 0.7 s, unsynced writes dropped | 68 s |
+| 104 s | A broker's clock 3 s back, and forward again after 6 s; a worker unheard by the coordinators | under 1 s |
+| 113 s | A broker, the leader and a worker parted from the rest for 6 s | 8.0 s |
+| 121, 127 s | A worker paused for 5 s; another destroyed | 12.6 s |
+
+**Every promise was kept:** 564,625 inputs acknowledged and none in doubt, 647,972 outputs equal to the reference both
+in the sinks and as the live consumer got them, 15,299 tenures and 9,157 handoffs.
+
+Bins were placed again 12 to 13 s after each cut. The 68 s means that some events waited through more than one cut, so
+17 s was not enough for the cold one-core workers to catch up everywhere. Why is not known. After two of the restarts
+one worker was evicted because its log had stalled. The destroyed worker was evicted only after 9 s, because the
+partition just before had stretched the time-out ([scaling](scaling.md)).
+
+## On one machine
+
+These came first, with `experiments/power-cut`, on 32 cores that were busy with other work (load average 80 to 150).
+Each host has a network namespace and an ext4 file system on a loop device. A cut stops every process, shuts each file
+system down without flushing its journal, kills the processes and mounts the disks again. Each run took three minutes.
 
 | Faults | Log | Store | Result |
 |---|---|---|---|
