@@ -42,13 +42,13 @@ final class Cases {
                     c.floor = true;
                     c.atMost("scores_p99_ms", 50);
                 }),
-                of("M1", "Drain one of four workers, with 4 GiB in all", c -> {
+                of("M1", "Drain one of four workers", c -> {
                     moves(c, Disturbance.DRAIN, 4 * GIB);
                     c.atMost("done_s", 30);
                     c.peers.put(Peer.Kind.FLINK, FLINK_FOR_LATENCY);
                     c.peers.put(Peer.Kind.STREAMS, STREAMS_FOR_LATENCY);
                 }),
-                of("M1-add", "Rebalance onto a fifth worker, with 4 GiB in all", c -> {
+                of("M1-add", "Rebalance onto a fifth worker", c -> {
                     moves(c, Disturbance.REBALANCE, 4 * GIB);
                     c.spare = true;
                     c.atMost("done_s", 30);

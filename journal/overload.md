@@ -1,0 +1,14 @@
+# A starved machine evicts its own workers
+
+**Problem.** A worker is evicted after 1.5 s without a heartbeat, so that its keys resume within 3 s. In a run of two
+minutes at 50,000 events/s on a 32-core machine with a load average of 250, healthy workers missed that limit in turn.
+Each takeover gave the others more to do, and an evicted worker comes back empty. One worker ended with 1,120 of 1,152
+bins, and scores were up to 85 s late, a full restart included. All 5,993,987 scores and every other output were right.
+
+| Option | Verdict |
+|---|---|
+| A longer limit | Every real failure then costs that much. |
+| A longer limit for a worker that has just been evicted wrongly | Helps only after the harm, and slows the takeover from a worker that really flaps (reasoning). |
+| **A longer limit while many workers' heartbeats are late** | In the product. That points to the machine or the network, not to a worker. |
+
+The run was not repeated at that load. A worker that returns still gets bins only from a rebalance or the autopilot.
