@@ -22,6 +22,7 @@ final class FailureDetector {
     private final Roster roster;
     private final Log log;
     private final Clock clock;
+    private final Lateness stalls = new Lateness(STALLED_MS);
     /// A term starts as if after a stall, since a lost broker is a likely reason for the election.
     private long ownStallMs;
 
@@ -44,6 +45,10 @@ final class FailureDetector {
         if (log.stalledMs() > HEALTHY_MS) {
             ownStallMs = nowMs;
         }
+        roster.responsive()
+                .forEach(member ->
+                        stalls.note(member.worker(), member.heartbeat().logStalledMs(), nowMs));
+        long stallLimitMs = stalls.limitMs(nowMs);
         List<Member> silent = new ArrayList<>();
         for (Member member : roster.members()) {
             if (member.isDoomed() || member.holdings().isEmpty()) {
@@ -53,7 +58,7 @@ final class FailureDetector {
                 roster.doom(member, "a new writer runs on its thread");
             } else if (silenceMs(member, nowMs) > settings.silenceMs()) {
                 silent.add(member);
-            } else if (member.heartbeat().logStalledMs() > STALLED_MS && isLogHealthy() && othersReachLog(member)) {
+            } else if (member.heartbeat().logStalledMs() > stallLimitMs && isLogHealthy() && othersReachLog(member)) {
                 roster.doom(member, "it cannot reach the log, and other workers can");
             }
         }

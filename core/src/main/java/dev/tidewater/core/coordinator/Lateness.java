@@ -4,8 +4,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 
-/// Silences that have lately ended with the worker heard again. When several workers have had one, the cluster is
-/// starved rather than failing, and each eviction would add a takeover to the load that caused it.
+/// Recent delays of one kind among living workers. When several have had one, the cluster is starved rather than
+/// failing, and each eviction would add a takeover to the load that caused it.
 final class Lateness {
     /// Fewer workers than this may just have troubles of their own.
     private static final int SEVERAL = 3;
@@ -13,30 +13,30 @@ final class Lateness {
     private static final long MEMORY_MS = 30_000;
     private static final int MOST_STRETCH = 6;
 
-    private record Silence(long lengthMs, long endMs) {}
+    private record Delay(long lengthMs, long endMs) {}
 
     private final long usualMs;
     /// Each worker's longest.
-    private final Map<String, Silence> silences = new HashMap<>();
+    private final Map<String, Delay> delays = new HashMap<>();
 
     Lateness(long usualMs) {
         this.usualMs = usualMs;
     }
 
-    void onHeard(String worker, long afterMs, long nowMs) {
-        if (afterMs > usualMs / 2) {
-            silences.merge(
+    void note(String worker, long delayMs, long nowMs) {
+        if (delayMs > usualMs / 2) {
+            delays.merge(
                     worker,
-                    new Silence(afterMs, nowMs),
-                    (old, latest) -> old.lengthMs > afterMs && nowMs - old.endMs < MEMORY_MS / 2 ? old : latest);
+                    new Delay(delayMs, nowMs),
+                    (old, latest) -> old.lengthMs > delayMs && nowMs - old.endMs < MEMORY_MS / 2 ? old : latest);
         }
     }
 
-    /// For how long a writer may be unheard now: twice what several workers have come back from, within bounds.
+    /// The longest delay to bear now: twice what several workers have had, within bounds.
     long limitMs(long nowMs) {
-        silences.values().removeIf(silence -> nowMs - silence.endMs > MEMORY_MS);
-        long sharedMs = silences.values().stream()
-                .map(Silence::lengthMs)
+        delays.values().removeIf(delay -> nowMs - delay.endMs > MEMORY_MS);
+        long sharedMs = delays.values().stream()
+                .map(Delay::lengthMs)
                 .sorted(Comparator.reverseOrder())
                 .skip(SEVERAL - 1)
                 .findFirst()

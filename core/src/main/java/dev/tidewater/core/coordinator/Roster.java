@@ -71,7 +71,7 @@ final class Roster {
         if (latest != null
                 && latest.lastHeardMs() >= hearingSinceMs
                 && !latest.heartbeat().leaving()) {
-            lateness.onHeard(latest.worker(), nowMs - latest.lastHeardMs(), nowMs);
+            lateness.note(latest.worker(), nowMs - latest.lastHeardMs(), nowMs);
         }
     }
 

@@ -229,6 +229,19 @@ class TakeoverTest {
     }
 
     @Test
+    void stallOfSeveralWorkersIsBorneLongerButNotForEver() {
+        Rig rig = Rig.running(8, 0);
+        List<StubWriter> stalled = List.of(rig.writer("w0"), rig.writer("w1"), rig.writer("w2"));
+        stalled.forEach(writer -> writer.logStalledMs = 5_000);
+        rig.run(5_000);
+        assertThat(rig.records(Evicted.class)).isEmpty();
+
+        stalled.forEach(writer -> writer.logStalledMs = 13_000);
+        rig.run(1_000);
+        assertThat(rig.bins()).startsWith(0, 0, 0);
+    }
+
+    @Test
     void newLeaderFinishesAnUnfencedEviction() {
         Rig rig = Rig.running(3, 0);
         Coordinator first = rig.leader();
