@@ -32,11 +32,11 @@ until call GET status | jq -e '.movesPending == 0' >/dev/null; do sleep 1; done
 "$tw" load "${traffic[@]}" --floor --duration 15s --log "$dir/floor.hlog" >/dev/null 2>&1
 "$tw" load report "$dir/floor.hlog" --phase floor=5..15
 "$tw" load "${traffic[@]}" --prefill --duration 0s
-leader=$(node "$(call GET leader | jq -r .leader)" pid)
 paused=worker-$((workers * 3 / 10 + 1)) killed=worker-$((workers * 6 / 10 + 1))
 start=$(date +%s)
 "$tw" load "${traffic[@]}" --duration 130s --watch "$paused,$killed" --log "$dir/run.hlog" 2>/dev/null | tail -n 1 &
 at 20 && call POST rebalance >/dev/null
+at 39 && leader=$(node "$(call GET leader | jq -r .leader)" pid)
 at 40 && first=$(counters)
 at 60 && second=$(counters)
 for ((i = workers; i < workers + spare; i++)); do call POST "undrain?worker=worker-$i" >/dev/null; done
