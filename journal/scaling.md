@@ -14,7 +14,7 @@ exchanges' frontiers, so an open dashboard would have delayed alerts every secon
 Planning on another thread would need a copy of the cluster's state, and most of a drain's time is probably that copy.
 The aggregator needs no state of the leader's, and not even a term, so it got its own thread and log instead. The effect on
 alerts was not measured. Planning still delays the leader's pulse: under starvation the leader was deposed at about the time
-of a rebalance in both of the longer runs with 440 writers.
+of a rebalance twice, in run 2 below.
 
 ## Everyone starting at once
 
@@ -28,7 +28,7 @@ With 110 processes, 15 healthy workers were evicted, and the run recovered. With
 | Run | Changed before it | Evictions | End |
 |---|---|---|---|
 | 1 | | 1,322 in 130 s | All 22 workers ran out of heap. 12 terms. |
-| 2 | The time-out stretches; lighter ledgers | 286, of which 60 were real | Two empty workers were evicted again and again, and some bins never ran. Stopped by hand. |
+| 2 | The time-out stretches; lighter ledgers | 428, of which 60 were real | Two empty workers were evicted again and again, and some bins never ran. Stopped by hand. |
 | 3 | Placement weighs lanes | 399, of which 50 were real | Every output verified. |
 
 **Run 1.** A writer that was 1.5 s late was evicted, its bins went to eight others, each of which opened another ledger,
