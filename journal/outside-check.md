@@ -63,9 +63,9 @@ millisecond. A checker that reads every tenure as half-open would report them. T
 
 **A second directory for a running job is not refused.** With the same job, Kafka and store, its coordinator took the
 lead, and lost it again after 2 s. Its `up` was still waiting when it was stopped
-after two minutes. Both script runs include this, so the results stayed right. The manual now warns of it; `up` should
-refuse it.
+after two minutes. Both script runs include this, so the results stayed right. `up` now refuses a new directory while
+the job has a leader, which `EndToEndTest` checks.
 
 **`drain --wait` can show a rolled-back plan as finished.** With the destination killed, its bar read "5 of 5 steps,
 370.9 KiB of 370.9 KiB, finished" for a plan whose five steps had rolled back. It did wait until the next plan had
-emptied the worker.
+emptied the worker. The bar now counts the steps that rolled back.

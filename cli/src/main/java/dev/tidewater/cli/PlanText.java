@@ -47,12 +47,14 @@ final class PlanText {
         String rest = plan.state() == Plan.State.RUNNING
                 ? "about " + seconds(plan.expectedMs()) + " left"
                 : word(plan.state());
-        return "[%s%s] %d of %d steps, %s of %s, %s"
+        String rolledBack = plan.stepsRolledBack() == 0 ? "" : " (" + plan.stepsRolledBack() + " rolled back)";
+        return "[%s%s] %d of %d steps%s, %s of %s, %s"
                 .formatted(
                         "#".repeat(filled),
                         ".".repeat(BAR_WIDTH - filled),
                         ended,
                         stepCount(plan),
+                        rolledBack,
                         sizeText(plan.bytesDone()),
                         sizeText(plan.bytes()),
                         rest);

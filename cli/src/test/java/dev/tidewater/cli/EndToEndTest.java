@@ -2,7 +2,9 @@ package dev.tidewater.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.coordinator.view.StatusView;
@@ -23,6 +25,7 @@ import dev.tidewater.tools.load.Output;
 import dev.tidewater.tools.load.Shape;
 import dev.tidewater.tools.load.StockClient;
 import dev.tidewater.tools.load.Traffic;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -57,6 +60,7 @@ class EndToEndTest {
                     .with(Setting.CLEANUP_INTERVAL, "1s")
                     .with(Setting.JAVA_OPTIONS, "-XX:TieredStopAtLevel=1")
                     .with(Setting.BROKER_CORES, "2"));
+            refusesASecondDirectory();
             underLoad(cluster, 1, () -> {
                 addAndMove(local);
                 loseNodes(local);
@@ -71,6 +75,22 @@ class EndToEndTest {
         } finally {
             local.destroy();
         }
+    }
+
+    private void refusesASecondDirectory() throws IOException {
+        String kafka = new ObjectMapper()
+                .readTree(dir.resolve("cluster.json").toFile())
+                .get("kafka")
+                .asText();
+        Blueprint second = Blueprint.DEFAULT
+                .withPorts(Ports.free())
+                .withParam("window", "2s")
+                .with(Setting.KAFKA, kafka)
+                .with(Setting.STORE, dir.resolve("store").toString());
+
+        assertThatThrownBy(() ->
+                        LocalCluster.attached(dir.resolve("second"), _ -> {}).up(second))
+                .hasMessageContaining("already running");
     }
 
     private void addAndMove(LocalCluster local) {

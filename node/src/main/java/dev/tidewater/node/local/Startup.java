@@ -3,6 +3,7 @@ package dev.tidewater.node.local;
 import static dev.tidewater.node.config.ConfigFile.ALL;
 
 import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Operator;
 import dev.tidewater.node.Role;
@@ -35,6 +36,7 @@ import java.util.function.Consumer;
 /// One run of `up`. If it fails or is interrupted, it stops the nodes that it started, and no others.
 final class Startup {
     private static final Duration POLL = Duration.ofMillis(100);
+    private static final Duration PULSE_WAIT = Duration.ofSeconds(2);
     private static final Duration LIMIT = Duration.ofMinutes(5);
 
     private final Directory directory;
@@ -63,6 +65,9 @@ final class Startup {
             watching(() -> Waits.until(Waits.FOREVER, POLL, () -> areReady(file)));
             Config asked = file.config(ALL).with(wanted.settings());
             watching(() -> JobCreation.ensure(asked, progress));
+            if (disposable && LocalConfig.nodes(file, Role.BROKER).isEmpty()) {
+                refuseIfLed(new Cluster(file.config(ALL)));
+            }
             disposable = false;
             start(file, Role.COORDINATOR);
             start(file, Role.WORKER);
@@ -72,6 +77,19 @@ final class Startup {
             throw e;
         } finally {
             ShutdownHooks.remove(onInterrupt);
+        }
+    }
+
+    /// Two directories' nodes have the same names, and would take each other's places.
+    private static void refuseIfLed(Cluster cluster) {
+        String pulse = cluster.layout().pulse().topic();
+        try (Topics topics = Topics.open(cluster.kafka())) {
+            List<Long> before = topics.endOffsets(pulse);
+            if (Waits.until(PULSE_WAIT, POLL, () -> !topics.endOffsets(pulse).equals(before))) {
+                throw new UserError(
+                        "The job %s is already running on this Kafka. Stop that cluster first, or add workers to it with `tidewater node start`."
+                                .formatted(cluster.layout().graph().name()));
+            }
         }
     }
 
