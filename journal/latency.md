@@ -72,3 +72,9 @@ against a noisy 47 ms before. The two victims' keys, and so the alerts, were up 
 - **M2-1g's worst second**, 70 ms against 50, came at the handoff. Its cause was not established.
 - **T3** (5ee5067) had not finished after 170 s and gave no latencies. All cores were busy: about 14 for the workers,
   7 for the brokers, and 10 for the load and its checker.
+
+## What a standby buys
+
+`bench F1 --seconds 10`, one run each at cebfc3d, with a directory as the store. Without a standby the killed worker's
+keys waited at most 1.90 s, and other keys' p99 went from 7.3 to 14.5 ms. With one, 1.64 s, and from 7.5 to 8.0 ms, for
+2.07 engine cores against 1.57. Detection is 1.5 s of both, so the default stays none. A slower store would widen the gap.

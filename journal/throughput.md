@@ -120,3 +120,12 @@ checkpoints of changed bytes in place of whole cells.
 With four workers of 300 MiB, as in T2, each has 50 MiB for state, and its keys' current cells alone take 31 MiB.
 They are then written out again and again: flushing and merging took 22% of the harness's time, against 7% with 160 MiB.
 Spilling only cells that have gone cold should cure that, and was not built.
+
+## Beside the peers
+
+The target of 740,000 was five times an earlier run of Flink's, 148,000. In turn on one machine, at load averages of 10
+to 28, Flink did 365,000 in T1 and 305,000 in T1-long with 24 million events, and Tidewater 336,000 and 301,000 (one run
+each, c90adf5). So the gap is wider than the fixed target suggests: we are level with Flink, not five times ahead. We
+were wrong to steer by a figure from another run. Flink's job there works on heap arrays in place, with hand-written
+serializers and a checkpoint every 10 s; ours goes through typed codecs and generated Protobuf classes, and checkpoints
+every 5 s. How much each of those costs was not separated.
