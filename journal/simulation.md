@@ -21,6 +21,9 @@ At `ccfb1c3`, seeds 0 to 99,999 all passed: 1,485,415 faults, 812,481 handoffs, 
 checkpoints and 35,330,532 outputs checked, at 48 ms of CPU a seed. Final errors and the harsher hibernation
 described below came afterwards; the 378 seeds below 6,000 that have them passed.
 
+At `cebfc3d`, with those faults, upgrades and all the work on speed, the same 100,000 seeds passed again: 1,543,424
+faults, 812,005 handoffs, 858,786 scans and 36,792,404 outputs.
+
 ## Bugs found
 
 | Bug | How it showed | Fix |
