@@ -11,4 +11,6 @@ bins, and scores were up to 85 s late, a full restart included. All 5,993,987 sc
 | A longer limit for a worker that has just been evicted wrongly | Helps only after the harm, and slows the takeover from a worker that really flaps (reasoning). |
 | **A longer limit while many workers' heartbeats are late** | In the product. That points to the machine or the network, not to a worker. |
 
-The run was not repeated at that load. A worker that returns still gets bins only from a rebalance or the autopilot.
+The run was not repeated at that load. On the same machine with nothing else running (cebfc3d), the bins stayed evenly
+spread, all 6,002,776 scores were right, and the longest wait was 15 s, in a run that again included the full restart.
+A worker that returns still gets bins only from a rebalance or the autopilot.
