@@ -1,5 +1,7 @@
 package dev.tidewater.core.bin;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.state.BinState;
@@ -7,6 +9,7 @@ import dev.tidewater.core.wire.ByteReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -39,15 +42,17 @@ final class Agenda {
         }
     }
 
+    final Forecasts forecasts;
     private final BinState cells;
     private final int limitBytes;
+    /// By [Turn].
     private final TreeMap<Long, Moment> moments = new TreeMap<>();
     private final TreeSet<Page> pages = new TreeSet<>();
     private @Nullable DueIndex due;
     private long pagesWritten;
     private long heapBytes;
     private long spillAtBytes;
-    private long nextMs = NEVER;
+    private long nextTurn = Turn.NEVER;
     /// Every entry up to this time is on the heap and sorted.
     private long preparedThroughMs = -1;
     /// Entries up to this time are due soon, and stay on the heap.
@@ -57,11 +62,16 @@ final class Agenda {
         this.cells = cells;
         this.limitBytes = limitBytes;
         this.spillAtBytes = limitBytes;
+        this.forecasts = new Forecasts(limitBytes);
     }
 
     /// The time of the first entry, or [#NEVER].
     long nextMs() {
-        return nextMs;
+        return Turn.timeMs(nextTurn);
+    }
+
+    long nextTurn() {
+        return nextTurn;
     }
 
     void add(long timeMs, byte[] entry) {
@@ -72,19 +82,20 @@ final class Agenda {
     }
 
     private void keep(long timeMs, byte[] entry) {
-        Moment moment = moments.get(timeMs);
+        long turn = Entries.isTimer(entry) ? Turn.ofTimers(timeMs) : Turn.ofRecords(timeMs);
+        Moment moment = moments.get(turn);
         if (moment == null) {
-            moment = new Moment();
-            moments.put(timeMs, moment);
+            moment = new Moment(timeMs);
+            moments.put(turn, moment);
             heapBytes += MOMENT_OVERHEAD_BYTES;
         }
         moment.add(entry);
-        if (due != null && timeMs <= due.throughMs()) {
+        if (due != null && turn <= due.throughTurn()) {
             due = null;
         }
         preparedThroughMs = Math.min(preparedThroughMs, timeMs - 1);
         heapBytes += entry.length + ENTRY_OVERHEAD_BYTES;
-        nextMs = Math.min(nextMs, timeMs);
+        nextTurn = Math.min(nextTurn, turn);
     }
 
     boolean isPreparedThrough(long timeMs) {
@@ -98,12 +109,11 @@ final class Agenda {
             return 0;
         }
         keptThroughMs = Math.max(keptThroughMs, timeMs);
-        if (!pages.isEmpty() && pages.first().firstMs() <= timeMs) {
+        if (hasPageBy(timeMs)) {
             return loadPages(timeMs) * ENTRIES_PER_PAGE;
         }
         int handled = 0;
-        for (Moment moment :
-                moments.subMap(preparedThroughMs, false, timeMs, true).values()) {
+        for (Moment moment : between(preparedThroughMs + 1, timeMs)) {
             handled += moment.sortStep();
             if (!moment.isSorted()) {
                 return handled;
@@ -113,36 +123,75 @@ final class Agenda {
         return handled;
     }
 
-    /// The entries for [#nextMs], which must have been prepared.
+    private boolean hasPageBy(long timeMs) {
+        return !pages.isEmpty() && pages.first().firstMs() <= timeMs;
+    }
+
+    private Collection<Moment> between(long fromMs, long throughMs) {
+        return moments.subMap(Turn.ofTimers(fromMs), true, Turn.ofRecords(throughMs), true)
+                .values();
+    }
+
+    /// Like [#prepareThrough], for the [#first] moment alone.
+    int prepareFirst() {
+        keptThroughMs = Math.max(keptThroughMs, nextMs());
+        return hasPageBy(nextMs())
+                ? loadPages(nextMs()) * ENTRIES_PER_PAGE
+                : requireNonNull(moments.get(nextTurn)).sortStep();
+    }
+
+    /// The entries for [#nextTurn], or null until they have been prepared.
+    @Nullable
     Moment first() {
-        return moments.firstEntry().getValue();
+        Moment moment = hasPageBy(nextMs()) ? null : moments.get(nextTurn);
+        return moment != null && moment.isSorted() ? moment : null;
+    }
+
+    /// The timers for a time that has been prepared, or null.
+    @Nullable
+    Moment timersAt(long timeMs) {
+        return moments.get(Turn.ofTimers(timeMs));
+    }
+
+    /// The moment with the most entries on the heap, from one time through another, or null.
+    @Nullable
+    Moment mostCrowded(long fromMs, long throughMs) {
+        Moment most = null;
+        for (Moment moment : between(fromMs, throughMs)) {
+            most = most == null || moment.size() > most.size() ? moment : most;
+        }
+        return most;
     }
 
     /// The moments up to `timeMs`, which must have been prepared, that may have an entry that starts with `prefix`.
-    Map<Long, Moment> through(long timeMs, byte[] prefix) {
+    Collection<Moment> through(long timeMs, byte[] prefix) {
         if (due == null) {
             due = new DueIndex(moments);
         }
-        return due.candidates(timeMs, prefix);
+        return due.candidates(Turn.ofRecords(timeMs), prefix);
     }
 
     /// Removes `count` entries from the start of the [#first] moment.
-    void remove(int count) {
-        Moment moment = first();
+    void remove(Moment first, int count) {
         for (int i = 0; i < count; i++) {
-            heapBytes -= moment.removeFirst().length + ENTRY_OVERHEAD_BYTES;
+            heapBytes -= first.removeFirst().length + ENTRY_OVERHEAD_BYTES;
         }
-        if (moment.isEmpty()) {
-            moments.pollFirstEntry();
+        if (first.size() == 0) {
+            forecasts.onFinished(moments.pollFirstEntry().getValue());
             heapBytes -= MOMENT_OVERHEAD_BYTES;
             spillAtBytes = Math.min(spillAtBytes, heapBytes + limitBytes);
-            nextMs = Math.min(
-                    moments.isEmpty() ? NEVER : moments.firstKey(),
-                    pages.isEmpty() ? NEVER : pages.first().firstMs());
-            if (due != null && nextMs > due.throughMs()) {
+            findNext();
+            if (due != null && nextTurn > due.throughTurn()) {
                 due = null;
             }
         }
+    }
+
+    /// A page may start with timers.
+    private void findNext() {
+        nextTurn = Math.min(
+                moments.isEmpty() ? Turn.NEVER : moments.firstKey(),
+                pages.isEmpty() ? Turn.NEVER : Turn.ofTimers(pages.first().firstMs()));
     }
 
     /// Brings back some of the pages that start by `timeMs`, and returns how many.
@@ -164,24 +213,25 @@ final class Agenda {
                 }
             }
         }
+        findNext();
         return loaded;
     }
 
     /// Moves the latest entries to pages, until half of the limit is left or only what is due soon.
     private void spill() {
-        ArrayDeque<Map.Entry<Long, Moment>> leaving = new ArrayDeque<>();
-        while (heapBytes > limitBytes / 2 && !moments.isEmpty() && moments.lastKey() > keptThroughMs) {
-            Map.Entry<Long, Moment> last = moments.pollLastEntry();
+        ArrayDeque<Moment> leaving = new ArrayDeque<>();
+        while (heapBytes > limitBytes / 2 && !moments.isEmpty() && Turn.timeMs(moments.lastKey()) > keptThroughMs) {
+            Moment last = moments.pollLastEntry().getValue();
             leaving.addFirst(last);
             heapBytes -= MOMENT_OVERHEAD_BYTES;
-            last.getValue().rest().forEach(entry -> heapBytes -= entry.length + ENTRY_OVERHEAD_BYTES);
+            last.rest().forEach(entry -> heapBytes -= entry.length + ENTRY_OVERHEAD_BYTES);
         }
         ByteWriter bytes = new ByteWriter();
         long firstMs = 0;
-        for (Map.Entry<Long, Moment> moment : leaving) {
-            for (byte[] entry : moment.getValue().rest()) {
-                firstMs = bytes.length() == 0 ? moment.getKey() : firstMs;
-                writeEntry(bytes, moment.getKey(), entry);
+        for (Moment moment : leaving) {
+            for (byte[] entry : moment.rest()) {
+                firstMs = bytes.length() == 0 ? moment.timeMs : firstMs;
+                writeEntry(bytes, moment.timeMs, entry);
                 if (bytes.length() >= PAGE_BYTES) {
                     writePage(firstMs, bytes);
                 }
@@ -219,7 +269,7 @@ final class Agenda {
         long written = pagesWritten;
         List<Page> index = List.copyOf(pages);
         List<Map.Entry<Long, List<byte[]>>> near = new ArrayList<>(moments.size());
-        moments.forEach((timeMs, moment) -> near.add(Map.entry(timeMs, new ArrayList<>(moment.rest()))));
+        moments.values().forEach(moment -> near.add(Map.entry(moment.timeMs, new ArrayList<>(moment.rest()))));
         return out -> {
             out.putVarint(written);
             out.putVarint(index.size());
@@ -235,10 +285,9 @@ final class Agenda {
     void restore(ByteReader in) {
         pagesWritten = in.getVarint();
         for (long left = in.getVarint(); left > 0; left--) {
-            Page page = new Page(in.getVarint(), in.getVarint());
-            pages.add(page);
-            nextMs = Math.min(nextMs, page.firstMs());
+            pages.add(new Page(in.getVarint(), in.getVarint()));
         }
+        findNext();
         readEntries(in);
     }
 }

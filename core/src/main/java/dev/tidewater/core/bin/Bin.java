@@ -45,6 +45,19 @@ public final class Bin implements AutoCloseable {
         return agenda.nextMs();
     }
 
+    /// The [Turn] of its first timer or waiting record.
+    public long nextTurn() {
+        return agenda.nextTurn();
+    }
+
+    /// Adds the number of entries in its most crowded moment, between two prepared times, to the count for that time.
+    public void countCrowd(long fromMs, long throughMs, Map<Long, Integer> counts) {
+        Moment most = agenda.nextMs() > throughMs ? null : agenda.mostCrowded(fromMs, throughMs);
+        if (most != null) {
+            counts.merge(most.timeMs, most.size(), Integer::sum);
+        }
+    }
+
     /// Takes a step towards having what is due by `timeMs` sorted. Returns how many entries it handled.
     public int prepareThrough(long timeMs) {
         return agenda.nextMs() > timeMs ? 0 : agenda.prepareThrough(timeMs);

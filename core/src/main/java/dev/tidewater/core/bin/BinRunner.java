@@ -31,6 +31,8 @@ public final class BinRunner {
     private static final int REHEARSED_ENTRIES = 256;
     /// Sorting an entry costs about this much less than applying it.
     private static final int SORTED_PER_ITEM = 4;
+    /// The same for a timer whose outcome is known.
+    private static final int KNOWN_PER_ITEM = 3;
 
     private final LaneId lane;
     private final Stage stage;
@@ -121,13 +123,17 @@ public final class BinRunner {
         if (isKeyless(key) || !homeOf(key).equals(lane)) {
             return false;
         }
-        scratch.truncate(0);
-        Entries.writeTimerPrefix(scratch, stage.index(), key);
-        if (!runEarly(bin, scratch.toArray(), timeMs)) {
+        if (!runEarly(bin, timerPrefix(key), timeMs)) {
             return false;
         }
         offset = record.offset();
         return event(bin, record, timeMs, true);
+    }
+
+    private byte[] timerPrefix(Slice key) {
+        scratch.truncate(0);
+        Entries.writeTimerPrefix(scratch, stage.index(), key);
+        return scratch.toArray();
     }
 
     private boolean runEarly(Bin bin, byte[] prefix, long throughMs) {
@@ -137,18 +143,17 @@ public final class BinRunner {
             if (!bin.agenda.isPreparedThrough(throughMs)) {
                 return false;
             }
-            for (Map.Entry<Long, Moment> moment :
-                    bin.agenda.through(throughMs, prefix).entrySet()) {
-                byte[] timer = moment.getValue().firstWaiting(prefix);
-                if (timer != null) {
+            for (Moment moment : bin.agenda.through(throughMs, prefix)) {
+                int timer = moment.firstWaiting(prefix);
+                if (timer >= 0) {
                     ByteWriter kept = new ByteWriter();
                     postponed = kept;
-                    boolean ran = finish(bin, run(bin, moment.getKey(), timer), entry.value);
+                    boolean ran = fire(bin, moment, timer);
                     postponed = null;
                     if (!ran) {
                         return false;
                     }
-                    moment.getValue().ranEarly(timer, kept.toArray());
+                    moment.setOutcome(timer, new Outcome.Postponed(kept.toArray()));
                     continue search; // It may have set another that is due.
                 }
             }
@@ -230,34 +235,61 @@ public final class BinRunner {
         }
     }
 
-    /// Applies up to `limit` of the timers and records that wait for [Bin#nextDueMs], which the record at
+    /// Applies up to `limit` of the timers and records that wait for [Bin#nextTurn], which the record at
     /// `laneOffset` has made due. Returns the work done, in items, which is 0 only if a cell is cold.
     public int applyDue(Bin bin, long laneOffset, int limit) {
         offset = laneOffset;
-        long timeMs = bin.agenda.nextMs();
-        int sorted = Math.ceilDiv(bin.agenda.prepareThrough(timeMs), SORTED_PER_ITEM);
-        if (!bin.agenda.isPreparedThrough(timeMs)) {
+        int sorted = Math.ceilDiv(bin.agenda.prepareFirst(), SORTED_PER_ITEM);
+        Moment moment = bin.agenda.first();
+        if (moment == null) {
             return sorted;
         }
-        Moment moment = bin.agenda.first();
-        List<byte[]> due = moment.rest();
         int done = 0;
-        while (done < Math.min(limit, due.size())) {
-            byte[] next = due.get(done);
-            byte[] early = moment.earlyOutput(next);
-            if (early != null) {
-                producePostponed(bin, timeMs, early);
-            } else if (!finish(bin, run(bin, timeMs, next), entry.value)) {
+        int cost = 0;
+        while (done < moment.size() && cost / KNOWN_PER_ITEM < limit) {
+            Outcome known = moment.outcome(done);
+            if (known instanceof Outcome.Postponed(byte[] early)) {
+                producePostponed(bin, moment.timeMs, early);
+            } else if (!fire(bin, moment, done)) {
                 if (done == 0) {
-                    rehearse(bin, timeMs, due.subList(0, Math.min(due.size(), REHEARSED_ENTRIES)));
+                    rehearse(bin, moment.timeMs, moment.rest().subList(0, Math.min(moment.size(), REHEARSED_ENTRIES)));
                 }
                 break;
             }
+            cost += known == null ? KNOWN_PER_ITEM : 1;
+            byte[] applied = moment.entry(done);
             do {
                 done++;
-            } while (done < due.size() && Entries.isRepeat(next, due.get(done)));
+            } while (done < moment.size() && Entries.isRepeat(applied, moment.entry(done)));
         }
-        bin.agenda.remove(done);
+        bin.agenda.remove(moment, done);
+        return Math.ceilDiv(cost, KNOWN_PER_ITEM);
+    }
+
+    /// Applies one entry of a moment. Returns false if a cell is cold.
+    private boolean fire(Bin bin, Moment moment, int index) {
+        if (moment.outcome(index) instanceof Outcome.Forecast forecast
+                && forecast.holdsFor(programs.at(moment.timeMs))) {
+            entry.read(moment.entry(index));
+            step.begin(bin.cells, moment.timeMs, entry.key);
+            forecast.copyTo(step.effects);
+            commit(bin, step.effects);
+            return true;
+        }
+        return finish(bin, run(bin, moment.timeMs, moment.entry(index)), entry.value);
+    }
+
+    /// Runs about `limit` of a source's timers for a time that is not yet due, to no effect, and keeps what they would
+    /// do. That also fetches their cold cells. Returns the work done, in items, which is 0 if there is no more.
+    public int forecast(Bin bin, long timeMs, int limit) {
+        int done = Math.ceilDiv(bin.prepareThrough(timeMs), SORTED_PER_ITEM);
+        Moment moment = bin.agenda.isPreparedThrough(timeMs) ? bin.agenda.timersAt(timeMs) : null;
+        for (int index; moment != null && done < limit && (index = bin.agenda.forecasts.nextIn(moment)) >= 0; done++) {
+            if (run(bin, timeMs, moment.entry(index)) == null && !step.isCold) {
+                bin.agenda.forecasts.add(
+                        moment, index, new Outcome.Forecast(programs.at(timeMs), step.effects, scratch));
+            }
+        }
         return done;
     }
 
@@ -309,6 +341,9 @@ public final class BinRunner {
             return false;
         }
         if (rejection == null) {
+            if (step.timeMs < bin.agenda.forecasts.timeMs()) {
+                bin.agenda.forecasts.makeVoid(timerPrefix(step.keyBytes));
+            }
             commit(bin, step.effects);
         } else {
             reject(bin, step.timeMs, step.keyBytes, input, rejection);

@@ -1,7 +1,7 @@
 package dev.tidewater.core.bin;
 
 import java.util.Arrays;
-import java.util.Map;
+import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -11,38 +11,39 @@ import java.util.TreeSet;
 /// While a crowded moment is worked off, hundreds of sparse ones fall due behind it. If each event searched them all,
 /// events would slow the timers, and more moments would pile up.
 final class DueIndex {
-    private static final int CROWDED_ENTRIES = 16;
+    static final int CROWDED_ENTRIES = 16;
 
     private final NavigableMap<Long, Moment> moments;
     private final NavigableMap<Long, Moment> crowded = new TreeMap<>();
     /// The entries of the other moments. Some may have been applied since.
     private final TreeSet<byte[]> sparse = new TreeSet<>(Arrays::compareUnsigned);
 
-    private long throughMs = -1;
+    private long throughTurn = Long.MIN_VALUE;
 
+    /// `moments` are by [Turn].
     DueIndex(NavigableMap<Long, Moment> moments) {
         this.moments = moments;
     }
 
-    /// It must be dropped if an entry is added at or before this time.
-    long throughMs() {
-        return throughMs;
+    /// It must be dropped if an entry is added at or before this turn.
+    long throughTurn() {
+        return throughTurn;
     }
 
-    /// The moments up to `timeMs`, or at least those with an entry that starts with `prefix`.
-    Map<Long, Moment> candidates(long timeMs, byte[] prefix) {
-        if (timeMs > throughMs) {
-            moments.subMap(throughMs, false, timeMs, true).forEach(this::add);
-            throughMs = timeMs;
+    /// In order, the moments up to `turn`, or at least those with an entry that starts with `prefix`.
+    Collection<Moment> candidates(long turn, byte[] prefix) {
+        if (turn > throughTurn) {
+            moments.subMap(throughTurn, false, turn, true).forEach(this::add);
+            throughTurn = turn;
         }
         byte[] nearest = sparse.ceiling(prefix);
         boolean isInSparse = nearest != null && Arrays.mismatch(prefix, nearest) == prefix.length;
-        return (isInSparse ? moments : crowded).headMap(timeMs, true);
+        return (isInSparse ? moments : crowded).headMap(turn, true).values();
     }
 
-    private void add(long timeMs, Moment moment) {
-        if (moment.rest().size() >= CROWDED_ENTRIES) {
-            crowded.put(timeMs, moment);
+    private void add(long turn, Moment moment) {
+        if (moment.size() >= CROWDED_ENTRIES) {
+            crowded.put(turn, moment);
         } else {
             sparse.addAll(moment.rest());
         }

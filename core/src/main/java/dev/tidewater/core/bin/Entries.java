@@ -69,6 +69,11 @@ final class Entries {
         return differsAt < 0 || (!isTimer(one) && differsAt > causeLength(one));
     }
 
+    static boolean haveSameKey(byte[] timer, byte[] other) {
+        int differsAt = Arrays.mismatch(timer, other);
+        return differsAt < 0 || differsAt >= timer.length - Integer.BYTES - Long.BYTES;
+    }
+
     private static int causeLength(byte[] record) {
         return ByteBuffer.wrap(record).getInt(record.length - Integer.BYTES);
     }

@@ -1,18 +1,175 @@
 package dev.tidewater.core.bin;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
-/// An agenda's entries for one time. There may be hundreds of thousands, so they are sorted a step at a time.
+/// An agenda's timers, or its records, for one time. There may be hundreds of thousands, so they are sorted a step at
+/// a time. Equal entries keep their order. An index counts from the first entry that has not been removed.
 final class Moment {
     private static final int STEP_ENTRIES = 512;
 
-    /// What is left of a sorted stretch of the entries. Ties go to the earlier stretch, so the sort is stable.
+    final long timeMs;
+    private byte[][] entries = new byte[2][];
+    /// Beside the entries, once any has one.
+    private @Nullable Outcome @Nullable [] outcomes;
+
+    private int next;
+    private int sorted;
+    private int size;
+    private @Nullable Merge merge;
+
+    Moment(long timeMs) {
+        this.timeMs = timeMs;
+    }
+
+    void add(byte[] entry) {
+        if (next > 0) {
+            throw new AssertionError("an entry came after its time had begun");
+        }
+        if (size == entries.length) {
+            entries = Arrays.copyOf(entries, 2 * size);
+            outcomes = outcomes == null ? null : Arrays.copyOf(outcomes, 2 * size);
+        }
+        entries[size++] = entry;
+    }
+
+    /// Sorts a little further, and returns how many entries it handled, or 0 if they were sorted already.
+    int sortStep() {
+        int unsorted = size - sorted;
+        if (unsorted > STEP_ENTRIES) {
+            merge = merge == null ? new Merge() : merge;
+            merge.step();
+            return STEP_ENTRIES;
+        }
+        if (unsorted > 0) {
+            insertUnsorted();
+        }
+        return unsorted;
+    }
+
+    private void insertUnsorted() {
+        Arrays.sort(entries, sorted, size, Arrays::compareUnsigned);
+        if (sorted > 0) {
+            byte[][] added = Arrays.copyOfRange(entries, sorted, size);
+            for (int i = added.length - 1, end = sorted; i >= 0; i--) {
+                int at = firstAfter(added[i], end);
+                System.arraycopy(entries, at, entries, at + i + 1, end - at);
+                entries[at + i] = added[i];
+                if (outcomes != null) {
+                    System.arraycopy(outcomes, at, outcomes, at + i + 1, end - at);
+                    outcomes[at + i] = null;
+                }
+                end = at;
+            }
+        }
+        sorted = size;
+    }
+
+    /// The place of the first sorted entry that is greater than `bytes`, or `end` if there is none before it.
+    private int firstAfter(byte[] bytes, int end) {
+        int low = next;
+        for (int high = end; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (Arrays.compareUnsigned(entries[middle], bytes) <= 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    boolean isSorted() {
+        return sorted == size;
+    }
+
+    int size() {
+        return size - next;
+    }
+
+    byte[] entry(int index) {
+        return entries[next + index];
+    }
+
+    /// The entries that have not been removed.
+    List<byte[]> rest() {
+        return Arrays.asList(entries).subList(next, size);
+    }
+
+    byte[] removeFirst() {
+        return entries[next++];
+    }
+
+    @Nullable
+    Outcome outcome(int index) {
+        return outcomes == null ? null : outcomes[next + index];
+    }
+
+    /// The moment must be sorted.
+    void setOutcome(int index, Outcome outcome) {
+        outcomes = outcomes == null ? new Outcome[entries.length] : outcomes;
+        outcomes[next + index] = outcome;
+    }
+
+    /// The index of the first sorted entry that starts with `prefix` and has not run early, or -1.
+    int firstWaiting(byte[] prefix) {
+        int first = firstAfter(prefix, sorted);
+        for (int at = first; at < sorted && Arrays.mismatch(prefix, entries[at]) == prefix.length; at++) {
+            if (!(outcome(at - next) instanceof Outcome.Postponed)
+                    && (at == first || !Arrays.equals(entries[at], entries[at - 1]))) {
+                return at - next;
+            }
+        }
+        return -1;
+    }
+
+    /// Sorts the entries that there were at its start: first in stretches, which it then merges.
+    private final class Merge {
+        private final int end = size;
+        private final PriorityQueue<Stretch> stretches = new PriorityQueue<>();
+        private final byte[][] merged = new byte[end][];
+        private final @Nullable Outcome[] mergedOutcomes = new Outcome[outcomes == null ? 0 : end];
+        private int stretched = sorted;
+        private int count;
+
+        Merge() {
+            if (sorted > 0) {
+                stretches.add(new Stretch(0, sorted));
+            }
+        }
+
+        void step() {
+            if (stretched < end) {
+                Stretch stretch = new Stretch(stretched, Math.min(end, stretched + STEP_ENTRIES));
+                Arrays.sort(entries, stretch.at, stretch.end, Arrays::compareUnsigned);
+                stretches.add(stretch);
+                stretched = stretch.end;
+                return;
+            }
+            for (int stop = Math.min(end, count + STEP_ENTRIES); count < stop; count++) {
+                Stretch least = stretches.remove();
+                merged[count] = entries[least.at];
+                if (outcomes != null) {
+                    mergedOutcomes[count] = outcomes[least.at];
+                }
+                if (++least.at < least.end) {
+                    stretches.add(least);
+                }
+            }
+            if (count == end) {
+                System.arraycopy(merged, 0, entries, 0, end);
+                if (outcomes != null) {
+                    System.arraycopy(mergedOutcomes, 0, outcomes, 0, end);
+                }
+                sorted = end;
+                merge = null;
+            }
+        }
+    }
+
+    /// What is left of a sorted stretch of the entries. Ties go to the earlier stretch.
     private final class Stretch implements Comparable<Stretch> {
         int at;
         final int end;
@@ -24,105 +181,8 @@ final class Moment {
 
         @Override
         public int compareTo(Stretch other) {
-            int order = Arrays.compareUnsigned(entries.get(at), entries.get(other.at));
+            int order = Arrays.compareUnsigned(entries[at], entries[other.at]);
             return order != 0 ? order : Integer.compare(at, other.at);
         }
-    }
-
-    private List<byte[]> entries = new ArrayList<>();
-    private int next;
-    private boolean isSorted;
-    private int stretchedThrough;
-    private @Nullable PriorityQueue<Stretch> stretches;
-    private List<byte[]> merged = List.of();
-    /// The output of timers that ran ahead of their turn, by entry.
-    private @Nullable IdentityHashMap<byte[], byte[]> ranEarly;
-
-    void add(byte[] entry) {
-        if (next > 0) {
-            throw new AssertionError("an entry came after its time had begun");
-        }
-        entries.add(entry);
-        isSorted = false;
-        stretches = null;
-    }
-
-    /// Sorts a little further, and returns how many entries it handled, or 0 if they were sorted already.
-    int sortStep() {
-        if (isSorted) {
-            return 0;
-        }
-        if (entries.size() <= STEP_ENTRIES) {
-            entries.sort(Arrays::compareUnsigned);
-            isSorted = true;
-            return entries.size();
-        }
-        if (stretches == null) {
-            stretches = new PriorityQueue<>();
-            stretchedThrough = 0;
-            merged = new ArrayList<>(entries.size());
-        }
-        if (stretchedThrough < entries.size()) {
-            Stretch stretch = new Stretch(stretchedThrough, Math.min(entries.size(), stretchedThrough + STEP_ENTRIES));
-            entries.subList(stretch.at, stretch.end).sort(Arrays::compareUnsigned);
-            stretches.add(stretch);
-            stretchedThrough = stretch.end;
-            return STEP_ENTRIES;
-        }
-        for (int i = 0; i < STEP_ENTRIES && !stretches.isEmpty(); i++) {
-            Stretch least = stretches.remove();
-            merged.add(entries.get(least.at++));
-            if (least.at < least.end) {
-                stretches.add(least);
-            }
-        }
-        if (stretches.isEmpty()) {
-            entries = merged;
-            isSorted = true;
-        }
-        return STEP_ENTRIES;
-    }
-
-    boolean isSorted() {
-        return isSorted;
-    }
-
-    /// The entries that have not been removed.
-    List<byte[]> rest() {
-        return entries.subList(next, entries.size());
-    }
-
-    byte[] removeFirst() {
-        return entries.get(next++);
-    }
-
-    boolean isEmpty() {
-        return next == entries.size();
-    }
-
-    /// The first of the sorted entries that starts with `prefix` and has not run early, or null.
-    byte @Nullable [] firstWaiting(byte[] prefix) {
-        int at = next - 1 - Collections.binarySearch(rest(), prefix, Arrays::compareUnsigned);
-        for (byte[] before = null; at < entries.size(); before = entries.get(at++)) {
-            byte[] entry = entries.get(at);
-            if (Arrays.mismatch(prefix, entry) != prefix.length) {
-                return null;
-            }
-            if (earlyOutput(entry) == null && !Arrays.equals(entry, before)) {
-                return entry;
-            }
-        }
-        return null;
-    }
-
-    void ranEarly(byte[] entry, byte[] output) {
-        if (ranEarly == null) {
-            ranEarly = new IdentityHashMap<>();
-        }
-        ranEarly.put(entry, output);
-    }
-
-    byte @Nullable [] earlyOutput(byte[] entry) {
-        return ranEarly == null ? null : ranEarly.get(entry);
     }
 }

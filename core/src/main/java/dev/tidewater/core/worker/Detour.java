@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
-import org.jspecify.annotations.Nullable;
 
 /// Goes on past a source's record that has met a cold cell, while its [Cursor] stands still. Bins that need not wait
 /// apply their records now. The others rehearse theirs, so that their cold reads overlap with the first.
@@ -20,18 +19,18 @@ final class Detour {
     private final BinRunner runner;
     private final Upgrades upgrades;
     private final Lookahead lookahead;
-    private final @Nullable Holding[] byNumber;
+    private final Members members;
     private final Applier applier;
     private long seenThrough = -1;
     private long appliedThrough = -1;
     /// The lane's time where the detour stands, or [Long#MAX_VALUE] once it may apply no more.
     private long timeMs;
 
-    Detour(BinRunner runner, Upgrades upgrades, Lookahead lookahead, @Nullable Holding[] byNumber, Applier applier) {
+    Detour(BinRunner runner, Upgrades upgrades, Lookahead lookahead, Members members, Applier applier) {
         this.runner = runner;
         this.upgrades = upgrades;
         this.lookahead = lookahead;
-        this.byNumber = byNumber;
+        this.members = members;
         this.applier = applier;
     }
 
@@ -66,7 +65,7 @@ final class Detour {
         if (record.key().isNull() || (timeMs != Long.MAX_VALUE && !upgrades.isLoadedThrough(timeMs))) {
             timeMs = Long.MAX_VALUE;
         }
-        Holding holding = byNumber[runner.binOf(record.key())];
+        Holding holding = members.get(runner.binOf(record.key()));
         if (holding == null || hasApplied(holding, record)) {
             return;
         }

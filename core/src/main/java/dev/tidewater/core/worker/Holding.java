@@ -40,8 +40,6 @@ final class Holding implements Consumer<Output> {
     boolean isAssigned;
     /// The offset of the current checkpoint. Whatever earlier records caused is acknowledged.
     long checkpointOffset;
-    /// The time for which the cursor has an alarm for this bin.
-    long alarmMs = Long.MAX_VALUE;
     /// Events, and events with timers, applied since the last census.
     long events;
 

@@ -1,5 +1,6 @@
 package dev.tidewater.core.bin;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
@@ -15,6 +16,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AgendaTest {
+    /// Entries with this bit are records, and the others timers.
+    private static final int RECORD = 1 << 24;
+
     private record Due(long timeMs, int id) {}
 
     private final MapCells cells = new MapCells();
@@ -30,7 +34,10 @@ class AgendaTest {
         for (long nowMs = 0; nowMs < 2_000; nowMs += random.nextInt(20)) {
             takeThrough(agenda, nowMs);
             for (int left = (int) Math.pow(2, random.nextInt(11)); left > 0; left--) {
-                add(agenda, (nowMs / 10 + 1 + random.nextInt(1 + random.nextInt(40))) * 10, random.nextInt(5_000));
+                add(
+                        agenda,
+                        (nowMs / 10 + 1 + random.nextInt(1 + random.nextInt(40))) * 10,
+                        random.nextInt(2) * RECORD + random.nextInt(5_000));
             }
             agenda.prepareThrough(nowMs + random.nextInt(30));
             if (random.nextInt(20) == 0) {
@@ -50,7 +57,7 @@ class AgendaTest {
             add(agenda, 1 + id % 7, id);
         }
 
-        assertThat(agenda.through(Agenda.NEVER, new byte[0]).values().stream()
+        assertThat(agenda.through(Agenda.NEVER, new byte[0]).stream()
                         .mapToInt(moment -> moment.rest().size())
                         .sum())
                 .isLessThan(10_000 / 24);
@@ -64,7 +71,7 @@ class AgendaTest {
         Consumer<ByteWriter> capture = agenda.capture();
         agenda.add(5, new byte[Integer.BYTES]);
         agenda.prepareThrough(5);
-        agenda.remove(2);
+        agenda.remove(requireNonNull(agenda.first()), 2);
 
         takeThrough(restore(capture, 1 << 20), 5);
     }
@@ -77,11 +84,12 @@ class AgendaTest {
     private void takeThrough(Agenda agenda, long throughMs) {
         while (agenda.nextMs() <= throughMs) {
             long timeMs = agenda.nextMs();
-            agenda.prepareThrough(timeMs);
-            if (agenda.isPreparedThrough(timeMs)) {
-                int id = ByteBuffer.wrap(agenda.first().rest().getFirst()).getInt();
+            agenda.prepareFirst();
+            Moment first = agenda.first();
+            if (first != null) {
+                int id = ByteBuffer.wrap(first.entry(0)).getInt();
                 assertThat(new Due(timeMs, id)).isEqualTo(expected.remove());
-                agenda.remove(1);
+                agenda.remove(first, 1);
             }
         }
         assertThat(agenda.nextMs())

@@ -11,6 +11,7 @@ import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.core.bin.OneBin.Event;
 import dev.tidewater.core.model.Stage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,27 @@ class BinRunnerTest {
                 .containsExactly("10 a=/0/t0", "10 b=/2/t2", "10 c=/0/t0", "11 b=/2/t2/t1", "20 b=/2/t2/t1/1/t1");
     }
 
+    @Test
+    void aForecastTimerDoesNotRunAgainUnlessItsKeyHasChanged() {
+        List<String> ran = new ArrayList<>();
+        OneBin counted = new OneBin(
+                0,
+                ROOMY,
+                in -> in.process("trail", new Trail()).filter(ran::add).sink("trails", Codecs.strings()));
+        List.of(Event.of(1, "a", "0"), Event.of(2, "b", "1"), Event.of(3, "c", "2"))
+                .forEach(counted::applyInTurn);
+        counted.runner.forecast(counted.bin, 10, 100);
+        assertThat(ran).containsExactly("/0/t0", "/1/t1", "/2/t2");
+        assertThat(counted.outputs).allMatch(List::isEmpty);
+
+        ran.clear();
+        counted.applyInTurn(Event.of(9, "b", "1"));
+        counted.workOff(11);
+
+        assertThat(ran).containsExactly("/1/1/t1", "/2/t2/t1");
+        assertThat(counted.outputs.get(1)).containsExactly("10 a=/0/t0", "10 b=/1/1/t1", "10 c=/2/t2", "11 c=/2/t2/t1");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"say", "throw"})
     void anEventThatSharesAChannelWithTimersWaitsAndLeavesNoTrace(String value) {
@@ -103,7 +125,7 @@ class BinRunnerTest {
 
     @ParameterizedTest
     @ValueSource(ints = {300, 20_000, ROOMY})
-    void passingTimersChangesNoChannel(int agendaBytes) {
+    void passingAndForecastingTimersChangesNoChannel(int agendaBytes) {
         Random random = new Random(agendaBytes);
         OneBin hasty = new OneBin(0, agendaBytes, BinRunnerTest::echoAndTrail);
         hasty.cells.isCold = () -> random.nextInt(200) == 0;
@@ -117,6 +139,9 @@ class BinRunnerTest {
 
             for (int steps = random.nextInt(10); steps > 0; steps--) {
                 hasty.bin.prepareThrough(timeMs + 5);
+            }
+            if (random.nextInt(4) == 0) {
+                hasty.runner.forecast(hasty.bin, (timeMs / 10 + 1) * 10, random.nextInt(100));
             }
             if (hasty.bin.nextDueMs() <= timeMs && hasty.applyAhead(event)) {
                 passed++;

@@ -1,11 +1,11 @@
 package dev.tidewater.core.bin;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -13,9 +13,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MomentTest {
-    private final Moment moment = new Moment();
+    private final Moment moment = new Moment(1);
 
-    /// Early output is found by an entry's identity, so equal entries must keep their order.
+    /// Only the first of some equal entries has an outcome, so equal entries must keep their order.
     @ParameterizedTest
     @ValueSource(ints = {1, 511, 512, 513, 1024, 5_000})
     void sortsStablyInBoundedStepsEvenIfEntriesComeMeanwhile(int count) {
@@ -44,14 +44,32 @@ class MomentTest {
         moment.removeFirst();
 
         for (int tag : new int[] {5, 9}) {
-            byte[] waiting = requireNonNull(moment.firstWaiting(bytes(2)));
-            assertThat(waiting).isEqualTo(bytes(2, tag));
-            moment.ranEarly(waiting, bytes(tag));
+            int waiting = moment.firstWaiting(bytes(2));
+            assertThat(moment.entry(waiting)).isEqualTo(bytes(2, tag));
+            moment.setOutcome(waiting, new Outcome.Postponed(bytes(tag)));
         }
-        assertThat(moment.firstWaiting(bytes(2))).isNull();
-        assertThat(moment.firstWaiting(bytes(1))).isNull();
-        assertThat(moment.firstWaiting(bytes(4))).isNull();
-        assertThat(moment.earlyOutput(moment.rest().getFirst())).isEqualTo(bytes(5));
+        assertThat(moment.firstWaiting(bytes(2))).isNegative();
+        assertThat(moment.firstWaiting(bytes(1))).isNegative();
+        assertThat(moment.firstWaiting(bytes(4))).isNegative();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 512, 513, 3_000})
+    void outcomesStayWithTheirEntriesWhenMoreAreSortedIn(int more) {
+        Random random = new Random(more);
+        IdentityHashMap<byte[], Outcome> outcomes = new IdentityHashMap<>();
+        for (int round = 0; round < 3; round++) {
+            random.ints(more, 0, 1 << 12).forEach(value -> moment.add(bytes(value >> 8, value)));
+            sort();
+            for (int index = 0; index < moment.size(); index++) {
+                assertThat(moment.outcome(index)).isSameAs(outcomes.get(moment.entry(index)));
+                if (random.nextBoolean()) {
+                    Outcome outcome = new Outcome.Postponed(bytes());
+                    outcomes.put(moment.entry(index), outcome);
+                    moment.setOutcome(index, outcome);
+                }
+            }
+        }
     }
 
     @Test

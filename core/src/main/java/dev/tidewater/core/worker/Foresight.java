@@ -1,0 +1,97 @@
+package dev.tidewater.core.worker;
+
+import dev.tidewater.core.bin.Bin;
+import dev.tidewater.core.bin.BinRunner;
+import java.util.Map;
+import java.util.TreeMap;
+
+/// Uses a source cursor's spare time to get ready for a crowd of timers. None of this changes a result.
+///
+/// A few times a second it sorts the next second's timers in every bin, so that a key's can be found at once, and
+/// counts them. Just before a crowded time it has them forecast, which leaves little to do when they fall due.
+final class Foresight {
+    private static final long HORIZON_MS = 1_000;
+    private static final long SURVEY_INTERVAL_MS = 250;
+    /// Forecasts start as late as they can, since each event makes its key's void. This is a guess at their pace.
+    private static final int FORECASTS_PER_MS = 200;
+
+    private static final long LEAST_LEAD_MS = 20;
+    private static final int BYTES_PER_FORECAST = 200;
+    private static final long NONE = -1;
+
+    private final BinRunner runner;
+    private final Members members;
+    private final Allowance allowance;
+    private final int leastCrowd;
+    private final int mostForecasts;
+
+    private final Map<Long, Integer> counts = new TreeMap<>();
+    private long surveyedMs = Long.MIN_VALUE / 2;
+    private boolean isSurveying;
+    private int nextToSurvey;
+
+    private long crowdMs = NONE;
+    private long leadMs;
+    private int nextToForecast;
+
+    Foresight(BinRunner runner, Members members, Allowance allowance, WorkerSettings settings) {
+        this.runner = runner;
+        this.members = members;
+        this.allowance = allowance;
+        this.leastCrowd = settings.sliceItems();
+        this.mostForecasts = settings.agendaBytes() / BYTES_PER_FORECAST;
+    }
+
+    /// Nothing may be due at `laneMs`, the cursor's time. `nowMs` is what the lane's next record is likely to bring.
+    void prepare(long laneMs, long nowMs) {
+        if (crowdMs > laneMs && nowMs >= crowdMs - leadMs) {
+            forecast();
+        } else if (isSurveying) {
+            survey(laneMs);
+        } else if (laneMs - surveyedMs >= SURVEY_INTERVAL_MS) {
+            surveyedMs = laneMs;
+            isSurveying = true;
+            nextToSurvey = 0;
+            counts.clear();
+        }
+    }
+
+    private void survey(long laneMs) {
+        long throughMs = surveyedMs + HORIZON_MS;
+        for (Holding holding; laneMs < throughMs && (holding = members.from(nextToSurvey)) != null; ) {
+            if (!allowance.remains()) {
+                return;
+            }
+            Bin bin = Members.binOf(holding);
+            int handled = bin.prepareThrough(throughMs);
+            allowance.spendOnGlance();
+            allowance.spend(holding, handled / 4);
+            if (handled == 0) {
+                bin.countCrowd(laneMs + 1, throughMs, counts);
+                nextToSurvey = holding.number + 1;
+            }
+        }
+        isSurveying = false;
+        counts.entrySet().stream()
+                .filter(count -> count.getKey() > laneMs && count.getValue() >= leastCrowd)
+                .findFirst()
+                .ifPresent(crowd -> {
+                    crowdMs = crowd.getKey();
+                    leadMs = LEAST_LEAD_MS + Math.min(crowd.getValue(), mostForecasts) / FORECASTS_PER_MS;
+                    nextToForecast = 0;
+                });
+    }
+
+    private void forecast() {
+        for (Holding holding; (holding = members.from(nextToForecast)) != null; ) {
+            if (!allowance.remains()) {
+                return;
+            }
+            int done = runner.forecast(Members.binOf(holding), crowdMs, allowance.items());
+            allowance.spendOnGlance();
+            allowance.spend(holding, done);
+            nextToForecast = done == 0 ? holding.number + 1 : holding.number;
+        }
+        crowdMs = NONE;
+    }
+}

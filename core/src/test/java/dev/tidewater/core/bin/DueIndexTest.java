@@ -1,0 +1,64 @@
+package dev.tidewater.core.bin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class DueIndexTest {
+    private final TreeMap<Long, Moment> moments = new TreeMap<>();
+    private final DueIndex index = new DueIndex(moments);
+
+    @Test
+    void aKeyInNoSparseMomentIsSoughtOnlyInTheCrowdedOnes() {
+        add(1, 7, DueIndex.CROWDED_ENTRIES);
+        for (int timeMs = 2; timeMs < 100; timeMs++) {
+            add(timeMs, 2 * timeMs, 1);
+        }
+        add(100, 9, DueIndex.CROWDED_ENTRIES);
+
+        assertThat(candidates(99, 7)).containsExactly(1L);
+        assertThat(candidates(100, 11)).containsExactly(1L, 100L);
+    }
+
+    @Test
+    void aKeyInASparseMomentIsSoughtInAllThatAreDueInOrder() {
+        add(1, 5, 1);
+        add(2, 7, DueIndex.CROWDED_ENTRIES);
+        add(3, 7, DueIndex.CROWDED_ENTRIES - 1);
+        add(4, 7, 1);
+
+        assertThat(candidates(2, 7)).containsExactly(2L);
+        assertThat(candidates(3, 7)).containsExactly(1L, 2L, 3L);
+        assertThat(candidates(2, 7)).as("an earlier time, asked for later").containsExactly(1L, 2L);
+    }
+
+    @Test
+    void anAgendaNoticesAnEntryThatIsAddedAmongThoseItHasIndexed() {
+        Agenda agenda = new Agenda(new MapCells(), 1 << 20);
+        byte[] prefix = {0, 7};
+        agenda.add(1, new byte[] {0, 5, 0});
+        agenda.prepareThrough(3);
+        assertThat(agenda.through(3, prefix)).isEmpty();
+
+        agenda.add(2, new byte[] {0, 7, 0});
+        agenda.prepareThrough(3);
+
+        assertThat(agenda.through(3, prefix)).anyMatch(moment -> moment.firstWaiting(prefix) == 0);
+    }
+
+    private void add(long timeMs, int key, int entries) {
+        Moment moment = new Moment(timeMs);
+        for (int tag = 0; tag < entries; tag++) {
+            moment.add(new byte[] {(byte) key, (byte) tag});
+        }
+        moments.put(Turn.ofTimers(timeMs), moment);
+    }
+
+    private List<Long> candidates(long timeMs, int key) {
+        return index.candidates(Turn.ofRecords(timeMs), new byte[] {(byte) key}).stream()
+                .map(moment -> moment.timeMs)
+                .toList();
+    }
+}

@@ -1,0 +1,124 @@
+package dev.tidewater.core.worker;
+
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.core.bin.Bin;
+import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.bin.Output;
+import dev.tidewater.core.ledger.Checkpoint;
+import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.state.BinState;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.Prefetcher;
+import dev.tidewater.core.state.StateBackend;
+import dev.tidewater.core.wire.Signer;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// A cursor on a job's only source lane, driven by hand. Its bins keep no cells, and the log takes everything at once.
+final class LaneRig {
+    private static final LaneId LANE = new LaneId(0, 0);
+
+    private record Event(long offset, long timestampMs, Slice key, Slice value) implements LogRecord {
+        @Override
+        public @Nullable Slice header(byte[] name) {
+            return null;
+        }
+    }
+
+    final Host host;
+    final Outlet outlet;
+    final Cursor cursor;
+    /// What every clock says. The lane's records are old unless a test brings this near their times.
+    long nowMs = 1_000_000;
+
+    private final Layout layout;
+    private final List<Event> events = new ArrayList<>();
+
+    LaneRig(Job job, int bins) {
+        layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, bins, 1, 1, "secret", Map.of()));
+        LogReader reader = new Reader();
+        Log log = stub(Log.class, method -> method.equals("read") ? reader : stub(Appender.class, _ -> 0L));
+        host = new Host(
+                new Writer(1, "worker", 0),
+                layout,
+                _ -> null,
+                WorkerSettings.DEFAULT,
+                log,
+                stub(StateBackend.class, _ -> Prefetcher.NONE),
+                stub(Clock.class, _ -> nowMs),
+                new Signer(layout.spec()),
+                new HeldOutput.Budget(0));
+        outlet = new Outlet(log, layout, LANE, _ -> false);
+        Checkpoint start = new Checkpoint(CheckpointId.ORIGIN, 0, 0, List.of(), List.of());
+        cursor = new Cursor(host, LANE, new BinRunner(layout, LANE, host.signer()), (_, _) -> {}, start);
+    }
+
+    void append(long timeMs, byte[] key) {
+        events.add(new Event(events.size(), timeMs, Slice.of(key), Slice.of(new byte[0])));
+    }
+
+    /// Adds a bin whose output goes to `observer`, and then to its holding.
+    Holding hold(int number, BooleanSupplier isCold, Consumer<Output> observer) {
+        BinState cells =
+                stub(BinState.class, _ -> isCold.getAsBoolean() ? BinState.Lookup.COLD : BinState.Lookup.ABSENT);
+        Holding holding = new Holding(number, outlet, host.held());
+        Bin bin = new Bin(cells, layout.stage(0), 1 << 20, observer.andThen(holding));
+        holding.copy = new Holding.Copy(bin, cursor, CheckpointId.ORIGIN);
+        cursor.add(holding);
+        return holding;
+    }
+
+    /// Answers every call by the name of its method.
+    private static <T> T stub(Class<T> type, Function<String, @Nullable Object> answer) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (_, method, _) -> answer.apply(method.getName())));
+    }
+
+    private final class Reader implements LogReader {
+        private int next;
+
+        @Override
+        public @Nullable LogRecord peek() {
+            return atEnd() ? null : events.get(next);
+        }
+
+        @Override
+        public void advance() {
+            next++;
+        }
+
+        @Override
+        public long position() {
+            return next;
+        }
+
+        @Override
+        public boolean atEnd() {
+            return next == events.size();
+        }
+
+        @Override
+        public void preview(int limit, Consumer<LogRecord> visitor) {
+            events.stream().skip(next).limit(limit).forEach(visitor);
+        }
+
+        @Override
+        public void close() {}
+    }
+}

@@ -1,0 +1,124 @@
+package dev.tidewater.core.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.KeyedStream;
+import dev.tidewater.api.Params;
+import dev.tidewater.api.State;
+import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.ledger.LedgerRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/// One bin with a crowd of timers for one time. The simulation seldom makes a handoff late at just that moment.
+class TimerBurstTest {
+    private static final int KEYS = 3_000;
+    private static final long CLOSING_MS = 500;
+    private static final int ECHOES = 1;
+    private static final int RINGS = 2;
+
+    private record Sent(int channel, long timeMs) {}
+
+    private final Ringing job = new Ringing();
+    private final LaneRig rig = new LaneRig(job, 1);
+    private final List<Sent> sent = new ArrayList<>();
+    private final Holding holding =
+            rig.hold(0, () -> false, output -> sent.add(new Sent(output.channel, output.timeMs)));
+
+    @BeforeEach
+    void setTimers() {
+        holding.start(1, new Cut(0, List.of(0L, 0L, 0L, 0L), List.of(0, 0, 0, 0)));
+        for (int key = 0; key < KEYS; key++) {
+            rig.append(1, ("key " + key).getBytes(UTF_8));
+        }
+        workAt(1);
+    }
+
+    @Test
+    void aCrowdIsRunBeforeItsTimeAndSentOnlyThen() {
+        workAt(CLOSING_MS - 200);
+        assertThat(job.rings).isZero();
+
+        workAt(CLOSING_MS - 5);
+        assertThat(job.rings).isEqualTo(KEYS);
+        assertThat(sent).noneMatch(each -> each.channel() == RINGS);
+
+        rig.append(CLOSING_MS, "another".getBytes(UTF_8));
+        workAt(CLOSING_MS);
+        assertThat(job.rings).isEqualTo(KEYS);
+        assertThat(sent).filteredOn(new Sent(RINGS, CLOSING_MS)::equals).hasSize(KEYS);
+    }
+
+    @Test
+    void aLateHandoffDoesNotCutPastTimersThatEventsHavePassed() {
+        Handoff handoff = new Handoff(rig.host, rig.outlet, 1, List.of(holding), CLOSING_MS - 100);
+        assertThat(handoff.announce(rig.nowMs)).isNotNull();
+        rig.nowMs = CLOSING_MS + 2 * rig.host.settings().handoffBoundMs();
+        rig.append(rig.nowMs - 1, "first".getBytes(UTF_8));
+        rig.cursor.advance(Long.MAX_VALUE, 1);
+        rig.append(rig.nowMs, "passing".getBytes(UTF_8));
+        while (!sent.contains(new Sent(ECHOES, rig.nowMs))) {
+            rig.cursor.advance(Long.MAX_VALUE, 1);
+        }
+        assertThat(holding.frontierMs()).as("timers are still due").isEqualTo(CLOSING_MS);
+
+        LedgerRecord.Released released = handoff.advance(rig.nowMs);
+        for (int i = 0; i < KEYS && released == null; i++) {
+            released = handoff.advance(rig.nowMs);
+        }
+
+        Cut cut = requireNonNull(released).cuts().getFirst();
+        assertThat(cut.timeMs()).isEqualTo(rig.nowMs);
+        assertThat(cut.ordinals().get(RINGS)).isEqualTo(KEYS);
+    }
+
+    private void workAt(long nowMs) {
+        rig.nowMs = nowMs;
+        for (int slice = 0; slice < 100; slice++) {
+            rig.cursor.advance(Long.MAX_VALUE, 512);
+        }
+    }
+
+    private static final class Ringing implements Job, KeyedFunction<byte[], byte[], Long> {
+        int rings;
+
+        @Override
+        public String name() {
+            return "ringing";
+        }
+
+        @Override
+        public void define(Flow flow, Params params) {
+            KeyedStream<byte[], byte[]> in = flow.source("in", Codecs.bytes(), Codecs.bytes());
+            in.sink("echoes", Codecs.bytes());
+            in.process("ring", this).sink("rings", Codecs.longs());
+        }
+
+        @Override
+        public List<State> states() {
+            return List.of();
+        }
+
+        @Override
+        public void onEvent(byte[] value, Context<byte[], Long> context) {
+            if (context.timeMs() < CLOSING_MS) {
+                context.setTimer(CLOSING_MS, 0);
+            }
+        }
+
+        @Override
+        public void onTimer(long tag, Context<byte[], Long> context) {
+            rings++;
+            context.emit(tag);
+        }
+    }
+}
