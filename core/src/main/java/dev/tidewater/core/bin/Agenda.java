@@ -71,7 +71,7 @@ final class Agenda {
     }
 
     long nextTurn() {
-        return nextTurn;
+        return forecasts.isInSecondTurn() ? nextTurn + 1 : nextTurn;
     }
 
     void add(long timeMs, byte[] entry) {
@@ -176,8 +176,9 @@ final class Agenda {
         for (int i = 0; i < count; i++) {
             heapBytes -= first.removeFirst().length + ENTRY_OVERHEAD_BYTES;
         }
+        forecasts.onRemoved(first, count);
         if (first.size() == 0) {
-            forecasts.onFinished(moments.pollFirstEntry().getValue());
+            moments.pollFirstEntry();
             heapBytes -= MOMENT_OVERHEAD_BYTES;
             spillAtBytes = Math.min(spillAtBytes, heapBytes + limitBytes);
             findNext();

@@ -16,8 +16,6 @@ import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -28,11 +26,6 @@ import org.jspecify.annotations.Nullable;
 /// A call that meets a cold cell changes nothing and says so. The caller makes it again later.
 public final class BinRunner {
     private static final byte[] ORIGIN_HEADER = Origin.HEADER.getBytes(UTF_8);
-    private static final int REHEARSED_ENTRIES = 256;
-    /// Sorting an entry costs about this much less than applying it.
-    private static final int SORTED_PER_ITEM = 4;
-    /// The same for a timer whose outcome is known.
-    private static final int KNOWN_PER_ITEM = 3;
 
     private final LaneId lane;
     private final Stage stage;
@@ -41,6 +34,7 @@ public final class BinRunner {
     private final Signer signer;
     private final int forwardChannel;
     private final Stage home;
+    private final DueRunner dueRunner;
 
     private final Output output = new Output();
     private final Entries entry = new Entries();
@@ -53,8 +47,7 @@ public final class BinRunner {
     /// The offset of the lane's record in hand.
     private long offset;
 
-    private byte[] rehearsedFrom = {};
-    /// Takes the output of a timer that runs ahead of its turn.
+    /// Takes the output of a timer that runs out of its turn.
     private @Nullable ByteWriter postponed;
 
     public BinRunner(Layout layout, LaneId lane, Signer signer) {
@@ -63,6 +56,7 @@ public final class BinRunner {
         this.programs = new Programs(layout, stage);
         this.step = programs.step;
         this.signer = signer;
+        this.dueRunner = new DueRunner(this, programs);
         this.forwardChannel = stage.channels().size() - 1;
         this.home = stage.channels().getLast() instanceof Channel.Forward(int to) ? layout.stage(to) : stage;
         this.eventCause = out -> Entries.writeEventCause(out, lane, offset);
@@ -123,7 +117,7 @@ public final class BinRunner {
         if (isKeyless(key) || !homeOf(key).equals(lane)) {
             return false;
         }
-        if (!runEarly(bin, timerPrefix(key), timeMs)) {
+        if (!dueRunner.runEarly(bin, timerPrefix(key), timeMs)) {
             return false;
         }
         offset = record.offset();
@@ -134,31 +128,6 @@ public final class BinRunner {
         scratch.truncate(0);
         Entries.writeTimerPrefix(scratch, stage.index(), key);
         return scratch.toArray();
-    }
-
-    private boolean runEarly(Bin bin, byte[] prefix, long throughMs) {
-        search:
-        while (true) {
-            bin.agenda.prepareThrough(throughMs);
-            if (!bin.agenda.isPreparedThrough(throughMs)) {
-                return false;
-            }
-            for (Moment moment : bin.agenda.through(throughMs, prefix)) {
-                int timer = moment.firstWaiting(prefix);
-                if (timer >= 0) {
-                    ByteWriter kept = new ByteWriter();
-                    postponed = kept;
-                    boolean ran = fire(bin, moment, timer);
-                    postponed = null;
-                    if (!ran) {
-                        return false;
-                    }
-                    moment.setOutcome(timer, new Outcome.Postponed(kept.toArray()));
-                    continue search; // It may have set another that is due.
-                }
-            }
-            return true;
-        }
     }
 
     private boolean hasTimedOutput() {
@@ -239,65 +208,38 @@ public final class BinRunner {
     /// `laneOffset` has made due. Returns the work done, in items, which is 0 only if a cell is cold.
     public int applyDue(Bin bin, long laneOffset, int limit) {
         offset = laneOffset;
-        int sorted = Math.ceilDiv(bin.agenda.prepareFirst(), SORTED_PER_ITEM);
-        Moment moment = bin.agenda.first();
-        if (moment == null) {
-            return sorted;
-        }
-        int done = 0;
-        int cost = 0;
-        while (done < moment.size() && cost / KNOWN_PER_ITEM < limit) {
-            Outcome known = moment.outcome(done);
-            if (known instanceof Outcome.Postponed(byte[] early)) {
-                producePostponed(bin, moment.timeMs, early);
-            } else if (!fire(bin, moment, done)) {
-                if (done == 0) {
-                    rehearse(bin, moment.timeMs, moment.rest().subList(0, Math.min(moment.size(), REHEARSED_ENTRIES)));
-                }
-                break;
-            }
-            cost += known == null ? KNOWN_PER_ITEM : 1;
-            byte[] applied = moment.entry(done);
-            do {
-                done++;
-            } while (done < moment.size() && Entries.isRepeat(applied, moment.entry(done)));
-        }
-        bin.agenda.remove(moment, done);
-        return Math.ceilDiv(cost, KNOWN_PER_ITEM);
+        return dueRunner.apply(bin, limit);
     }
 
-    /// Applies one entry of a moment. Returns false if a cell is cold.
-    private boolean fire(Bin bin, Moment moment, int index) {
-        if (moment.outcome(index) instanceof Outcome.Forecast forecast
-                && forecast.holdsFor(programs.at(moment.timeMs))) {
-            entry.read(moment.entry(index));
-            step.begin(bin.cells, moment.timeMs, entry.key);
-            forecast.copyTo(step.effects);
-            commit(bin, step.effects);
-            return true;
-        }
-        return finish(bin, run(bin, moment.timeMs, moment.entry(index)), entry.value);
-    }
-
-    /// Runs about `limit` of a source's timers for a time that is not yet due, to no effect, and keeps what they would
-    /// do. That also fetches their cold cells. Returns the work done, in items, which is 0 if there is no more.
+    /// Tries about `limit` of a source's timers for a time that is not yet due, and keeps the output that they would
+    /// have. That also fetches their cold cells. Returns the work done, in items, which is 0 if there is no more.
     public int forecast(Bin bin, long timeMs, int limit) {
-        int done = Math.ceilDiv(bin.prepareThrough(timeMs), SORTED_PER_ITEM);
-        Moment moment = bin.agenda.isPreparedThrough(timeMs) ? bin.agenda.timersAt(timeMs) : null;
-        for (int index; moment != null && done < limit && (index = bin.agenda.forecasts.nextIn(moment)) >= 0; done++) {
-            if (run(bin, timeMs, moment.entry(index)) == null && !step.isCold) {
-                bin.agenda.forecasts.add(
-                        moment, index, new Outcome.Forecast(programs.at(timeMs), step.effects, scratch));
-            }
-        }
-        return done;
+        return dueRunner.forecast(bin, timeMs, limit);
     }
 
-    private void producePostponed(Bin bin, long timeMs, byte[] kept) {
-        for (in.reset(kept, 0, kept.length); in.remaining() > 0; ) {
-            output.readContent(in);
-            produce(bin, output.channel, timeMs);
+    /// Applies an agenda's entry. Its output goes to `kept` instead, if that is given. Returns false if a cell is cold.
+    boolean applyEntry(Bin bin, long timeMs, byte[] due, @Nullable ByteWriter kept) {
+        postponed = kept;
+        boolean applied = finish(bin, run(bin, timeMs, due), entry.value);
+        postponed = null;
+        return applied;
+    }
+
+    /// Writes an entry's output to `kept`, and changes nothing. Returns false if it is rejected or a cell is cold.
+    boolean tryEntry(Bin bin, long timeMs, byte[] due, ByteWriter kept) {
+        if (run(bin, timeMs, due) != null || step.isCold) {
+            return false;
         }
+        postponed = kept;
+        produceOutputs(bin, step.effects);
+        postponed = null;
+        return true;
+    }
+
+    /// Produces the next of some outputs that were kept.
+    void produceKept(Bin bin, long timeMs, ByteReader kept) {
+        output.readContent(kept);
+        produce(bin, output.channel, timeMs);
     }
 
     private @Nullable String run(Bin bin, long timeMs, byte[] due) {
@@ -308,13 +250,9 @@ public final class BinRunner {
         return Entries.isTimer(due) ? program.runTimer(entry.node, entry.tag) : program.runRecord(entry.value);
     }
 
-    private void rehearse(Bin bin, long timeMs, List<byte[]> entries) {
-        if (Arrays.equals(rehearsedFrom, entries.getFirst())) {
-            return;
-        }
-        rehearsedFrom = entries.getFirst();
+    void rehearseEntry(Bin bin, long timeMs, byte[] due) {
         step.isRehearsal = true;
-        entries.forEach(due -> run(bin, timeMs, due));
+        run(bin, timeMs, due);
         step.isRehearsal = false;
     }
 
@@ -362,6 +300,10 @@ public final class BinRunner {
         for (int i = 0; i < effects.timers.size(); i++) {
             bin.agenda.add(effects.timers.get(i).timeMs(), effects.timers.get(i).entry());
         }
+        produceOutputs(bin, effects);
+    }
+
+    private void produceOutputs(Bin bin, Effects effects) {
         output.note.set(scratch.array(), 0, -1);
         for (int i = 0; i < effects.outputs.size(); i++) {
             effects.outputs.key(i, output.key);

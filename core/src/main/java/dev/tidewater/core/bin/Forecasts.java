@@ -2,11 +2,18 @@ package dev.tidewater.core.bin;
 
 import org.jspecify.annotations.Nullable;
 
-/// Keeps the forecasts for one of a bin's moments true, and within a limit of memory.
+/// Keeps the forecasts for one of a source bin's moments true, and within a limit of memory.
 ///
-/// A timer reads only its key's cells. So a forecast stands if it is for the key's first timer in the moment, and no
+/// A timer reads only its key's cells. So a forecast stands if it is for the key's only timer in the moment, and no
 /// input of that key has been committed since. There is one moment at a time, so no forecast undoes another.
+///
+/// The moment takes two [Turn]s. The first produces its output, and the second runs the timers that were forecast.
 final class Forecasts {
+    private static final int OVERHEAD_BYTES = 48;
+
+    /// How many of the moment's remaining entries have had their output produced.
+    int produced;
+
     private final int limitBytes;
     private @Nullable Moment moment;
     private long timeMs = -1;
@@ -22,6 +29,10 @@ final class Forecasts {
         return timeMs;
     }
 
+    boolean isInSecondTurn() {
+        return produced > 0 && moment != null && produced == moment.size();
+    }
+
     /// The index of a further timer to forecast in a sorted moment that is not due, or -1.
     int nextIn(Moment wanted) {
         if (moment == null) {
@@ -31,18 +42,23 @@ final class Forecasts {
             bytes = 0;
         }
         while (wanted.equals(moment) && next < wanted.size() && bytes < limitBytes) {
-            int index = next++;
-            if (wanted.outcome(index) == null
-                    && (index == 0 || !Entries.haveSameKey(wanted.entry(index - 1), wanted.entry(index)))) {
+            int index = next;
+            next = wanted.afterRepeats(index);
+            if (wanted.outcome(index) == null && !sharesKey(wanted, index) && !sharesKey(wanted, next)) {
                 return index;
             }
         }
         return -1;
     }
 
+    /// Whether there is an entry at this index, with the key of the one before.
+    private static boolean sharesKey(Moment in, int index) {
+        return index > 0 && index < in.size() && Entries.haveSameKey(in.entry(index - 1), in.entry(index));
+    }
+
     void add(Moment in, int index, Outcome.Forecast forecast) {
         in.setOutcome(index, forecast);
-        bytes += forecast.bytes();
+        bytes += forecast.output.length + OVERHEAD_BYTES;
     }
 
     /// `prefix` is what the key's timers start with.
@@ -56,10 +72,13 @@ final class Forecasts {
         }
     }
 
-    void onFinished(Moment finished) {
-        if (finished.equals(moment)) {
-            moment = null;
-            timeMs = -1;
+    void onRemoved(Moment from, int count) {
+        if (from.equals(moment)) {
+            produced -= count;
+            if (from.size() == 0) {
+                moment = null;
+                timeMs = -1;
+            }
         }
     }
 }

@@ -93,6 +93,15 @@ final class Moment {
         return entries[next + index];
     }
 
+    /// The index after a sorted entry and any repeats of it.
+    int afterRepeats(int index) {
+        int after = index + 1;
+        while (after < size() && Entries.isRepeat(entry(index), entry(after))) {
+            after++;
+        }
+        return after;
+    }
+
     /// The entries that have not been removed.
     List<byte[]> rest() {
         return Arrays.asList(entries).subList(next, size);
@@ -117,7 +126,7 @@ final class Moment {
     int firstWaiting(byte[] prefix) {
         int first = firstAfter(prefix, sorted);
         for (int at = first; at < sorted && Arrays.mismatch(prefix, entries[at]) == prefix.length; at++) {
-            if (!(outcome(at - next) instanceof Outcome.Postponed)
+            if (!(outcome(at - next) instanceof Outcome.Ran)
                     && (at == first || !Arrays.equals(entries[at], entries[at - 1]))) {
                 return at - next;
             }

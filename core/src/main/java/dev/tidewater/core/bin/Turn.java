@@ -1,6 +1,8 @@
 package dev.tidewater.core.bin;
 
 /// Numbers moments in the order in which they apply: by time, and a time's timers before its records.
+///
+/// A source has no records. Its second turn of a time produces nothing: see [Forecasts].
 public final class Turn {
     public static final long NEVER = Long.MAX_VALUE;
 

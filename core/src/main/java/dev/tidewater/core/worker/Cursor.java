@@ -276,7 +276,7 @@ final class Cursor implements AutoCloseable {
 
     /// Its bins have produced everything before this time for a channel.
     long frontierMs(int channel) {
-        return runner.isTimed(channel) ? frontierMs() : timeMs();
+        return runner.isTimed(channel) ? timetable.producedMs() : timeMs();
     }
 
     long frontierMs() {

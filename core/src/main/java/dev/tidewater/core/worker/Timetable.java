@@ -57,6 +57,12 @@ final class Timetable {
         return frontierMs;
     }
 
+    /// The bins have produced all their output before this time, though some may have timers left to run for it.
+    long producedMs() {
+        Alarm alarm = frontierMs == timeMs ? null : nextAlarm();
+        return alarm == null ? frontierMs : Math.min(timeMs, Turn.timeMs(alarm.turn() + (isExchange ? 0 : 1)));
+    }
+
     /// The first time of which nothing is due yet. A source's timers fire at their time, and an exchange's after it.
     long untouchedMs() {
         return isExchange ? timeMs : timeMs + 1;

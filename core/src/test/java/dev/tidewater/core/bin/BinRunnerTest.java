@@ -91,7 +91,7 @@ class BinRunnerTest {
     }
 
     @Test
-    void aForecastTimerDoesNotRunAgainUnlessItsKeyHasChanged() {
+    void forecastOutputIsProducedBeforeItsTimersRunUnlessItsKeyHasChanged() {
         List<String> ran = new ArrayList<>();
         OneBin counted = new OneBin(
                 0,
@@ -105,9 +105,11 @@ class BinRunnerTest {
 
         ran.clear();
         counted.applyInTurn(Event.of(9, "b", "1"));
-        counted.workOff(11);
+        counted.runner.applyDue(counted.bin, 0, 100);
+        assertThat(ran).containsExactly("/1/1/t1");
+        assertThat(counted.outputs.get(1)).hasSize(3);
 
-        assertThat(ran).containsExactly("/1/1/t1", "/2/t2/t1");
+        counted.workOff(11);
         assertThat(counted.outputs.get(1)).containsExactly("10 a=/0/t0", "10 b=/1/1/t1", "10 c=/2/t2", "11 c=/2/t2/t1");
     }
 

@@ -46,7 +46,7 @@ class MomentTest {
         for (int tag : new int[] {5, 9}) {
             int waiting = moment.firstWaiting(bytes(2));
             assertThat(moment.entry(waiting)).isEqualTo(bytes(2, tag));
-            moment.setOutcome(waiting, new Outcome.Postponed(bytes(tag)));
+            moment.setOutcome(waiting, new Outcome.Ran(bytes(tag)));
         }
         assertThat(moment.firstWaiting(bytes(2))).isNegative();
         assertThat(moment.firstWaiting(bytes(1))).isNegative();
@@ -64,7 +64,7 @@ class MomentTest {
             for (int index = 0; index < moment.size(); index++) {
                 assertThat(moment.outcome(index)).isSameAs(outcomes.get(moment.entry(index)));
                 if (random.nextBoolean()) {
-                    Outcome outcome = new Outcome.Postponed(bytes());
+                    Outcome outcome = new Outcome.Ran(bytes());
                     outcomes.put(moment.entry(index), outcome);
                     moment.setOutcome(index, outcome);
                 }

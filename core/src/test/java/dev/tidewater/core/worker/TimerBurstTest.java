@@ -44,7 +44,7 @@ class TimerBurstTest {
     }
 
     @Test
-    void aCrowdIsRunBeforeItsTimeAndSentOnlyThen() {
+    void aCrowdIsTriedBeforeItsTimeAndThenSentBeforeItRuns() {
         workAt(CLOSING_MS - 200);
         assertThat(job.rings).isZero();
 
@@ -52,9 +52,18 @@ class TimerBurstTest {
         assertThat(job.rings).isEqualTo(KEYS);
         assertThat(sent).noneMatch(each -> each.channel() == RINGS);
 
-        rig.append(CLOSING_MS, "another".getBytes(UTF_8));
-        workAt(CLOSING_MS);
+        rig.nowMs = CLOSING_MS + 1;
+        rig.append(rig.nowMs, "another".getBytes(UTF_8));
+        while (rig.cursor.frontierMs(RINGS) <= CLOSING_MS) {
+            rig.cursor.advance(Long.MAX_VALUE, 1);
+        }
         assertThat(job.rings).isEqualTo(KEYS);
+        assertThat(rig.cursor.isSettled()).isFalse();
+        assertThat(sent).filteredOn(new Sent(RINGS, CLOSING_MS)::equals).hasSize(KEYS);
+
+        workAt(CLOSING_MS + 1);
+        assertThat(job.rings).isEqualTo(2 * KEYS);
+        assertThat(rig.cursor.isSettled()).isTrue();
         assertThat(sent).filteredOn(new Sent(RINGS, CLOSING_MS)::equals).hasSize(KEYS);
     }
 
