@@ -33,6 +33,7 @@ final class KafkaAppender implements Appender {
 
     private long notBeforeNs;
     private boolean gathers;
+    private boolean wantsConnection;
     private long hurriedThrough;
     private long sentNs;
     private long gatherUntilNs;
@@ -85,6 +86,18 @@ final class KafkaAppender implements Appender {
     @Override
     public void hurry() {
         hurriedThrough = appended;
+    }
+
+    @Override
+    public void connect() {
+        wantsConnection = true;
+    }
+
+    void connectIfWanted() {
+        if (wantsConnection && route.leader != null) {
+            wantsConnection = false;
+            var _ = route.leader.produce.free();
+        }
     }
 
     /// When the oldest unacknowledged batch was opened, or the greatest long if there is none.

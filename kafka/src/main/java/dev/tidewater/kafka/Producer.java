@@ -77,6 +77,7 @@ final class Producer {
     void step(long producerId) {
         // By index, because the ownership check may ask for another appender.
         for (int i = 0; i < appenders.size(); i++) {
+            appenders.get(i).connectIfWanted();
             Broker broker = appenders.get(i).destination();
             Connection connection = broker == null ? null : broker.produce.free();
             if (broker != null && connection != null && mayAppendOver(connection)) {

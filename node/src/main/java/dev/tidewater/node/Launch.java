@@ -83,6 +83,8 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                 "-XX:CompileCommand=quiet",
                 "-XX:CompileCommand=dontinline,dev.tidewater.kafka.Producer::*",
                 "-XX:CompileCommand=dontinline,dev.tidewater.kafka.Connection::*",
+                // A move takes branches here that were never taken. Inlined, that would discard an event's whole path.
+                "-XX:CompileCommand=dontinline,dev.tidewater.core.worker.Holding::accept",
                 "-XX:+UseCompactObjectHeaders",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",

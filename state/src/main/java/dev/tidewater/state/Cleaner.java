@@ -14,6 +14,8 @@ final class Cleaner {
 
     /// One slice's work: a visit to a cell counts 1, and so does each 256 bytes moved.
     private static final int SLICE_WORK = 2048;
+    /// While memory is not short, as after bins have moved away, events come first.
+    private static final int SWEEP_SLICE_WORK = 256;
 
     private final CellTable table;
     private final Pages pages;
@@ -42,7 +44,8 @@ final class Cleaner {
             lastSweepMs = clock.nowMs();
         }
         // Retired pages are not free yet, so moving more cells out of such pages would only add to the pressure.
-        for (work = 0; work < SLICE_WORK && pages.retiredBytes() <= limit / 16; ) {
+        int slice = table.memory.used() > limit - limit / 4 ? SLICE_WORK : SWEEP_SLICE_WORK;
+        for (work = 0; work < slice && pages.retiredBytes() <= limit / 16; ) {
             boolean evict = mustEvict(limit);
             Pages.Page page = evict || pagesToSweep > 0 ? pages.takeOldest() : null;
             if (page == null) {

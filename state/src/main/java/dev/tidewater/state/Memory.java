@@ -21,6 +21,7 @@ final class Memory {
     /// Being a constant, this lets the compiler drop the checks on each access.
     static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
+    private static final long SMALL_PAGE_BYTES = 4 << 10;
     private static final long HUGE_PAGE_BYTES = 2 << 20;
     private static final long CHUNK_BYTES = 4 * HUGE_PAGE_BYTES;
     private static final int MADV_HUGEPAGE = 14;
@@ -62,13 +63,20 @@ final class Memory {
 
     private synchronized long takePage() {
         if (freePages.isEmpty()) {
-            long chunk = allocate(HUGE_PAGE_BYTES, CHUNK_BYTES);
-            chunks.add(chunk);
-            for (long at = 0; at < CHUNK_BYTES; at += PAGE_BYTES) {
-                freePages.addLast(chunk + at);
-            }
+            addChunk(allocate(HUGE_PAGE_BYTES, CHUNK_BYTES));
         }
         return freePages.removeFirst();
+    }
+
+    private synchronized void addChunk(long chunk) {
+        chunks.add(chunk);
+        for (long at = 0; at < CHUNK_BYTES; at += PAGE_BYTES) {
+            freePages.addLast(chunk + at);
+        }
+    }
+
+    private synchronized boolean isShortOfPages() {
+        return freePages.size() < HUGE_PAGE_BYTES / PAGE_BYTES && used.get() + CHUNK_BYTES < budget;
     }
 
     private synchronized void givePage(long address) {
@@ -121,6 +129,17 @@ final class Memory {
         long take(int bytes) {
             charge(bytes);
             return bytes == PAGE_BYTES ? takePage() : allocate(Cell.ALIGNMENT, bytes);
+        }
+
+        /// Has free pages at hand that the system has backed, so that the event thread does not wait for it to.
+        void prepare() {
+            if (isShortOfPages()) {
+                long chunk = allocate(HUGE_PAGE_BYTES, CHUNK_BYTES);
+                for (long at = 0; at < CHUNK_BYTES; at += SMALL_PAGE_BYTES) {
+                    ALL.set(ValueLayout.JAVA_BYTE, chunk + at, (byte) 0);
+                }
+                addChunk(chunk);
+            }
         }
 
         void give(long address, int bytes) {

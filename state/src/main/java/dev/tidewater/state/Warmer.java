@@ -4,9 +4,8 @@ import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.state.DamagedCheckpointException;
 import dev.tidewater.state.Scheduler.Pool;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class Warmer extends SerialJob {
     private static final int BATCH_BYTES = 256 << 10;
     private static final int BATCH_CELLS = 1024;
+    /// Events wait for a slice of a batch to be taken in. A cell counts as at least 256 bytes.
+    private static final int SLICE_BYTES = 48 << 10;
+    private static final int LEAST_CELL_BYTES = BATCH_BYTES / BATCH_CELLS;
 
     /// How far one bin has got.
     private static final class Progress {
@@ -52,8 +54,12 @@ final class Warmer extends SerialJob {
     private final Cleaner cleaner;
     private final Deque<Progress> queue = new ConcurrentLinkedDeque<>();
     private final ByteWriter batch = new ByteWriter();
-    private final List<Section> sections = new ArrayList<>();
+    private final Deque<Section> sections = new ArrayDeque<>();
+    private final CellReader cell = new CellReader();
     private int cells;
+    /// Where in the batch the first section starts, and whether the reader has begun it.
+    private int start;
+    private boolean isMidSection;
     /// Whether the batch belongs to the event thread.
     private volatile boolean ready;
 
@@ -71,7 +77,7 @@ final class Warmer extends SerialJob {
         }
     }
 
-    /// Takes in a batch on the event thread, and returns whether it did.
+    /// Takes in some of a batch on the event thread, and returns whether it did.
     boolean doWork() {
         if (!ready) {
             return false;
@@ -80,20 +86,26 @@ final class Warmer extends SerialJob {
         if (!room && cleaner.isSweeping()) {
             return false;
         }
-        CellReader cell = new CellReader();
-        int start = 0;
-        for (Section section : sections) {
-            Bin bin = section.bin();
-            for (cell.reset(batch.array(), start, section.end() - start); room && cell.next(); ) {
-                bin.warm(cell.hash, cell.key, cell.value);
+        for (int left = SLICE_BYTES; !sections.isEmpty(); left -= LEAST_CELL_BYTES) {
+            Section section = sections.getFirst();
+            if (!isMidSection) {
+                cell.reset(batch.array(), start, section.end() - start);
+                isMidSection = true;
+            }
+            for (; room && left > 0 && cell.next(); left -= Math.max(cell.value.length(), LEAST_CELL_BYTES)) {
+                section.bin().warm(cell.hash, cell.key, cell.value);
+            }
+            if (room && left <= 0) {
+                return true;
             }
             if (!room || section.outcome() != Outcome.MORE) {
-                bin.endWarming(room && section.outcome() == Outcome.LOADED_ALL);
+                section.bin().endWarming(room && section.outcome() == Outcome.LOADED_ALL);
             }
-            start = section.end();
+            start = sections.removeFirst().end();
+            isMidSection = false;
         }
         batch.truncate(0);
-        sections.clear();
+        start = 0;
         cells = 0;
         ready = false;
         signal();
@@ -124,6 +136,7 @@ final class Warmer extends SerialJob {
             }
         }
         if (!sections.isEmpty()) {
+            table.memory.prepare();
             ready = true;
             jobs.wake();
         }

@@ -21,4 +21,7 @@ public interface Appender {
 
     /// Ends any such wait for the records appended so far.
     default void hurry() {}
+
+    /// Opens the way to the partition now, so that a record appended within the next seconds does not wait for that.
+    default void connect() {}
 }

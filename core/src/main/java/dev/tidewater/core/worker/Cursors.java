@@ -1,22 +1,30 @@
 package dev.tidewater.core.worker;
 
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// A writer's cursors in one lane. It shares the thread between them and merges those that meet.
 final class Cursors implements AutoCloseable {
-    /// A cursor that only follows gets this share of a slice, so that catching up does not show in owners' latency.
-    private static final int FOLLOWER_SLICE_DIVISOR = 4;
-
     private final Host host;
     private final Outlet outlet;
     private final List<Cursor> cursors = new ArrayList<>();
+    /// Those that have reached the lane's end once. They only have to keep up, so they are not paced.
+    private final Set<Cursor> caughtUp = new HashSet<>();
+    private final CatchUp catchUp;
+    private boolean isCatchingUp;
     private int turn;
 
     Cursors(Host host, Outlet outlet) {
         this.host = host;
         this.outlet = outlet;
+        this.catchUp = new CatchUp(host.clock(), host.settings().sliceItems());
     }
 
     List<Cursor> all() {
@@ -27,29 +35,50 @@ final class Cursors implements AutoCloseable {
         cursors.add(cursor);
     }
 
-    /// Gives a slice to each cursor that sends, and a smaller one to one of the others.
+    /// Gives a slice to each cursor that sends or keeps up with the lane, and a paced one to the rearmost of the
+    /// others. The rest wait for it to take them along, so that the lane is read once for all of them.
     boolean advance() {
         if (host.state().isFull() || outlet.hasBacklogOver(host.settings().backlogBytes())) {
             return false;
         }
-        int items = host.settings().sliceItems();
         boolean worked = false;
-        boolean followerWorked = false;
+        Cursor rearmost = null;
         turn = cursors.isEmpty() ? 0 : (turn + 1) % cursors.size();
         for (int i = 0; i < cursors.size(); i++) {
             Cursor cursor = cursors.get((turn + i) % cursors.size());
-            if (!cursor.sending().isEmpty()) {
-                worked |= advance(cursor, items);
-            } else if (!followerWorked && (cursor.isWarm() || isAwaited(cursor))) {
-                followerWorked = advance(cursor, Math.ceilDiv(items, FOLLOWER_SLICE_DIVISOR));
+            if (isPrompt(cursor)) {
+                worked |= advance(cursor, host.settings().sliceItems());
+            } else if (canMerge(cursor) && (rearmost == null || cursor.position() < rearmost.position())) {
+                rearmost = cursor;
             }
         }
+        isCatchingUp = rearmost != null;
+        worked |= rearmost != null && catchUp(rearmost);
         for (int i = cursors.size() - 1; i >= 0; i--) {
             if (cursors.get(i).members().isEmpty()) {
+                caughtUp.remove(cursors.get(i));
                 cursors.remove(i).close();
             }
         }
-        return worked || followerWorked;
+        return worked;
+    }
+
+    private boolean isPrompt(Cursor cursor) {
+        return !cursor.sending().isEmpty() || caughtUp.contains(cursor) || isAwaited(cursor);
+    }
+
+    private boolean catchUp(Cursor cursor) {
+        int items = catchUp.grant();
+        if (items == 0) {
+            return false;
+        }
+        long fromMs = cursor.timeMs();
+        boolean worked = advance(cursor, items);
+        catchUp.onReplayed(fromMs, cursor.timeMs());
+        if (cursor.isAtEnd()) {
+            caughtUp.add(cursor);
+        }
+        return worked;
     }
 
     /// Whether some output will wait for this cursor. Other followers replay only once their copy is whole.
@@ -64,10 +93,20 @@ final class Cursors implements AutoCloseable {
         Cursor ahead = canMerge(cursor) ? nearestAhead(cursor) : null;
         boolean worked = cursor.advance(ahead == null ? Long.MAX_VALUE : ahead.position(), items);
         if (ahead != null && cursor.position() >= ahead.position()) {
-            ahead.absorb(cursor);
+            merge(cursor, ahead);
             return true;
         }
         return worked;
+    }
+
+    /// Merging takes time for each bin that changes its cursor, and one of the two may have tens of thousands.
+    private static void merge(Cursor arrived, Cursor ahead) {
+        if (arrived.position() == ahead.position()
+                && arrived.members().size() > ahead.members().size()) {
+            arrived.absorb(ahead);
+        } else {
+            ahead.absorb(arrived);
+        }
     }
 
     private static boolean canMerge(Cursor cursor) {
@@ -88,10 +127,42 @@ final class Cursors implements AutoCloseable {
     }
 
     /// Whether a cursor is warm, and no further behind than the lane's end or this writer's own bins.
-    boolean isLevel(Cursor cursor) {
+    private static boolean isLevel(Cursor cursor) {
         return cursor.isWarm()
                 && cursor.gap() == null
                 && (cursor.isAtEnd() || !cursor.sending().isEmpty());
+    }
+
+    int sendingCount() {
+        return cursors.stream().mapToInt(cursor -> cursor.sending().size()).sum();
+    }
+
+    WorkerMessage.Followed followed(LaneId lane) {
+        BinSet ready = BinSet.EMPTY;
+        long missingBytes = 0;
+        for (Cursor cursor : cursors) {
+            if (isLevel(cursor)) {
+                ready = ready.union(cursor.following());
+            } else if (!cursor.isWarm()) {
+                missingBytes += cursor.members().stream()
+                        .filter(holding -> holding.ownership == null)
+                        .mapToLong(holding -> Members.binOf(holding).cells().missingBytes())
+                        .sum();
+            }
+        }
+        return new WorkerMessage.Followed(lane, ready, missingBytes);
+    }
+
+    Stream<WorkerMessage.Problem> problems(LaneId lane) {
+        return cursors.stream()
+                .flatMap(cursor -> Stream.ofNullable(cursor.problem())
+                        .map(text -> new WorkerMessage.Problem(
+                                lane, BinSet.of(cursor.members().stream().mapToInt(holding -> holding.number)), text)));
+    }
+
+    /// How long until a follower may go on, if one is resting.
+    long idleMs() {
+        return isCatchingUp && catchUp.isResting() ? 1 : Long.MAX_VALUE;
     }
 
     @Override

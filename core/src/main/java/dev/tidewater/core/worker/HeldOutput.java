@@ -6,7 +6,8 @@ import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.wire.ByteReader;
 import java.util.ArrayDeque;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -15,7 +16,7 @@ import java.util.stream.IntStream;
 ///
 /// In each channel it is always the end of what the bin has produced, with no gap.
 final class HeldOutput {
-    private static final int CHUNK_BYTES = 8 << 10;
+    private static final int CHUNK_BYTES = 4 << 10;
 
     /// The memory that a writer's bins share for this.
     static final class Budget {
@@ -34,6 +35,29 @@ final class HeldOutput {
     private static final class Chunk {
         final ByteWriter bytes = new ByteWriter();
         long lastOffset;
+        /// For each channel, how many records it has and the ordinal of the last. A handoff then reads few chunks.
+        int[] counts = {};
+        long[] lastOrdinals = {};
+
+        void count(Output output) {
+            if (output.channel >= counts.length) {
+                counts = Arrays.copyOf(counts, output.channel + 1);
+                lastOrdinals = Arrays.copyOf(lastOrdinals, output.channel + 1);
+            }
+            counts[output.channel]++;
+            lastOrdinals[output.channel] = output.ordinal;
+        }
+
+        /// Whether it has a record beyond the cut, or one of the last before it, by which the digests are compared.
+        boolean reaches(Cut cut) {
+            for (int channel = 0; channel < counts.length; channel++) {
+                if (counts[channel] > 0
+                        && lastOrdinals[channel] >= cut.ordinals().get(channel) - 1) {
+                    return true;
+                }
+            }
+            return false;
+        }
     }
 
     private final Budget budget;
@@ -52,6 +76,7 @@ final class HeldOutput {
         Chunk chunk = chunks.getLast();
         budget.usedBytes -= chunk.bytes.length();
         output.write(chunk.bytes);
+        chunk.count(output);
         budget.usedBytes += chunk.bytes.length();
         chunk.lastOffset = Math.max(chunk.lastOffset, output.offset);
     }
@@ -92,27 +117,29 @@ final class HeldOutput {
             return true;
         }
         long[] held = new long[cut.ordinals().size()];
-        forEach(output -> held[output.channel]++);
+        for (Chunk chunk : chunks) {
+            for (int channel = 0; channel < chunk.counts.length; channel++) {
+                held[channel] += chunk.counts[channel];
+            }
+        }
         return IntStream.range(0, held.length)
                 .allMatch(channel ->
                         bin.produced(channel) - held[channel] <= cut.ordinals().get(channel));
     }
 
-    /// Hands over and forgets all that it has, oldest first. The receiver may add to it again.
-    void drain(Consumer<Output> receiver) {
-        List<Chunk> taken = List.copyOf(chunks);
-        dropBefore(Long.MAX_VALUE);
-        forEach(taken, receiver);
-    }
-
-    private void forEach(Consumer<Output> receiver) {
-        forEach(chunks, receiver);
-    }
-
-    private static void forEach(Collection<Chunk> some, Consumer<Output> receiver) {
+    /// Forgets all that it has, and hands over what may matter to a tenure that starts at the cut, oldest first. The
+    /// receiver may add to it again.
+    void drain(Cut cut, Consumer<Output> receiver) {
+        List<Chunk> taken = new ArrayList<>();
+        while (!chunks.isEmpty()) {
+            if (chunks.getFirst().reaches(cut)) {
+                taken.add(chunks.getFirst());
+            }
+            dropFirst();
+        }
         Output output = new Output();
         ByteReader in = new ByteReader();
-        for (Chunk chunk : some) {
+        for (Chunk chunk : taken) {
             in.reset(chunk.bytes.array(), 0, chunk.bytes.length());
             while (in.remaining() > 0) {
                 output.read(in);

@@ -77,7 +77,7 @@ final class Holding implements Consumer<Output> {
         if (copy != null && !held.covers(copy.bin, cut, checkpointOffset)) {
             return false;
         }
-        held.drain(this);
+        held.drain(cut, this);
         return true;
     }
 

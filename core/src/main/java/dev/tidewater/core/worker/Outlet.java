@@ -110,6 +110,10 @@ final class Outlet {
         return latestMs[channel];
     }
 
+    void connect() {
+        List.of(all).forEach(Appender::connect);
+    }
+
     /// Stands behind all that has been sent, and hurries it.
     Barrier barrier() {
         List.of(all).forEach(Appender::hurry);

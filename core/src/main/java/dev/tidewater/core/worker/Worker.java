@@ -221,7 +221,7 @@ public final class Worker implements AutoCloseable {
         long idleMs = Math.min(isFollowing ? TEND_MS : LONGEST_IDLE_MS, frontiers.idleMs(nowMs));
         idleMs = Math.min(idleMs, Math.max(heartbeatMs + host.settings().heartbeatMs(), tendedMs + TEND_MS) - nowMs);
         for (LaneWorker lane : lanes) {
-            idleMs = Math.min(idleMs, lane.untilTickMs());
+            idleMs = Math.min(idleMs, lane.idleMs());
         }
         return Math.max(idleMs, 1) * 1_000_000;
     }

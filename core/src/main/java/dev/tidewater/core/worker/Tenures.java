@@ -1,0 +1,156 @@
+package dev.tidewater.core.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.ledger.BinStatus;
+import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.wire.Control;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Starts and ends a writer's tenures in one lane as the ledger says, with the scans and handoffs that this takes.
+final class Tenures implements Cursor.Listener, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Tenures.class);
+
+    /// Tenures that end together.
+    private record Succession(int generation, long plannedMs) {}
+
+    private final Host host;
+    private final LaneId id;
+    private final Stage stage;
+    private final LaneLedger ledger;
+    private final Outlet outlet;
+    private final Scribe scribe;
+    private final Loader loader;
+    private final Holdings holdings;
+    private final List<Handoff> handoffs = new ArrayList<>();
+    private final List<SinkScan> scans = new ArrayList<>();
+    /// The bins whose scan has begun, until their tenure starts.
+    private final BitSet scanning = new BitSet();
+
+    Tenures(Host host, LaneId id, LaneLedger ledger, Outlet outlet, Scribe scribe, Loader loader, Holdings holdings) {
+        this.host = host;
+        this.id = id;
+        this.stage = host.layout().stage(id.stage());
+        this.ledger = ledger;
+        this.outlet = outlet;
+        this.scribe = scribe;
+        this.loader = loader;
+        this.holdings = holdings;
+    }
+
+    /// Brings the holdings of some bins into line with the ledger.
+    void reconcile(BinSet bins) {
+        Map<Integer, IntStream.Builder> toScan = new TreeMap<>();
+        Map<Succession, List<Holding>> toRelease = new LinkedHashMap<>();
+        for (int bin : bins.toArray()) {
+            BinStatus status = ledger.status(bin);
+            Holding holding = holdings.hold(bin, status);
+            if (holding == null || !status.isHeadedBy(host.writer().id())) {
+                continue;
+            }
+            int generation = status.tenures().getFirst().generation();
+            Cut cut = ledger.cut(bin);
+            if (cut == null) {
+                if (!scanning.get(bin)) {
+                    scanning.set(bin);
+                    toScan.computeIfAbsent(generation, _ -> IntStream.builder()).add(bin);
+                }
+                continue;
+            }
+            Ownership ownership = holding.ownership != null ? holding.ownership : start(holding, generation, cut);
+            if (generation < status.newestGeneration() && ownership.beginHandoff()) {
+                long plannedMs =
+                        status.tenures().size() > 1 ? status.tenures().get(1).plannedMs() : Tenure.AT_ONCE;
+                toRelease
+                        .computeIfAbsent(new Succession(generation, plannedMs), _ -> new ArrayList<>())
+                        .add(holding);
+            }
+        }
+        toScan.forEach(
+                (generation, which) -> scans.add(new SinkScan(host, id, ledger, generation, BinSet.of(which.build()))));
+        toRelease.forEach(this::beginHandoff);
+    }
+
+    private Ownership start(Holding holding, int generation, Cut cut) {
+        scanning.clear(holding.number);
+        if (!holding.start(generation, cut)) {
+            LOG.debug(
+                    "Bin {} of lane {} goes back to a checkpoint for output that it no longer holds",
+                    holding.number,
+                    id);
+            loader.load(holding);
+        }
+        return requireNonNull(holding.ownership);
+    }
+
+    private void beginHandoff(Succession succession, List<Holding> which) {
+        Handoff handoff = new Handoff(host, outlet, succession.generation(), which, succession.plannedMs());
+        handoffs.add(handoff);
+        if (stage.kind() == Stage.Kind.BRIDGE) {
+            handoff.stopWhereTheyStand();
+        }
+    }
+
+    @Override
+    public void onHandoff(Cursor cursor, Control.Handoff record) {
+        handoffs.forEach(handoff -> handoff.onRecord(cursor, record));
+    }
+
+    void advanceHandoffs(long nowMs) {
+        handoffs.removeIf(handoff -> advance(handoff, nowMs));
+    }
+
+    /// Returns whether the handoff is over.
+    private boolean advance(Handoff handoff, long nowMs) {
+        Control announcement = stage.kind() == Stage.Kind.BRIDGE ? null : handoff.announce(nowMs);
+        if (announcement != null) {
+            scribe.appendToLane(announcement);
+        }
+        return scribe.record(handoff.advance(nowMs));
+    }
+
+    boolean advanceScans() {
+        boolean worked = false;
+        for (int i = scans.size() - 1; i >= 0; i--) {
+            worked |= scans.get(i).advance();
+            if (scribe.record(scans.get(i).result())) {
+                scans.remove(i).close();
+            }
+        }
+        return worked;
+    }
+
+    /// The first time that a handoff waits for the lane to reach, or [Long#MAX_VALUE].
+    long awaitedMs() {
+        long awaitedMs = Long.MAX_VALUE;
+        for (Handoff handoff : handoffs) {
+            awaitedMs = Math.min(awaitedMs, handoff.awaitedMs());
+        }
+        return awaitedMs;
+    }
+
+    Stream<WorkerMessage.Problem> problems() {
+        return scans.stream().map(SinkScan::problem).filter(Objects::nonNull);
+    }
+
+    @Override
+    public void close() {
+        scans.forEach(SinkScan::close);
+    }
+}
