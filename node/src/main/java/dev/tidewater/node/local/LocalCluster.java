@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /// Controls a cluster whose nodes are processes on this machine. Commands, tools and tests all go through it.
 public final class LocalCluster {
@@ -23,20 +24,26 @@ public final class LocalCluster {
     private final Processes processes;
     private final Consumer<String> progress;
 
-    private LocalCluster(Path dir, boolean detached, Consumer<String> progress) {
+    private LocalCluster(
+            Path dir, boolean detached, Function<String, List<String>> launcher, Consumer<String> progress) {
         this.directory = new Directory(dir);
-        this.processes = new Processes(directory, detached, progress);
+        this.processes = new Processes(directory, detached, launcher, progress);
         this.progress = progress;
     }
 
     /// A cluster whose nodes outlive this process.
     public static LocalCluster at(Path dir, Consumer<String> progress) {
-        return new LocalCluster(dir, true, progress);
+        return new LocalCluster(dir, true, _ -> List.of("setsid"), progress);
     }
 
     /// A cluster whose nodes end with this process, even if it is killed. Call [#destroy] when done.
     public static LocalCluster attached(Path dir, Consumer<String> progress) {
-        return new LocalCluster(dir, false, progress);
+        return attached(dir, _ -> List.of(), progress);
+    }
+
+    /// The same, where `launcher` gives the words to put before a node's command. They must end by becoming it.
+    public static LocalCluster attached(Path dir, Function<String, List<String>> launcher, Consumer<String> progress) {
+        return new LocalCluster(dir, false, launcher, progress);
     }
 
     public Path dir() {

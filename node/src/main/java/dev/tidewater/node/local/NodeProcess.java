@@ -27,13 +27,11 @@ final class NodeProcess {
         this.pid = pid;
     }
 
-    /// @param detached in a session of its own, where it outlives the terminal
-    static NodeProcess start(Path data, List<String> java, boolean detached) {
+    /// @param launcher a command that ends by becoming the JVM, or nothing
+    static NodeProcess start(Path data, List<String> java, List<String> launcher) {
         List<String> command = new ArrayList<>(java);
         command.add(1, marker(data));
-        if (detached) {
-            command.addFirst("setsid");
-        }
+        command.addAll(0, launcher);
         try {
             Files.createDirectories(data);
             Process process = new ProcessBuilder(command)
@@ -66,7 +64,7 @@ final class NodeProcess {
         return handle().isPresent();
     }
 
-    /// Whether `setsid` has given way to the JVM. The command line is empty for a moment as it does.
+    /// Whether the launcher has given way to the JVM. The command line is empty for a moment as it does.
     private boolean isJava() {
         return handle().flatMap(handle -> handle.info().command())
                 .filter(path -> path.endsWith("java"))

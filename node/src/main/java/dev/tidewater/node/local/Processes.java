@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /// Starts and ends a local cluster's processes, and keeps `cluster.json` current.
 final class Processes {
@@ -31,13 +32,16 @@ final class Processes {
 
     private final Directory directory;
     private final boolean detached;
+    private final Function<String, List<String>> launcher;
     private final Consumer<String> progress;
     private boolean closed;
 
     /// @param detached whether nodes outlive this process; otherwise they end with it, however it ends
-    Processes(Directory directory, boolean detached, Consumer<String> progress) {
+    Processes(
+            Directory directory, boolean detached, Function<String, List<String>> launcher, Consumer<String> progress) {
         this.directory = directory;
         this.detached = detached;
+        this.launcher = launcher;
         this.progress = progress;
     }
 
@@ -79,7 +83,7 @@ final class Processes {
         List<String> flags = detached ? List.of() : List.of(Parent.flag());
         List<String> command = new Launch(role, node, file.path(), Map.of()).command(flags);
         Directory.delete(directory.data(node).resolve(NodeMain.READY_FILE));
-        NodeProcess process = NodeProcess.start(directory.data(node), command, detached);
+        NodeProcess process = NodeProcess.start(directory.data(node), command, launcher.apply(node));
         list(
                 file.config(ALL),
                 new Directory.Node(

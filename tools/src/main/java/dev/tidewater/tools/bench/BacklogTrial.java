@@ -15,7 +15,13 @@ final class BacklogTrial {
     private static final double TO = 0.95;
     private static final long POLL_MS = 20;
 
-    private record Sample(long scores, long timeNs, double engineCpuS, double brokerCpuS, long diskReadBytes) {}
+    private record Sample(
+            long scores,
+            long timeNs,
+            double engineCpuS,
+            double brokerCpuS,
+            long diskReadBytes,
+            long diskWrittenBytes) {}
 
     private final Rig rig;
     private final Case spec;
@@ -43,7 +49,7 @@ final class BacklogTrial {
             figures = measuring.join().getFirst();
         }
         Rig.progress("checking every output");
-        return new Result(spec.name, engineName, spec.setUp(), figures, engine.verify(), List.of(), Map.of());
+        return new Result(spec.name, engineName, rig.setUp(spec), figures, engine.verify(), List.of(), Map.of());
     }
 
     private Map<String, Double> measure(long from, long to) throws InterruptedException {
@@ -63,6 +69,8 @@ final class BacklogTrial {
             figures.put("events_per_cpu_s_from_launch", last.scores() / last.engineCpuS());
             figures.put("engine_cores", cpuS / seconds);
             figures.put("disk_read_mib", (double) (last.diskReadBytes() - first.diskReadBytes()) / Case.MIB);
+            figures.put("disk_written_mib", (double) (last.diskWrittenBytes() - first.diskWrittenBytes()) / Case.MIB);
+            figures.put("peak_resident_mib", (double) Processors.peakResidentBytes(engine.pids()) / Case.MIB);
             return figures;
         }
     }
@@ -83,7 +91,8 @@ final class BacklogTrial {
                         nowNs,
                         Processors.cpuSeconds(pids),
                         Processors.cpuSeconds(rig.brokers().pids()),
-                        Processors.diskReadBytes(pids));
+                        Processors.diskReadBytes(pids),
+                        Processors.diskWrittenBytes(pids));
             }
             if (now > scores || !started) {
                 scores = now;

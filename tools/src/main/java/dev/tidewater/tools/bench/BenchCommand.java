@@ -6,6 +6,7 @@ import dev.tidewater.node.local.Directory;
 import dev.tidewater.node.local.Ports;
 import dev.tidewater.node.worker.MemoryPlan;
 import dev.tidewater.tools.Converters;
+import dev.tidewater.tools.Unchecked;
 import dev.tidewater.tools.load.Latencies;
 import dev.tidewater.tools.load.TrafficOptions;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,6 +35,8 @@ public final class BenchCommand implements Callable<Integer> {
     private static final int REPORT_VERSION = 1;
     /// The nodes take the ports below this one, counted from the base.
     private static final int BROKER_PORTS = 90;
+
+    private static final String PEERS = "benchmarks/peers";
 
     /// What `results.json` holds.
     private record Report(int version, int processors, long memoryBytes, String java, List<Result> results) {}
@@ -62,9 +66,16 @@ public final class BenchCommand implements Callable<Integer> {
             names = "--peers",
             paramLabel = "DIR",
             arity = "0..1",
-            fallbackValue = "benchmarks/peers",
+            fallbackValue = PEERS,
             description = "Also runs Flink and Kafka Streams, in turn with Tidewater. Default DIR: benchmarks/peers.")
     private @Nullable Path peers;
+
+    @Option(
+            names = "--peer",
+            paramLabel = "flink|streams",
+            split = ",",
+            description = "Runs only this peer. It implies --peers.")
+    private List<Peer.Kind> onlyPeers = new ArrayList<>();
 
     @Option(
             names = "--out",
@@ -97,7 +108,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Mixin
     private TrafficOptions traffic = new TrafficOptions();
 
-    private final List<Result> results = new ArrayList<>();
+    private final List<Result> results = new CopyOnWriteArrayList<>();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -107,6 +118,10 @@ public final class BenchCommand implements Callable<Integer> {
         }
         List<Case> cases =
                 names.stream().map(Cases::named).map(variation::applyTo).toList();
+        if (!onlyPeers.isEmpty()) {
+            cases.forEach(spec -> spec.peers.keySet().retainAll(onlyPeers));
+            peers = peers == null ? Path.of(PEERS) : peers;
+        }
         if (peers != null && !Files.isExecutable(peers.resolve("run"))) {
             throw new IllegalArgumentException(
                     "The peers are not in " + peers + ". Give --peers the checkout's benchmarks/peers.");
@@ -115,7 +130,7 @@ public final class BenchCommand implements Callable<Integer> {
         Path data = Files.createTempDirectory(Files.createDirectories(scratch), "tidewater-bench-")
                 .toAbsolutePath();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(data)));
-        try {
+        try (var _ = new DiskGuard(DiskGuard.freeBytesAt(data), reason -> abort(cases, reason))) {
             runAll(cases, data);
         } catch (RuntimeException e) {
             System.err.println(
@@ -128,6 +143,16 @@ public final class BenchCommand implements Callable<Integer> {
             }
         }
         return results.stream().allMatch(result -> result.verdict().passed()) ? 0 : 1;
+    }
+
+    /// Keeps the results so far. Exiting runs the hooks that end every process and delete the data.
+    private void abort(List<Case> cases, String reason) {
+        System.err.println(reason);
+        if (!results.isEmpty()) {
+            Unchecked.run(() -> save(cases));
+            System.out.println(Scoreboard.of(cases, results));
+        }
+        System.exit(1);
     }
 
     /// Every process that this command has started is its descendant, and none may write while the data is deleted.
@@ -152,14 +177,18 @@ public final class BenchCommand implements Callable<Integer> {
         try (Brokers brokers = new Brokers(data, base + BROKER_PORTS, settings)) {
             for (int run = 0; run < runs; run++) {
                 for (Case spec : cases) {
-                    runTidewater(rig(brokers, data, base), spec);
+                    try (MemoryLimit limit = new MemoryLimit(spec.limited)) {
+                        runTidewater(rig(brokers, data, base, limit), spec);
+                    }
                     if (peers != null) {
                         for (Peer.Kind kind : spec.peers.keySet()) {
-                            runPeer(
-                                    rig(brokers, data, base),
-                                    spec,
-                                    kind,
-                                    peers.resolve("run").toAbsolutePath());
+                            try (MemoryLimit limit = new MemoryLimit(spec.limited)) {
+                                runPeer(
+                                        rig(brokers, data, base, limit),
+                                        spec,
+                                        kind,
+                                        peers.resolve("run").toAbsolutePath());
+                            }
                         }
                     }
                 }
@@ -167,7 +196,7 @@ public final class BenchCommand implements Callable<Integer> {
         }
     }
 
-    private Rig rig(Brokers brokers, Path data, int base) throws IOException {
+    private Rig rig(Brokers brokers, Path data, int base, MemoryLimit limit) throws IOException {
         brokers.reset();
         if (!keep) {
             Directory.delete(data.resolve("run-" + (results.size() - 1)));
@@ -178,11 +207,12 @@ public final class BenchCommand implements Callable<Integer> {
                 base,
                 traffic,
                 seconds,
-                settings);
+                settings,
+                limit);
     }
 
     private void runTidewater(Rig rig, Case spec) throws IOException, InterruptedException {
-        System.err.println(spec.name + ": " + spec.setUp());
+        System.err.println(spec.name + ": " + rig.setUp(spec));
         Result result = trial(rig, spec, new Tidewater(rig, spec), Result.TIDEWATER);
         if (spec.disturbance != null) {
             result.figures().put("handoffs_fell_back", (double) result.verdict().fellBack());
@@ -207,6 +237,9 @@ public final class BenchCommand implements Callable<Integer> {
                     ? new BacklogTrial(rig, spec, engine).run(name)
                     : new LatencyTrial(rig, spec, engine).run(name);
             System.err.print(result.verdict().report().indent(2));
+            if (spec.limited) {
+                result.figures().put("memory_limited", rig.limit().holds() ? 1.0 : 0.0);
+            }
             results.add(result);
             return result;
         }

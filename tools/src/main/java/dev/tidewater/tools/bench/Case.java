@@ -32,6 +32,9 @@ final class Case {
     int lanes = 4;
     int bins = 1024;
     long workerMemory = 2 * GIB;
+    /// Whether the system holds each worker to its memory, page cache included, and a peer to the sum.
+    boolean limited;
+
     Durability durability = Durability.REPLICATED;
     int vehicles = 100_000;
     long stateBytes = GIB;

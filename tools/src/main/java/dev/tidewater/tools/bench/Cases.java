@@ -58,10 +58,10 @@ final class Cases {
                     c.vehicles = 5_000;
                 }),
                 of("M2-1g", "Move one bin of 1 GiB", c -> movesOneBin(c, GIB)),
-                of(
-                        "M2-10g",
-                        "Move one bin of 10 GiB, which is larger than the worker's memory",
-                        c -> movesOneBin(c, 10 * GIB)),
+                of("M2-10g", "Move one bin of 10 GiB, which is larger than the worker's memory", c -> {
+                    movesOneBin(c, 10 * GIB);
+                    c.limited = true;
+                }),
                 of("M3", "Move 100,000 bins with one command", c -> {
                     moves(c, Disturbance.DRAIN, GIB);
                     c.workers = 1;
@@ -91,6 +91,7 @@ final class Cases {
                 of("F1-10g", "Kill one of two workers, which holds 10 GiB", c -> {
                     fails(c, Disturbance.KILL_WORKER, 20 * GIB);
                     c.workers = 2;
+                    c.limited = true;
                 }),
                 of("F2-coordinator", "Kill the leading coordinator", c -> {
                     c.disturbance = Disturbance.KILL_LEADER;
@@ -106,10 +107,7 @@ final class Cases {
                     catchesUpInMemory(c);
                     runsLongInOneProcess(c, 8 * GIB);
                 }),
-                of(
-                        "T2",
-                        "T1 with state of five times the memory, though the page cache is not limited",
-                        Cases::catchesUpFromDisk),
+                of("T2", "T1 with state of five times the memory, page cache included", Cases::catchesUpFromDisk),
                 of("T2-long", "The same in one process, as the peers run, and long enough for the JIT", c -> {
                     catchesUpFromDisk(c);
                     runsLongInOneProcess(c, 1200 * MIB);
@@ -180,6 +178,7 @@ final class Cases {
     private static void catchesUpFromDisk(Case c) {
         catchesUp(c, 6 * GIB);
         c.workerMemory = 300 * MIB;
+        c.limited = true;
         c.atLeast("events_per_cpu_s", 275_000);
         c.peers.put(Peer.Kind.FLINK, "--state rocksdb --checkpoint 10s --linger 100ms");
         c.peers.put(Peer.Kind.STREAMS, "--state rocksdb --cache on --commit 10s --linger 100ms");

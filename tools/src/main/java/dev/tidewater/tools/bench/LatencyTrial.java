@@ -43,6 +43,13 @@ final class LatencyTrial {
         Path log = rig.dir().resolve("latency.hlog");
         try (Load.Run run = load.start(spec.rate, engine.prepare(), log)) {
             drive(run);
+            if (spec.limited) {
+                List<Long> living = engine.pids().stream()
+                        .filter(pid -> ProcessHandle.of(pid).isPresent())
+                        .toList();
+                figures.put("disk_read_mib", (double) Processors.diskReadBytes(living) / Case.MIB);
+                figures.put("peak_resident_mib", (double) Processors.peakResidentBytes(living) / Case.MIB);
+            }
             engine.heal();
             Load.Totals totals = run.finish();
             if (!totals.allAnswered()) {
@@ -60,7 +67,7 @@ final class LatencyTrial {
         Map<String, List<Latencies.Point>> series = new TreeMap<>();
         latencies.names().forEach(name -> series.put(name, latencies.points(name)));
         Rig.progress("checking every output");
-        return new Result(spec.name, engineName, spec.setUp(), figures, engine.verify(), phases, series);
+        return new Result(spec.name, engineName, rig.setUp(spec), figures, engine.verify(), phases, series);
     }
 
     private void drive(Load.Run run) throws InterruptedException {

@@ -26,8 +26,18 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class Peer implements Engine {
     /// Which one.
     enum Kind {
-        FLINK,
-        STREAMS
+        FLINK(0.2, 0.4),
+        STREAMS(0.45, 0.2);
+
+        /// Of a limited memory. The JVM itself and the page cache get the rest.
+        final double heapShare;
+
+        final double rocksDbShare;
+
+        Kind(double heapShare, double rocksDbShare) {
+            this.heapShare = heapShare;
+            this.rocksDbShare = rocksDbShare;
+        }
     }
 
     private final Rig rig;
@@ -68,7 +78,10 @@ final class Peer implements Engine {
     public void start() {
         int count = kind == Kind.STREAMS && spec.disturbance != null ? spec.workers : 1;
         int threads = spec.workers * spec.threads / count;
-        long heapMib = (4 * Case.GIB + (spec.backlog > 0 ? 4 * Case.GIB : 4 * spec.stateBytes)) / Case.MIB / count;
+        long memoryMib = spec.workers * spec.workerMemory / Case.MIB / count;
+        long heapMib = spec.limited
+                ? (long) (memoryMib * kind.heapShare)
+                : (4 * Case.GIB + (spec.backlog > 0 ? 4 * Case.GIB : 4 * spec.stateBytes)) / Case.MIB / count;
         for (int i = 0; i < count; i++) {
             // The name keeps one run from resuming another's offsets and transactions.
             ProcessBuilder builder = command(
@@ -86,12 +99,35 @@ final class Peer implements Engine {
                                             : "--threads " + threads));
             builder.command()
                     .addAll(List.of("--dir", rig.dir().resolve("peer-" + i).toString()));
-            builder.environment()
-                    .put(
-                            "PEER_JVM",
-                            "-Xms%dm -Xmx%<dm -XX:+Use%sGC".formatted(heapMib, spec.backlog > 0 ? "Parallel" : "Z"));
+            String jvm = "-Xms%dm -Xmx%<dm -XX:+Use%sGC".formatted(heapMib, spec.backlog > 0 ? "Parallel" : "Z");
+            if (spec.limited) {
+                jvm += " -Dpeer.rocksdb.mib=" + (long) (memoryMib * kind.rocksDbShare);
+                builder.environment().put("MALLOC_ARENA_MAX", "2");
+            }
+            builder.environment().put("PEER_JVM", jvm);
+            settings(heapMib).forEach(setting -> builder.command().addAll(List.of("--set", setting)));
+            builder.command().addAll(0, rig.limit().launcher("peer-" + i, memoryMib * Case.MIB));
             instances.add(new Child(builder, rig.dir().resolve("peer-" + i + ".log")));
         }
+    }
+
+    private List<String> settings(long heapMib) {
+        List<String> settings = new ArrayList<>();
+        if (kind == Kind.STREAMS && spec.backlog > 0) {
+            // Three copies of the changelog take 3 KB an event, and with no fault or move nothing ever reads them.
+            settings.addAll(List.of(
+                    "topic.cleanup.policy=delete", "topic.segment.bytes=" + (32 << 20), "topic.retention.bytes=1"));
+        }
+        if (spec.limited) {
+            settings.addAll(
+                    kind == Kind.FLINK
+                            ? List.of("taskmanager.memory.network.min=16m", "taskmanager.memory.network.max=16m")
+                            : List.of(
+                                    "statestore.cache.max.bytes=" + heapMib * Case.MIB / 3,
+                                    "buffered.records.per.partition=2000",
+                                    "producer.buffer.memory=" + heapMib * Case.MIB / 48));
+        }
+        return settings;
     }
 
     @Override

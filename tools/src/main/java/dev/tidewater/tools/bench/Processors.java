@@ -45,8 +45,26 @@ final class Processors {
 
     /// What was read from the disk itself, and not from the page cache.
     static long diskReadBytes(List<Long> pids) {
+        return sumOfIo(pids, "read_bytes:");
+    }
+
+    /// What was sent to the disk, or to the page cache on its way there.
+    static long diskWrittenBytes(List<Long> pids) {
+        return sumOfIo(pids, "write_bytes:");
+    }
+
+    /// The most that any one of the processes has had in memory, with its libraries but without other cached files.
+    static long peakResidentBytes(List<Long> pids) {
         return pids.stream()
-                .mapToLong(pid -> Long.parseLong(field(Path.of("/proc", pid.toString(), "io"), "read_bytes:")))
+                .map(pid -> field(Path.of("/proc", pid.toString(), "status"), "VmHWM:"))
+                .mapToLong(text -> Long.parseLong(text.replace(" kB", "")) << 10)
+                .max()
+                .orElse(0);
+    }
+
+    private static long sumOfIo(List<Long> pids, String name) {
+        return pids.stream()
+                .mapToLong(pid -> Long.parseLong(field(Path.of("/proc", pid.toString(), "io"), name)))
                 .sum();
     }
 

@@ -12,7 +12,14 @@ import java.util.Map;
 /// @param dir its own, which is deleted afterwards
 /// @param seconds the length of a steady phase, from which the other phases' follow
 /// @param settings further settings for Tidewater's nodes
-record Rig(Brokers brokers, Path dir, int basePort, TrafficOptions traffic, int seconds, Map<String, String> settings) {
+record Rig(
+        Brokers brokers,
+        Path dir,
+        int basePort,
+        TrafficOptions traffic,
+        int seconds,
+        Map<String, String> settings,
+        MemoryLimit limit) {
     /// What a backlog is written with.
     private static final int FLOOD_RATE = 1_400_000;
 
@@ -23,6 +30,10 @@ record Rig(Brokers brokers, Path dir, int basePort, TrafficOptions traffic, int 
                 traffic.traffic(spec.vehicles, spec.stateBytes),
                 traffic.settings(
                         brokers.config(), brokers.stock(), Shard.ALL, spec.backlog > 0 ? FLOOD_RATE : spec.rate));
+    }
+
+    String setUp(Case spec) {
+        return spec.setUp() + limit.describe();
     }
 
     static void progress(String message) {

@@ -44,7 +44,10 @@ final class Tidewater implements Engine {
                 "durability", Values.word(spec.durability)));
         settings.putAll(rig.settings());
         blueprint = new Blueprint(spec.workers, null, null, rig.basePort(), settings);
-        nodes = LocalCluster.attached(rig.dir().resolve("cluster"), _ -> {});
+        nodes = LocalCluster.attached(
+                rig.dir().resolve("cluster"),
+                node -> node.startsWith("worker-") ? rig.limit().launcher(node, spec.workerMemory) : List.of(),
+                _ -> {});
         Cluster cluster = nodes.up(blueprint);
         Layout layout = cluster.layout();
         if (spec.backlog > 0) {

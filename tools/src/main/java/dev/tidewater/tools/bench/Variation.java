@@ -38,6 +38,13 @@ final class Variation {
     @Option(names = "--worker-memory", paramLabel = "SIZE", converter = Converters.ToSize.class)
     private @Nullable Long workerMemory;
 
+    @Option(
+            names = "--limit-memory",
+            paramLabel = "true|false",
+            arity = "1",
+            description = "Holds each worker to its memory, page cache included. Default: in T2 and the 10g cases.")
+    private @Nullable Boolean limited;
+
     @Option(names = "--lanes", paramLabel = "N", converter = Converters.ToCount.class)
     private @Nullable Integer lanes;
 
@@ -55,6 +62,7 @@ final class Variation {
         spec.workers = requireNonNullElse(workers, spec.workers);
         spec.threads = requireNonNullElse(threads, spec.threads);
         spec.workerMemory = requireNonNullElse(workerMemory, spec.workerMemory);
+        spec.limited = requireNonNullElse(limited, spec.limited);
         spec.lanes = requireNonNullElse(lanes, spec.lanes);
         spec.bins = requireNonNullElse(bins, spec.bins);
         return spec;
