@@ -103,6 +103,8 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
         List<String> flags = new ArrayList<>(List.of(
                 "-Xms" + (memory.heapBytes() >> 20) + "m",
                 "-Xmx" + (memory.heapBytes() >> 20) + "m",
+                // The C library would keep what the compiler has freed, which is a tenth of a small worker.
+                "-XX:TrimNativeHeapInterval=1000",
                 "-XX:MaxDirectMemorySize=" + memory.totalBytes()));
         flags.addAll(
                 memory.heapBytes() >= LEAST_ZGC_HEAP

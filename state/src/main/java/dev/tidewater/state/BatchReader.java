@@ -24,10 +24,11 @@ import org.jspecify.annotations.Nullable;
 ///
 /// It promises nothing: a read that it leaves undone, for whatever reason, has to be made the ordinary way.
 final class BatchReader {
-    static final int MAX_READS = 64;
-
     /// The numbers of system calls, and `O_DIRECT`.
     private record Platform(int setup, int destroy, int submit, int getEvents, int openAt, int close, int direct) {}
+
+    /// The kernel's queue for one batch at a time, and the memory that it reads into.
+    private record Context(long id, long buffer) {}
 
     private static final Map<String, Platform> PLATFORMS = Map.of(
             "Linux amd64", new Platform(206, 207, 209, 208, 257, 3, 0x4000),
@@ -35,7 +36,7 @@ final class BatchReader {
     private static final int O_CLOEXEC = 0x80000;
     private static final int MAX_OPEN_FILES = 1024;
     /// Larger reads gain nothing here, and would make the buffer large.
-    private static final int MAX_READ_BYTES = 16 << 10;
+    private static final long MAX_SPAN_BYTES = 16 << 10;
 
     /// `struct iocb` and `struct io_event`, which both start with a tag of the caller's.
     private static final int REQUEST_BYTES = 64;
@@ -59,7 +60,7 @@ final class BatchReader {
     /// Shared from looking a descriptor up until the kernel has taken it. Otherwise it could by then be another file's.
     private final ReadWriteLock descriptors = new ReentrantReadWriteLock();
 
-    private final Deque<Long> idleContexts = new ArrayDeque<>();
+    private final Deque<Context> idleContexts = new ArrayDeque<>();
 
     private BatchReader(Platform platform, Path directory) {
         this.platform = platform;
@@ -72,32 +73,32 @@ final class BatchReader {
         return platform == null ? null : new BatchReader(platform, directory);
     }
 
-    /// Takes at most [#MAX_READS].
+    /// Takes at most [Disk#MAX_READS].
     void read(List<Disk.Read> wanted) {
         List<Disk.Read> reads =
-                wanted.stream().filter(read -> read.into.length <= MAX_READ_BYTES).toList();
-        long context = reads.isEmpty() ? 0 : takeContext();
-        if (context == 0) {
+                wanted.stream().filter(read -> span(read) <= MAX_SPAN_BYTES).toList();
+        Context context = reads.isEmpty() ? null : takeContext();
+        if (context == null) {
             return;
         }
         if (files.size() > MAX_OPEN_FILES) {
-            files.keySet().stream().limit(MAX_READS).toList().forEach(this::forget);
+            files.keySet().stream().limit(Disk.MAX_READS).toList().forEach(this::forget);
         }
         int count = reads.size();
         long[] buffers = new long[count + 1];
-        buffers[0] = Memory.allocate(
-                DirectIo.BLOCK_BYTES, reads.stream().mapToLong(BatchReader::span).sum());
+        buffers[0] = context.buffer();
         try (Arena arena = Arena.ofConfined()) {
             for (int i = 0; i < count; i++) {
                 buffers[i + 1] = buffers[i] + span(reads.get(i));
             }
             MemorySegment events = arena.allocate((long) count * EVENT_BYTES, Long.BYTES);
-            long submitted = submit(context, reads, buffers, arena);
+            long submitted = submit(context.id(), reads, buffers, arena);
             // The buffer must outlive every read, and waiting fails only when a signal interrupts it.
             for (long ended = 0; ended < submitted; ) {
                 long left = submitted - ended;
                 ended += Math.max(
-                        0, call(platform.getEvents(), context, left, left, events.address() + ended * EVENT_BYTES));
+                        0,
+                        call(platform.getEvents(), context.id(), left, left, events.address() + ended * EVENT_BYTES));
             }
             for (long event = 0; event < submitted * EVENT_BYTES; event += EVENT_BYTES) {
                 int i = (int) events.get(JAVA_LONG, event);
@@ -109,7 +110,6 @@ final class BatchReader {
                 }
             }
         }
-        Memory.free(buffers[0]);
         giveContext(context);
     }
 
@@ -129,7 +129,10 @@ final class BatchReader {
 
     synchronized void close() {
         List.copyOf(files.keySet()).forEach(this::forget);
-        idleContexts.forEach(context -> call(platform.destroy(), context, 0, 0, 0));
+        for (Context context : idleContexts) {
+            call(platform.destroy(), context.id(), 0, 0, 0);
+            Memory.free(context.buffer());
+        }
         idleContexts.clear();
     }
 
@@ -162,18 +165,22 @@ final class BatchReader {
         return file < 0 ? null : (int) file;
     }
 
-    /// Returns 0 if the system has none to give.
-    private synchronized long takeContext() {
+    /// Null if the system has none to give.
+    private synchronized @Nullable Context takeContext() {
         if (!idleContexts.isEmpty()) {
             return idleContexts.removeFirst();
         }
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment context = arena.allocate(JAVA_LONG);
-            return call(platform.setup(), MAX_READS, context.address(), 0, 0) < 0 ? 0 : context.get(JAVA_LONG, 0);
+            MemorySegment id = arena.allocate(JAVA_LONG);
+            return call(platform.setup(), Disk.MAX_READS, id.address(), 0, 0) < 0
+                    ? null
+                    : new Context(
+                            id.get(JAVA_LONG, 0),
+                            Memory.allocate(DirectIo.BLOCK_BYTES, Disk.MAX_READS * MAX_SPAN_BYTES));
         }
     }
 
-    private synchronized void giveContext(long context) {
+    private synchronized void giveContext(Context context) {
         idleContexts.addFirst(context);
     }
 

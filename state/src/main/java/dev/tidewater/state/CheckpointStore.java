@@ -56,6 +56,9 @@ public interface CheckpointStore extends AutoCloseable {
     /// Does nothing if the file is gone.
     void delete(String folder, String name) throws IOException;
 
+    /// Asks a store that is on a file system to keep its files out of this machine's page cache from now on.
+    default void avoidPageCache() {}
+
     @Override
     default void close() {}
 }

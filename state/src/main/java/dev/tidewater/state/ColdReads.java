@@ -4,27 +4,35 @@ import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.state.DamagedCheckpointException;
 import dev.tidewater.state.Scheduler.Pool;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/// Fetches cells that are not in memory. Local reads gather for a duty cycle and share a few readers, since waking a
-/// thread costs more than a read from the page cache; a read that needs the store gets a thread to itself.
+/// Fetches cells that are not in memory. Local reads gather for a duty cycle and go to the disk in batches, since
+/// waking a thread costs more than a read; a read that needs the store gets a thread to itself.
 final class ColdReads {
     private record Read(Bin bin, int hash, Slice key, int ticket) {}
 
+    /// The block in which a read's cell most likely is.
+    private record Guess(Read read, Run run, Disk.Read block) {}
+
+    private record Answer(Read read, Slice value) {}
+
     private static final int MAX_READERS = 16;
-    private static final int READS_PER_READER = 16;
 
     private final Jobs jobs;
+    private final Disk disk;
     private final Queue<Read> queue = new ConcurrentLinkedQueue<>();
     private final AtomicInteger waiting = new AtomicInteger();
     private final AtomicInteger readers = new AtomicInteger();
     private int lastTicket;
     private boolean gathered;
 
-    ColdReads(Jobs jobs) {
+    ColdReads(Jobs jobs, Disk disk) {
+        this.disk = disk;
         this.jobs = jobs;
     }
 
@@ -41,8 +49,9 @@ final class ColdReads {
     void dispatch() {
         if (gathered) {
             gathered = false;
-            int wanted = Math.min(MAX_READERS, Math.ceilDiv(waiting.get(), READS_PER_READER));
-            for (int running = readers.get(); running < wanted; running++) {
+            int wanted = Math.ceilDiv(waiting.get(), Disk.MAX_READS);
+            // Readers that are at work will not come back until the disk has answered.
+            for (int started = 0; started < wanted && readers.get() < MAX_READERS; started++) {
                 readers.incrementAndGet();
                 jobs.start(Pool.DISK_READ, this::drain);
             }
@@ -50,10 +59,12 @@ final class ColdReads {
     }
 
     private long drain() {
-        for (Read read; (read = queue.poll()) != null; ) {
-            waiting.decrementAndGet();
-            serve(read);
+        List<Read> batch = new ArrayList<>();
+        for (Read read; batch.size() < Disk.MAX_READS && (read = queue.poll()) != null; ) {
+            batch.add(read);
         }
+        waiting.addAndGet(-batch.size());
+        serveTogether(batch).forEach(this::serve);
         readers.decrementAndGet();
         // A read that was queued just now may have counted on this reader.
         if (queue.isEmpty()) {
@@ -61,6 +72,46 @@ final class ColdReads {
         }
         readers.incrementAndGet();
         return 0;
+    }
+
+    /// Answers the reads that one block of a local run settles, which is nearly all, and returns the others.
+    private List<Read> serveTogether(List<Read> batch) {
+        List<Read> others = new ArrayList<>();
+        List<Guess> guesses = new ArrayList<>(batch.size());
+        for (Read read : batch) {
+            Run run = read.bin().files.tree().newestWith(read.hash());
+            Disk.Read block = run == null ? null : run.locate(read.hash());
+            if (run == null || block == null) {
+                others.add(read);
+            } else {
+                guesses.add(new Guess(read, run, block));
+            }
+        }
+        disk.readAll(guesses.stream().map(Guess::block).toList());
+        List<Answer> answers = new ArrayList<>(guesses.size());
+        for (Guess guess : guesses) {
+            Read read = guess.read();
+            Slice value = guess.run().findIn(guess.block(), read.hash(), read.key());
+            if (value == null) {
+                others.add(read);
+            } else {
+                answers.add(new Answer(read, value));
+            }
+        }
+        post(answers);
+        return others;
+    }
+
+    private void post(List<Answer> answers) {
+        if (!answers.isEmpty()) {
+            jobs.post(answers.size(), () -> {
+                int nowMs = (int) jobs.clock.nowMs();
+                for (Answer answer : answers) {
+                    Read read = answer.read();
+                    read.bin().onFetched(read.hash(), read.key(), answer.value(), read.ticket(), nowMs);
+                }
+            });
+        }
     }
 
     private void serve(Read read) {
@@ -96,8 +147,7 @@ final class ColdReads {
             // The bin says so, and the cell stays cold.
             return true;
         }
-        Slice answer = value == null ? new Slice() : value;
-        jobs.post(() -> read.bin().onFetched(read.hash(), read.key(), answer, read.ticket(), (int) jobs.clock.nowMs()));
+        post(List.of(new Answer(read, value == null ? new Slice() : value)));
         return true;
     }
 }

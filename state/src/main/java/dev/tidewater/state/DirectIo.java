@@ -1,17 +1,18 @@
 package dev.tidewater.state;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
 
 /// Reads and writes files past the page cache, in the whole aligned blocks that this demands.
 ///
@@ -20,9 +21,25 @@ import java.nio.file.StandardOpenOption;
 final class DirectIo {
     static final int BLOCK_BYTES = 4096;
 
-    private static final int BUFFER_BYTES = 512 << 10;
+    private static final int BUFFER_BYTES = 256 << 10;
+    /// Kept for the process's life, since the C library reuses aligned memory badly. There are as many as were ever
+    /// in use at once.
+    private static final Deque<MemorySegment> SPARE_BUFFERS = new ConcurrentLinkedDeque<>();
+
+    private static final OpenOption DIRECT = directOption();
 
     private DirectIo() {}
+
+    /// The JDK exports it, but naming it in code draws a warning that nothing suppresses.
+    private static OpenOption directOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this JDK has no direct I/O", e);
+        }
+    }
 
     /// Not every file system can. `file` is any that exists on it.
     static boolean worksOn(Path file) {
@@ -34,12 +51,11 @@ final class DirectIo {
     }
 
     static FileChannel open(Path file) throws IOException {
-        return FileChannel.open(file, StandardOpenOption.READ, ExtendedOpenOption.DIRECT);
+        return FileChannel.open(file, StandardOpenOption.READ, DIRECT);
     }
 
     static FileChannel create(Path file) throws IOException {
-        return FileChannel.open(
-                file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT);
+        return FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE, DIRECT);
     }
 
     static long roundDown(long offset) {
@@ -52,9 +68,8 @@ final class DirectIo {
 
     static void readFully(FileChannel file, long offset, byte[] into, int length) throws IOException {
         long end = offset + length;
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment blocks =
-                    arena.allocate(Math.min(roundUp(end) - roundDown(offset), BUFFER_BYTES), BLOCK_BYTES);
+        MemorySegment blocks = takeBuffer();
+        try {
             for (long at = offset; at < end; ) {
                 long start = roundDown(at);
                 ByteBuffer buffer = blocks.asByteBuffer();
@@ -66,13 +81,20 @@ final class DirectIo {
                 MemorySegment.copy(blocks, ValueLayout.JAVA_BYTE, at - start, into, (int) (at - offset), count);
                 at += count;
             }
+        } finally {
+            SPARE_BUFFERS.addFirst(blocks);
         }
+    }
+
+    private static MemorySegment takeBuffer() {
+        MemorySegment spare = SPARE_BUFFERS.pollFirst();
+        return spare != null ? spare : Memory.ALL.asSlice(Memory.allocate(BLOCK_BYTES, BUFFER_BYTES), BUFFER_BYTES);
     }
 
     /// Writes a new file from its start. Only closing writes the last bytes, and it leaves the channel open.
     static final class Output extends OutputStream {
         private final FileChannel file;
-        private final long address = Memory.allocate(BLOCK_BYTES, BUFFER_BYTES);
+        private final MemorySegment blocks = takeBuffer();
         private int filled;
         private long written;
         private boolean closed;
@@ -93,7 +115,7 @@ final class DirectIo {
             }
             for (int done = 0, count; done < length; done += count) {
                 count = Math.min(length - done, BUFFER_BYTES - filled);
-                MemorySegment.copy(bytes, offset + done, Memory.ALL, ValueLayout.JAVA_BYTE, address + filled, count);
+                MemorySegment.copy(bytes, offset + done, blocks, ValueLayout.JAVA_BYTE, filled, count);
                 filled += count;
                 if (filled == BUFFER_BYTES) {
                     drain();
@@ -106,17 +128,17 @@ final class DirectIo {
             if (!closed) {
                 closed = true;
                 try {
-                    Memory.ALL.asSlice(address + filled, roundUp(filled) - filled).fill((byte) 0);
+                    blocks.asSlice(filled, roundUp(filled) - filled).fill((byte) 0);
                     drain();
                     file.truncate(written);
                 } finally {
-                    Memory.free(address);
+                    SPARE_BUFFERS.addFirst(blocks);
                 }
             }
         }
 
         private void drain() throws IOException {
-            ByteBuffer buffer = Memory.ALL.asSlice(address, roundUp(filled)).asByteBuffer();
+            ByteBuffer buffer = blocks.asSlice(0, roundUp(filled)).asByteBuffer();
             while (buffer.hasRemaining()) {
                 file.write(buffer, written + buffer.position());
             }

@@ -1,28 +1,53 @@
 package dev.tidewater.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.EOFException;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// A [Disk] in a directory, with a bounded number of files kept open for reading.
+///
+/// New files go through the page cache while those that did are within an allowance, and otherwise past it.
 final class DirectoryDisk implements Disk {
     private static final int MAX_OPEN_FILES = 1024;
+    private static final String PROBE = "direct-io-probe";
 
     private final Path directory;
     private final Map<String, FileChannel> open = new ConcurrentHashMap<>();
+    /// The lengths of the files that go through the page cache.
+    private final Map<String, Long> cached = new ConcurrentHashMap<>();
 
-    DirectoryDisk(Path directory) {
+    private final AtomicLong allowanceLeft;
+    private final @Nullable BatchReader batches;
+
+    DirectoryDisk(Path directory, long pageCacheBytes) throws IOException {
         this.directory = directory;
+        Path probe = Files.write(Files.createDirectories(directory).resolve(PROBE), new byte[0]);
+        boolean mayBypass = DirectIo.worksOn(probe);
+        Files.delete(probe);
+        allowanceLeft = new AtomicLong(mayBypass ? pageCacheBytes : Long.MAX_VALUE);
+        batches = BatchReader.of(directory);
+        list().forEach((name, length) -> {
+            if (allowanceLeft.get() > 0) {
+                noteCached(name, length);
+            }
+        });
     }
 
     static void readFully(FileChannel file, long offset, byte[] into, int length) throws IOException {
@@ -48,7 +73,27 @@ final class DirectoryDisk implements Disk {
     /// Makes the directory again if somebody has wiped it.
     @Override
     public OutputStream create(String name) throws IOException {
-        return Files.newOutputStream(Files.createDirectories(directory).resolve(name), StandardOpenOption.CREATE_NEW);
+        Path path = Files.createDirectories(directory).resolve(name);
+        boolean isCached = allowanceLeft.get() > 0;
+        FileChannel file = isCached
+                ? FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)
+                : DirectIo.create(path);
+        return new FilterOutputStream(isCached ? Channels.newOutputStream(file) : new DirectIo.Output(file)) {
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+                if (isCached) {
+                    noteCached(name, length);
+                }
+                out.write(bytes, offset, length);
+            }
+
+            @Override
+            public void close() throws IOException {
+                try (file) {
+                    out.close();
+                }
+            }
+        };
     }
 
     @Override
@@ -59,7 +104,11 @@ final class DirectoryDisk implements Disk {
                 file = openFile(name);
             }
             try {
-                readFully(file, offset, into, length);
+                if (cached.containsKey(name)) {
+                    readFully(file, offset, into, length);
+                } else {
+                    DirectIo.readFully(file, offset, into, length);
+                }
                 return;
             } catch (ClosedChannelException e) {
                 // Another thread closed it to make room.
@@ -72,13 +121,30 @@ final class DirectoryDisk implements Disk {
     }
 
     @Override
+    public void readAll(List<Read> reads) {
+        if (batches != null) {
+            batches.read(reads.stream()
+                    .filter(read -> !cached.containsKey(read.name))
+                    .toList());
+        }
+        Disk.super.readAll(reads);
+    }
+
+    @Override
     public void delete(String name) throws IOException {
         Files.deleteIfExists(directory.resolve(name));
         closeFile(name);
+        if (batches != null) {
+            batches.forget(name);
+        }
+        allowanceLeft.addAndGet(requireNonNullElse(cached.remove(name), 0L));
     }
 
     @Override
     public synchronized void close() throws IOException {
+        if (batches != null) {
+            batches.close();
+        }
         for (String name : open.keySet()) {
             closeFile(name);
         }
@@ -87,6 +153,11 @@ final class DirectoryDisk implements Disk {
     @Override
     public String toString() {
         return directory.toString();
+    }
+
+    private void noteCached(String name, long bytes) {
+        cached.merge(name, bytes, Long::sum);
+        allowanceLeft.addAndGet(-bytes);
     }
 
     private synchronized FileChannel openFile(String name) throws IOException {
@@ -99,7 +170,8 @@ final class DirectoryDisk implements Disk {
                         .findFirst()
                         .orElse(name));
             }
-            file = FileChannel.open(directory.resolve(name));
+            Path path = directory.resolve(name);
+            file = cached.containsKey(name) ? FileChannel.open(path) : DirectIo.open(path);
             open.put(name, file);
         }
         return file;

@@ -23,6 +23,7 @@ final class DirectoryStore implements CheckpointStore {
 
     private final Path root;
     private final Set<String> durableFolders = ConcurrentHashMap.newKeySet();
+    private volatile boolean avoidsPageCache;
 
     DirectoryStore(Path directory) {
         root = directory.toAbsolutePath();
@@ -49,13 +50,7 @@ final class DirectoryStore implements CheckpointStore {
         }
         Path temporary = directory.resolve(name + "." + UUID.randomUUID() + ".tmp");
         try {
-            try (FileChannel file =
-                    FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-                OutputStream out = new BufferedOutputStream(Channels.newOutputStream(file), 64 << 10);
-                content.writeTo(out);
-                out.flush();
-                file.force(true);
-            }
+            write(temporary, content);
             Files.move(temporary, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(temporary);
@@ -64,16 +59,26 @@ final class DirectoryStore implements CheckpointStore {
     }
 
     @Override
+    public void avoidPageCache() {
+        avoidsPageCache = DirectIo.worksOn(root.resolve(MARKER));
+    }
+
+    @Override
     public byte[] get(String folder, String name) throws IOException {
-        try (FileChannel file = openFile(folder, name)) {
+        try (FileChannel file = openFile(folder, name, false)) {
             return Channels.newInputStream(file).readAllBytes();
         }
     }
 
     @Override
     public void read(String folder, String name, long offset, byte[] into, int length) throws IOException {
-        try (FileChannel file = openFile(folder, name)) {
-            DirectoryDisk.readFully(file, offset, into, length);
+        boolean direct = avoidsPageCache;
+        try (FileChannel file = openFile(folder, name, direct)) {
+            if (direct) {
+                DirectIo.readFully(file, offset, into, length);
+            } else {
+                DirectoryDisk.readFully(file, offset, into, length);
+            }
         }
     }
 
@@ -97,14 +102,32 @@ final class DirectoryStore implements CheckpointStore {
         return root.toString();
     }
 
+    private void write(Path path, Content content) throws IOException {
+        if (avoidsPageCache) {
+            try (FileChannel file = DirectIo.create(path)) {
+                try (OutputStream out = new DirectIo.Output(file)) {
+                    content.writeTo(out);
+                }
+                file.force(true);
+            }
+        } else {
+            try (FileChannel file = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+                OutputStream out = new BufferedOutputStream(Channels.newOutputStream(file), 64 << 10);
+                content.writeTo(out);
+                out.flush();
+                file.force(true);
+            }
+        }
+    }
+
     /// Tries twice, in case the store came back between the first try and the look at the marker.
-    private FileChannel openFile(String folder, String name) throws IOException {
+    private FileChannel openFile(String folder, String name, boolean direct) throws IOException {
         Path file = root.resolve(folder).resolve(name);
         try {
-            return FileChannel.open(file);
+            return direct ? DirectIo.open(file) : FileChannel.open(file);
         } catch (NoSuchFileException e) {
             requirePresent();
-            return FileChannel.open(file);
+            return direct ? DirectIo.open(file) : FileChannel.open(file);
         }
     }
 

@@ -34,11 +34,13 @@ final class Jobs {
     /// Ends a step that finds its writer closed.
     static final class ClosedException extends RuntimeException {}
 
+    private record Result(int weight, Runnable action) {}
+
     final Clock clock;
 
     private final Scheduler scheduler;
     private final Runnable wakeup;
-    private final Queue<Runnable> results = new ConcurrentLinkedQueue<>();
+    private final Queue<Result> results = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean woken = new AtomicBoolean();
     private final Map<Job, String> troubles = new LinkedHashMap<>();
     private volatile @Nullable String trouble;
@@ -56,7 +58,12 @@ final class Jobs {
 
     /// Has the event thread run `result`.
     void post(Runnable result) {
-        results.add(result);
+        post(1, result);
+    }
+
+    /// The same for a result that is as much work as `weight` small ones.
+    void post(int weight, Runnable result) {
+        results.add(new Result(weight, result));
         wake();
     }
 
@@ -72,8 +79,8 @@ final class Jobs {
             woken.set(false);
         }
         int taken = 0;
-        for (Runnable result; taken < RESULTS_PER_SLICE && (result = results.poll()) != null; taken++) {
-            result.run();
+        for (Result result; taken < RESULTS_PER_SLICE && (result = results.poll()) != null; taken += result.weight()) {
+            result.action().run();
         }
         return taken > 0;
     }

@@ -59,6 +59,12 @@ final class LocalCache {
             length = entry.length();
             place = new Place(pack, entry.offset());
         }
+
+        /// The read fails if the extent has moved by then.
+        Disk.Read toRead(int offset, int count) {
+            Place current = place;
+            return new Disk.Read(current.pack().name, (long) current.offset() + offset, count);
+        }
     }
 
     final Disk disk;

@@ -83,7 +83,7 @@ final class Memory {
         freePages.addFirst(address);
     }
 
-    private static long allocate(long alignment, long bytes) {
+    static long allocate(long alignment, long bytes) {
         long address;
         try {
             address = (long) ALLOCATE.invokeExact(alignment, bytes);
@@ -99,7 +99,7 @@ final class Memory {
         return address;
     }
 
-    private static void free(long address) {
+    static void free(long address) {
         try {
             FREE.invokeExact(address);
         } catch (Throwable e) {
@@ -120,9 +120,13 @@ final class Memory {
             return own.get();
         }
 
-        /// An equal share of the budget, or whatever the other writers leave if that is more.
+        /// An equal share of the budget, or whatever the other writers leave if that is more. While they hold part of
+        /// its share and the budget is spent, it has to make do with less, or the process would outgrow its
+        /// memory.
         long limit() {
-            return Math.max(budget / Math.max(writers.get(), 1), budget - (used.get() - own.get()));
+            long all = used.get();
+            long share = budget / Math.max(writers.get(), 1);
+            return Math.max(all > budget ? share / 2 : share, budget - (all - own.get()));
         }
 
         /// Takes a multiple of 16 bytes. It never refuses: the caller has to slow down instead.
@@ -151,8 +155,7 @@ final class Memory {
             }
         }
 
-        /// Counts memory that was allocated elsewhere.
-        void charge(long bytes) {
+        private void charge(long bytes) {
             own.addAndGet(bytes);
             used.addAndGet(bytes);
         }

@@ -68,13 +68,12 @@ final class Run {
         }
     }
 
-    /// Gives up the local copy and the index. The cache keeps for a while what a later restore might ask for.
+    /// Gives up the local copy. The cache keeps for a while what a later restore might ask for.
     synchronized void release() {
         if (!released) {
             released = true;
             detach(stored != null && bin.isClosed());
             storage.unregister(this);
-            storage.memory.charge(index == null ? 0 : -info.indexLength());
         }
     }
 
@@ -87,8 +86,7 @@ final class Run {
         }
     }
 
-    synchronized void setIndex(RunIndex loaded) {
-        storage.memory.charge(index == null && !released ? info.indexLength() : 0);
+    void setIndex(RunIndex loaded) {
         index = loaded;
     }
 
@@ -125,6 +123,29 @@ final class Run {
         int block = loaded.blockOf(hash);
         byte[] bytes = new byte[loaded.start(block + 1) - loaded.start(block)];
         readBlocks(loaded, block, block + 1, bytes);
+        return search(bytes, hash, key);
+    }
+
+    /// The read of the one block that may hold a hash, or null unless the run is local and its index loaded.
+    Disk.@Nullable Read locate(int hash) {
+        RunIndex loaded = index;
+        LocalCache.Extent extent = local;
+        if (loaded == null || extent == null) {
+            return null;
+        }
+        int block = loaded.blockOf(hash);
+        return extent.toRead(loaded.start(block), loaded.start(block + 1) - loaded.start(block));
+    }
+
+    /// As [#find], from what was read for [#locate]. It is null too if the read failed or is corrupt.
+    @Nullable
+    Slice findIn(Disk.Read read, int hash, Slice key) {
+        RunIndex loaded = requireNonNull(index);
+        int block = loaded.blockOf(hash);
+        return read.done && loaded.verifies(read.into, block, block + 1) ? search(read.into, hash, key) : null;
+    }
+
+    private static @Nullable Slice search(byte[] bytes, int hash, Slice key) {
         CellReader cell = new CellReader();
         cell.reset(bytes, 0, bytes.length);
         while (cell.next() && cell.hash <= hash) {

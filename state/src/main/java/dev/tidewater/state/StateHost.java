@@ -12,6 +12,8 @@ public final class StateHost implements AutoCloseable {
     public static final long MIN_MEMORY_BYTES = 1 << 20;
 
     private static final long TIDY_NS = 1_000_000_000;
+    /// What uploads under way may have written and not yet synced.
+    private static final long UPLOADS_BYTES = 256 << 20;
 
     private final Scheduler scheduler;
     private final Clock clock;
@@ -49,8 +51,17 @@ public final class StateHost implements AutoCloseable {
 
     /// Opens a host with its own threads. No other process may use `cacheDirectory`. The caller closes the store.
     public static StateHost open(Path cacheDirectory, CheckpointStore store, long memoryBytes) throws IOException {
+        return open(cacheDirectory, store, memoryBytes, Long.MAX_VALUE);
+    }
+
+    /// The same, where its files may take only so much more of the machine's memory as page cache.
+    public static StateHost open(Path cacheDirectory, CheckpointStore store, long memoryBytes, long pageCacheBytes)
+            throws IOException {
+        if (pageCacheBytes < UPLOADS_BYTES) {
+            store.avoidPageCache();
+        }
         return new StateHost(
-                new DirectoryDisk(cacheDirectory),
+                new DirectoryDisk(cacheDirectory, pageCacheBytes),
                 store,
                 memoryBytes,
                 new ThreadScheduler(),

@@ -53,12 +53,18 @@ final class Tree {
     }
 
     boolean mayContain(int hash) {
+        return newestWith(hash) != null;
+    }
+
+    /// The first run whose filter does not rule the hash out.
+    @Nullable
+    Run newestWith(int hash) {
         for (Run run : runsFor(hash)) {
             if (run.mayContain(hash)) {
-                return true;
+                return run;
             }
         }
-        return false;
+        return null;
     }
 
     void hold() {

@@ -30,6 +30,9 @@ final class Driver implements AutoCloseable {
     static final LaneId LANE = new LaneId(0, 3);
     static final Sizes SMALL = new Sizes(128 << 10, 256 << 10);
 
+    /// So little that some files go through the page cache and some past it.
+    private static final long PAGE_CACHE_BYTES = 512 << 10;
+
     private static final AtomicLong SEEDS = new AtomicLong();
 
     final StateHost host;
@@ -58,7 +61,14 @@ final class Driver implements AutoCloseable {
         long seed = SEEDS.incrementAndGet();
         return new Driver(
                 null,
-                new StateHost(new DirectoryDisk(disk), store, memoryBytes, new ThreadScheduler(), clock, SMALL, seed),
+                new StateHost(
+                        new DirectoryDisk(disk, PAGE_CACHE_BYTES),
+                        store,
+                        memoryBytes,
+                        new ThreadScheduler(),
+                        clock,
+                        SMALL,
+                        seed),
                 writer);
     }
 

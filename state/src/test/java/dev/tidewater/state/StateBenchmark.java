@@ -26,7 +26,8 @@ import org.HdrHistogram.Histogram;
 /// Measures one writer's state alone, under the fleet job's pattern: three reads and writes an event, of 8, 50 and
 /// 1,040 bytes, on uneven keys, with a checkpoint every 5 s. Every read is checked.
 ///
-/// Arguments: an empty folder, memory in MiB, vehicles (12.6 kB each), events a second (0 for no limit), seconds.
+/// Arguments: an empty folder, memory in MiB, vehicles (12.6 kB each), events a second (0 for no limit), seconds,
+/// and optionally MiB of page cache.
 final class StateBenchmark {
     private static final int BINS = 32;
     private static final int[] VALUE_BYTES = {8, 50, 1_040};
@@ -57,7 +58,11 @@ final class StateBenchmark {
     public static void main(String[] args) throws IOException {
         Thread thread = Thread.currentThread();
         try (CheckpointStore store = CheckpointStore.open(args[0] + "/store");
-                StateHost host = StateHost.open(Path.of(args[0], "disk"), store, Long.parseLong(args[1]) << 20);
+                StateHost host = StateHost.open(
+                        Path.of(args[0], "disk"),
+                        store,
+                        Long.parseLong(args[1]) << 20,
+                        args.length > 5 ? Long.parseLong(args[5]) << 20 : Long.MAX_VALUE);
                 Backend backend = host.backend(1, () -> LockSupport.unpark(thread))) {
             new StateBenchmark(backend, Integer.parseInt(args[2]))
                     .run(store, Long.parseLong(args[3]), Long.parseLong(args[4]));

@@ -9,8 +9,12 @@ import java.lang.management.ManagementFactory;
 /// How a worker's memory is divided between the heap, the state cache and the JVM itself.
 public record MemoryPlan(int threads, long totalBytes, long heapBytes, long cacheBytes) {
     private static final long MIB = 1 << 20;
-    /// Classes, compiled code, stacks and network buffers.
-    private static final long JVM_BYTES = 150 * MIB;
+    /// Classes, compiled code and the compiler's own memory.
+    private static final long JVM_BYTES = 132 * MIB;
+    /// Buffers for the network and the disk.
+    private static final long BUFFER_BYTES_PER_THREAD = 14 * MIB;
+    /// The collector's tables, and the kernel's, grow with the memory.
+    private static final long TABLES_SHARE = 64;
 
     private static final long LEAST_HEAP_PER_THREAD = 48 * MIB;
     private static final long MOST_HEAP_PER_THREAD = 512 * MIB;
@@ -26,12 +30,18 @@ public record MemoryPlan(int threads, long totalBytes, long heapBytes, long cach
                     .formatted(threads, threads * 3L * LEAST_HEAP_PER_THREAD / MIB, most));
         }
         long heap = Math.min(total / 3, (threads + 1) * MOST_HEAP_PER_THREAD);
-        return new MemoryPlan(threads, total, heap, total - heap - JVM_BYTES);
+        long overhead = JVM_BYTES + threads * BUFFER_BYTES_PER_THREAD + total / TABLES_SHARE;
+        return new MemoryPlan(threads, total, heap, total - heap - overhead);
     }
 
     /// The machine's memory, or its container's.
     public static long machineBytes() {
         return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    }
+
+    /// What files may take of the page cache: half of the memory that the worker leaves free.
+    long pageCacheBytes() {
+        return Math.max(0, machineBytes() - totalBytes) / 2;
     }
 
     /// What one writer may keep of the output of the bins that it follows.

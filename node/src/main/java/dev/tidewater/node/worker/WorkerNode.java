@@ -33,7 +33,8 @@ public final class WorkerNode {
                 new BackgroundVersions(cluster.versionsIn(data)),
                 settings(config, memory),
                 cluster.kafka(),
-                StateHost.open(data.resolve("cache"), cluster.openStore(), memory.cacheBytes()),
+                StateHost.open(
+                        data.resolve("cache"), cluster.openStore(), memory.cacheBytes(), memory.pageCacheBytes()),
                 new LinkClient(
                         config.get(Setting.COORDINATORS),
                         Tls.client(config),

@@ -7,6 +7,7 @@ import dev.tidewater.tools.load.Output;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /// Starts an engine on a full log, and measures it from 30% of the ordinary events, when the state is built and the
 /// code is compiled, to 95%, before the first lanes run dry.
@@ -93,6 +94,10 @@ final class BacklogTrial {
                         Processors.cpuSeconds(rig.brokers().pids()),
                         Processors.diskReadBytes(pids),
                         Processors.diskWrittenBytes(pids));
+            }
+            if (started && engine.pids().stream().map(ProcessHandle::of).anyMatch(Optional::isEmpty)) {
+                throw new IllegalStateException("A process of the engine ended after " + now + " scores."
+                        + (rig.limit().holds() ? " It may have needed more than its memory." : ""));
             }
             if (now > scores || !started) {
                 scores = now;
