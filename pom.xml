@@ -162,7 +162,7 @@
                 </path>
               </annotationProcessorPaths>
               <compilerArgs>
-                <arg>-Xlint:all,-processing,-serial,-restricted,-classfile,-path</arg>
+                <arg>-Xlint:all,-processing,-serial,-restricted,-classfile,-path,-incubating</arg>
                 <arg>-Werror</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>

@@ -10,6 +10,8 @@ import java.util.Objects;
 public final class ByteWriter {
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LOW_FIRST =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private byte[] array = new byte[64];
     private int length;
@@ -18,10 +20,14 @@ public final class ByteWriter {
     public int reserve(int count) {
         int at = length;
         if (count > array.length - at) {
-            array = Arrays.copyOf(array, Math.max(Math.addExact(at, count), array.length * 2));
+            grow(count);
         }
         length = at + count;
         return at;
+    }
+
+    private void grow(int count) {
+        array = Arrays.copyOf(array, Math.max(Math.addExact(length, count), array.length * 2));
     }
 
     public void putByte(int value) {
@@ -34,6 +40,11 @@ public final class ByteWriter {
         INT.set(array, at, value);
     }
 
+    /// Replaces four bytes that have been written or reserved.
+    public void setInt(int offset, int value) {
+        INT.set(array, offset, value);
+    }
+
     public void putLong(long value) {
         int at = reserve(Long.BYTES);
         LONG.set(array, at, value);
@@ -41,14 +52,30 @@ public final class ByteWriter {
 
     /// Appends an unsigned number in groups of seven bits, lowest first, as Protobuf does.
     public void putVarint(long value) {
-        int at = reserve(10);
-        byte[] bytes = array;
-        long rest = value;
-        for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
-            bytes[at++] = (byte) (rest | 0x80);
+        if (value >>> 7 == 0) {
+            putByte((int) value);
+        } else if (value >>> 56 == 0) {
+            int count = varintBytes(value);
+            putGroups(value, count, 0x0080_8080_8080_8080L >>> (Long.SIZE - count * Byte.SIZE));
+        } else {
+            putGroups(value, Long.BYTES, 0x8080_8080_8080_8080L);
+            putVarint(value >>> 56);
         }
-        bytes[at] = (byte) rest;
-        length = at + 1;
+    }
+
+    /// Spreads the low 56 bits over a word, seven to a byte, and appends `count` bytes of it.
+    private void putGroups(long value, int count, long continuationBits) {
+        long word = (value & 0x0fff_ffffL) | (value & 0x00ff_ffff_f000_0000L) << 4;
+        word = (word & 0x0000_3fff_0000_3fffL) | (word & 0x0fff_c000_0fff_c000L) << 2;
+        word = (word & 0x007f_007f_007f_007fL) | (word & 0x3f80_3f80_3f80_3f80L) << 1;
+        int at = reserve(Long.BYTES);
+        LOW_FIRST.set(array, at, word | continuationBits);
+        length = at + count;
+    }
+
+    /// How many bytes [#putVarint] appends.
+    static int varintBytes(long value) {
+        return (640 - 9 * Long.numberOfLeadingZeros(value)) >>> 6;
     }
 
     public void putBytes(byte[] bytes) {

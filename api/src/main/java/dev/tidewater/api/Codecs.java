@@ -42,6 +42,12 @@ public final class Codecs {
         return new ProtobufCodec<>(prototype);
     }
 
+    /// The same bytes as [#protobuf(Message)], read into a record and written from it, in half of the time or less.
+    /// Each component is an `int`, `long`, `boolean` or `int[]` with its field's JSON name, such as `sentUs`.
+    public static <R extends Record> Codec<R> protobuf(Message prototype, Class<R> type) {
+        return new ProtobufRecordCodec<>(prototype, type);
+    }
+
     /// JSON, through Jackson, with properties, maps and sets in sorted order. Unknown properties are ignored, and a
     /// missing or null one is refused if its type is primitive.
     public static <T> Codec<T> json(Class<T> type) {

@@ -13,18 +13,17 @@ import java.util.SplittableRandom;
 /// What one vehicle's signals usually look like in one cell of the map. It works on its stored form, in place.
 final class Codebook {
     static final int SIGNALS = 8;
+    static final int PAIRS = SIGNALS / 2;
+    static final int PROTOTYPES = 64;
     static final int MAX_SIGNAL = 0xfff;
     static final Codec<Codebook> CODEC = new Stored("codebook-1");
 
-    private static final int PROTOTYPES = 64;
-    private static final int PAIRS = SIGNALS / 2;
     private static final int HITS_AT = 0;
     private static final int TYPICAL_AT = Long.BYTES;
     private static final int PAIRS_AT = 2 * Long.BYTES;
     private static final int BYTES = PAIRS_AT + PAIRS * PROTOTYPES * Integer.BYTES;
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
-    private static final ThreadLocal<int[]> DISTANCES = ThreadLocal.withInitial(() -> new int[PROTOTYPES]);
 
     private final byte[] bytes;
     private final int start;
@@ -60,17 +59,11 @@ final class Codebook {
 
     /// Scores the signals, and moves the nearest prototype halfway towards them.
     Match learn(int[] signals) {
-        int[] distances = distancesTo(signals);
-        int score = Integer.MAX_VALUE;
-        for (int distance : distances) {
-            score = Math.min(score, distance);
-        }
-        int winner = 0;
-        while (distances[winner] != score) {
-            winner++;
-        }
+        int winner = Search.FASTEST.nearest(bytes, start + PAIRS_AT, signals);
+        int score = 0;
         for (int i = 0; i < PAIRS; i++) {
-            int pair = pair(i, winner);
+            int pair = pair(bytes, start + PAIRS_AT, i, winner);
+            score += distance(pair, signals[2 * i], signals[2 * i + 1]);
             setPair(
                     i,
                     winner,
@@ -83,37 +76,21 @@ final class Codebook {
         return new Match(score, hits >= 16 && score > 8 * typical + 10_000);
     }
 
-    /// A prototype's signals `2i` and `2i + 1`, as the low and high half of an int. The JIT turns the search into
-    /// vector instructions because neighbouring prototypes are adjacent, and all is ints.
-    private int pair(int i, int prototype) {
-        return (int) INT.get(bytes, start + PAIRS_AT + (i * PROTOTYPES + prototype) * Integer.BYTES);
+    /// A prototype's signals `2i` and `2i + 1`, as the low and high half of an int.
+    static int pair(byte[] bytes, int pairsAt, int i, int prototype) {
+        return (int) INT.get(bytes, pairAt(pairsAt, i, prototype));
+    }
+
+    /// Neighbouring prototypes are adjacent, so that one vector holds the same pair of many.
+    static int pairAt(int pairsAt, int i, int prototype) {
+        return pairsAt + (i * PROTOTYPES + prototype) * Integer.BYTES;
     }
 
     private void setPair(int i, int prototype, int pair) {
-        INT.set(bytes, start + PAIRS_AT + (i * PROTOTYPES + prototype) * Integer.BYTES, pair);
+        INT.set(bytes, pairAt(start + PAIRS_AT, i, prototype), pair);
     }
 
-    /// Copies the signals to locals first, so that the loop reads only the prototypes.
-    private int[] distancesTo(int[] signals) {
-        int s0 = signals[0];
-        int s1 = signals[1];
-        int s2 = signals[2];
-        int s3 = signals[3];
-        int s4 = signals[4];
-        int s5 = signals[5];
-        int s6 = signals[6];
-        int s7 = signals[7];
-        int[] distances = DISTANCES.get();
-        for (int p = 0; p < PROTOTYPES; p++) {
-            distances[p] = distance(pair(0, p), s0, s1)
-                    + distance(pair(1, p), s2, s3)
-                    + distance(pair(2, p), s4, s5)
-                    + distance(pair(3, p), s6, s7);
-        }
-        return distances;
-    }
-
-    private static int distance(int pair, int lowSignal, int highSignal) {
+    static int distance(int pair, int lowSignal, int highSignal) {
         int low = (pair & 0xffff) - lowSignal;
         int high = (pair >>> 16) - highSignal;
         return low * low + high * high;

@@ -39,10 +39,10 @@ public final class FleetJob implements Job {
         Duration grace = params.duration("grace", Duration.ofSeconds(2));
 
         KeyedStream<String, Scored> scored = flow.source(
-                        TELEMETRY, Codecs.strings(), Codecs.protobuf(Telemetry.getDefaultInstance()))
+                        TELEMETRY, Codecs.strings(), Codecs.protobuf(Telemetry.getDefaultInstance(), Reading.class))
                 .process("model", new AnomalyModel());
 
-        scored.map(Scored::score).sink(SCORES, Codecs.protobuf(Score.getDefaultInstance()));
+        scored.map(Scored::verdict).sink(SCORES, Codecs.protobuf(Score.getDefaultInstance(), Verdict.class));
 
         scored.filter(Scored::anomalous)
                 .map(Scored::toAnomaly)

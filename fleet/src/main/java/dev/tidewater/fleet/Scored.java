@@ -2,26 +2,24 @@ package dev.tidewater.fleet;
 
 import dev.tidewater.fleet.proto.Alert;
 import dev.tidewater.fleet.proto.Anomaly;
-import dev.tidewater.fleet.proto.Score;
-import dev.tidewater.fleet.proto.Telemetry;
 
 /// An event with what the model made of it.
-record Scored(String vehicle, Telemetry event, Score score) {
+record Scored(String vehicle, Reading event, Verdict verdict) {
     boolean anomalous() {
-        return score.getAnomalous();
+        return verdict.anomalous();
     }
 
     long deviceTimeMs() {
-        return event.getDeviceTimeMs();
+        return event.deviceTimeMs();
     }
 
     Anomaly toAnomaly() {
         Alert.Builder alert = Alert.newBuilder()
-                .setTimeMs(score.getTimeMs())
+                .setTimeMs(verdict.timeMs())
                 .setVehicle(vehicle)
-                .setSeq(event.getSeq())
-                .setScore(score.getScore())
-                .setSentUs(event.getSentUs());
-        return Anomaly.newBuilder().setFleet(event.getFleet()).setAlert(alert).build();
+                .setSeq(event.seq())
+                .setScore(verdict.score())
+                .setSentUs(event.sentUs());
+        return Anomaly.newBuilder().setFleet(event.fleet()).setAlert(alert).build();
     }
 }

@@ -12,8 +12,8 @@ record Totals(int fleet, long reports, long events, long speedSum, int speedMax,
     static final Codec<Totals> CODEC = new Stored("totals-1");
 
     static Totals of(Scored scored) {
-        int speed = scored.event().getSignals(0);
-        return new Totals(scored.event().getFleet(), 0, 1, speed, speed, scored.anomalous() ? 1 : 0);
+        int speed = scored.event().speed();
+        return new Totals(scored.event().fleet(), 0, 1, speed, speed, scored.anomalous() ? 1 : 0);
     }
 
     static Totals of(VehicleWindow report) {

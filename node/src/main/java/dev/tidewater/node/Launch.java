@@ -105,7 +105,9 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                 "-Xmx" + (memory.heapBytes() >> 20) + "m",
                 // The C library would keep what the compiler has freed, which is a tenth of a small worker.
                 "-XX:TrimNativeHeapInterval=1000",
-                "-XX:MaxDirectMemorySize=" + memory.totalBytes()));
+                "-XX:MaxDirectMemorySize=" + memory.totalBytes(),
+                // For jobs that use it. The JVM notes this in one line of the log.
+                "--add-modules=jdk.incubator.vector"));
         flags.addAll(
                 memory.heapBytes() >= LEAST_ZGC_HEAP
                         ? List.of("-XX:+UseZGC")

@@ -29,6 +29,7 @@ final class Bin implements BinState {
     private boolean listed;
     private boolean closed;
     private long lastFrozenBytes;
+    private int lastPlace;
     /// Whether every cell that exists is in memory, so that a miss needs no look at the files.
     private boolean resident;
     /// Whether the [Warmer] may add cells. It adds what is not in memory, newest file first, which is right only
@@ -47,12 +48,17 @@ final class Bin implements BinState {
 
     @Override
     public Lookup get(Slice key, ByteWriter into) {
-        int hash = hash(key);
-        table.habits.onRead(hash);
-        int reference = table.index.find(hash, number, key);
-        if (reference == 0) {
-            return resident || !files.tree().mayContain(hash) ? Lookup.ABSENT : fetch(hash, key);
+        int reference = table.habits.guess();
+        if (reference == 0 || closed || !isCell(reference, key)) {
+            int hash = hash(key);
+            reference = table.index.find(hash, number, key);
+            table.habits.correct(reference);
+            if (reference == 0) {
+                lastPlace = NOWHERE;
+                return resident || !files.tree().mayContain(hash) ? Lookup.ABSENT : fetch(hash, key);
+            }
         }
+        lastPlace = reference;
         long cell = table.pages.address(reference);
         int flags = Cell.flags(cell);
         if (flags != Cell.USED) {
@@ -68,6 +74,16 @@ final class Bin implements BinState {
         return Lookup.FOUND;
     }
 
+    private boolean isCell(int reference, Slice key) {
+        long cell = table.pages.address(reference);
+        return Cell.flags(cell) != Cell.DEAD && Cell.matches(cell, number, key.array(), key.offset(), key.length());
+    }
+
+    @Override
+    public int lastPlace() {
+        return lastPlace;
+    }
+
     @Override
     public void put(Slice key, Slice value) {
         if (value.isNull()) {
@@ -75,6 +91,28 @@ final class Bin implements BinState {
         }
         int hash = hash(key);
         write(hash, key, value, table.index.find(hash, number, key));
+    }
+
+    /// The cell may have been replaced or removed since it was read.
+    @Override
+    public boolean overwrite(int place, Slice value) {
+        if (place == NOWHERE || closed) {
+            return false;
+        }
+        long cell = table.pages.address(place);
+        int size = Cell.size(cell);
+        boolean changed = Cell.epoch(cell) == epoch;
+        if (Cell.flags(cell) == Cell.DEAD
+                || size != Cell.size(Cell.keyLength(cell), value.length())
+                || !(changed || isClean(cell))) {
+            return false;
+        }
+        if (!changed) {
+            table.mark(cell, Cell.USED);
+            list(Cell.hashOf(cell), place, size);
+        }
+        Cell.setValue(cell, value);
+        return true;
     }
 
     @Override
@@ -215,22 +253,15 @@ final class Bin implements BinState {
     }
 
     private void write(int hash, Slice key, Slice value, int old) {
-        int size = Cell.size(key.length(), value.length());
+        if (overwrite(old, value)) {
+            return;
+        }
         if (old != 0) {
-            long cell = table.pages.address(old);
-            boolean changed = Cell.epoch(cell) == epoch;
-            if (Cell.size(cell) == size && (changed || isClean(cell))) {
-                if (!changed) {
-                    table.mark(cell, Cell.USED);
-                    list(hash, old, size);
-                }
-                Cell.setValue(cell, value);
-                return;
-            }
-            unlist(cell);
+            unlist(table.pages.address(old));
         }
         int reference = table.add(this, hash, key, value, old);
-        list(hash, reference, size);
+        list(hash, reference, Cell.size(key.length(), value.length()));
+        table.habits.onReplaced(old, reference);
     }
 
     private void list(int hash, int reference, int size) {

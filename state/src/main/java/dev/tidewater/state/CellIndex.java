@@ -61,22 +61,6 @@ final class CellIndex {
         }
     }
 
-    /// What is in the slot where a search for this hash starts.
-    long firstEntry(int hash) {
-        return get(addresses[segmentOf(hash)], hash);
-    }
-
-    /// The reference of some cell with this hash, or 0. It looks at no cell.
-    int guess(int hash) {
-        long segment = addresses[segmentOf(hash)];
-        for (int slot = hash; ; slot++) {
-            long entry = get(segment, slot);
-            if (entry == 0 || hashOf(entry) == hash) {
-                return (int) entry;
-            }
-        }
-    }
-
     void add(int hash, int reference) {
         while (directory[segmentOf(hash)].entries >= MAX_ENTRIES) {
             split(hash);

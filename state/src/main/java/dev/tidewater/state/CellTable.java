@@ -39,7 +39,7 @@ final class CellTable {
         this.memory = memory;
         pages = new Pages(memory);
         index = new CellIndex(memory, pages);
-        habits = new Habits(index, pages, limit());
+        habits = new Habits(pages, limit());
     }
 
     Bin open(BinFiles files, ColdReads reads) {
@@ -99,6 +99,7 @@ final class CellTable {
         MemorySegment.copy(Memory.ALL, cell, Memory.ALL, pages.address(moved), size);
         index.replace(Cell.hashOf(cell), reference, moved);
         bin.onMoved(cell, moved);
+        Cell.setFlags(cell, Cell.DEAD);
     }
 
     void pin(long cell, int nowMs) {

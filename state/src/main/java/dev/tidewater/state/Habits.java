@@ -3,81 +3,99 @@ package dev.tidewater.state;
 import dev.tidewater.core.state.Prefetcher;
 import java.lang.foreign.ValueLayout;
 
-/// Remembers the hashes of the cells that each key read last, and loads those cells into the processor's cache.
+/// Remembers where the cells are that each key read last, in the order of the reads. Before the key's next event it
+/// loads them into the processor's cache, and during the event it spares each read the hash and the index.
 ///
-/// A lookup is a chain of cache misses: index slot, header, value. Java has no prefetch instruction, so each link is
-/// followed for many cells in a loop of its own. Such loads do not depend on each other, and the processor overlaps
-/// them. Keys that collide here, or change their habits, only lose that gain.
+/// Java has no prefetch instruction, so each link of the chain from slot to header to value is followed for many cells
+/// in a loop of its own. Such loads do not depend on each other, and the processor overlaps them. Keys that collide
+/// here, or change their habits, only lose that gain.
 final class Habits implements Prefetcher {
     private static final int CELLS_PER_KEY = 4;
     private static final int MIN_KEYS = 1 << 16;
     private static final int MAX_KEYS = 1 << 20;
     private static final int MEMORY_PER_KEY = 2048;
     private static final int LINE_BYTES = 64;
+
     /// The processor streams the rest of a larger cell by itself.
     private static final int MAX_LOADED_BYTES = 2048;
 
-    private final CellIndex index;
     private final Pages pages;
-    /// For each slot of keys, its cells' hashes and then zeros.
-    private final int[] remembered;
+
+    /// For each slot of keys, the stamped references of its cells, with 0 for a read that found none.
+    private final long[] remembered;
+
     private final int shift;
-    private final int[] hashes = new int[MAX_EXPECTED * CELLS_PER_KEY];
-    private final long[] cells = new long[hashes.length];
-    private int next;
-    private int end;
+    private final long[] cells = new long[MAX_EXPECTED * CELLS_PER_KEY];
+
+    /// The slot of the key in hand, which is empty between keys, and how many reads the key has made.
+    private int slot;
+
+    private int width;
+    private int reads;
 
     @SuppressWarnings("unused") // Without a place for their results, the compiler would drop the loads.
     private long loaded;
 
-    Habits(CellIndex index, Pages pages, long memoryBytes) {
-        this.index = index;
+    Habits(Pages pages, long memoryBytes) {
         this.pages = pages;
         int keys = Integer.highestOneBit(Math.clamp(memoryBytes / MEMORY_PER_KEY, MIN_KEYS, MAX_KEYS));
-        remembered = new int[keys * CELLS_PER_KEY];
+        remembered = new long[keys * CELLS_PER_KEY];
         shift = Integer.numberOfLeadingZeros(keys) + 1;
     }
 
     @Override
     public void beginKey(int keyHash) {
-        next = slotOf(keyHash);
-        end = next + CELLS_PER_KEY;
+        slot = slotOf(keyHash);
+        width = CELLS_PER_KEY;
+        reads = 0;
     }
 
-    void onRead(int cellHash) {
-        if (next < end) {
-            remembered[next++] = cellHash;
+    /// Counts a read, and returns the cell that the same read found last time, or 0. It may be dead, or another's.
+    int guess() {
+        reads = Math.min(reads, width) + 1;
+        return reads <= width ? pages.unstamp(remembered[slot + reads - 1]) : 0;
+    }
+
+    /// Notes what the last read found instead.
+    void correct(int reference) {
+        if (reads <= width) {
+            remembered[slot + reads - 1] = pages.stamp(reference);
+        }
+    }
+
+    /// Follows a cell that the key in hand has written elsewhere. If `old` is 0, the cell is new.
+    void onReplaced(int old, int reference) {
+        for (int at = slot; at < slot + Math.min(reads, width); at++) {
+            if ((int) remembered[at] == old) {
+                remembered[at] = pages.stamp(reference);
+                return;
+            }
         }
     }
 
     @Override
     public void endKey() {
-        while (next < end) {
-            remembered[next++] = 0;
+        for (int read = reads; read < width && remembered[slot + read] != 0; read++) {
+            remembered[slot + read] = 0;
         }
+        width = 0;
     }
 
     @Override
     public void expect(int[] keyHashes, int from, int keys) {
         long sum = 0;
         for (int i = 0; i < keys; i++) {
-            sum += remembered[slotOf(keyHashes[from + i])];
-        }
-        int count = 0;
-        for (int i = 0; i < keys; i++) {
-            int slot = slotOf(keyHashes[from + i]);
-            for (int at = 0; at < CELLS_PER_KEY && remembered[slot + at] != 0; at++) {
-                hashes[count++] = remembered[slot + at];
-            }
-        }
-        for (int i = 0; i < count; i++) {
-            sum += index.firstEntry(hashes[i]);
+            int first = slotOf(keyHashes[from + i]);
+            sum += remembered[first] + remembered[first + CELLS_PER_KEY - 1];
         }
         int found = 0;
-        for (int i = 0; i < count; i++) {
-            int reference = index.guess(hashes[i]);
-            if (reference != 0) {
-                cells[found++] = pages.address(reference);
+        for (int i = 0; i < keys; i++) {
+            int first = slotOf(keyHashes[from + i]);
+            for (int read = 0; read < CELLS_PER_KEY; read++) {
+                int reference = pages.unstamp(remembered[first + read]);
+                if (reference != 0) {
+                    cells[found++] = pages.address(reference);
+                }
             }
         }
         for (int i = 0; i < found; i++) {

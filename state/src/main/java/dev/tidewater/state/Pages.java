@@ -38,6 +38,10 @@ final class Pages {
     private final Deque<Page> retired = new ArrayDeque<>();
     private final Deque<Integer> freeNumbers = new ArrayDeque<>();
     private long[] addresses = new long[64];
+
+    /// How often each page number has been freed.
+    private int[] lives = new int[addresses.length];
+
     private int nextNumber = 1;
     private @Nullable Page open;
     private long bytes;
@@ -53,6 +57,16 @@ final class Pages {
 
     private static long address(long[] addresses, int reference) {
         return addresses[reference >>> OFFSET_BITS] + (long) (reference & ((1 << OFFSET_BITS) - 1)) * Cell.ALIGNMENT;
+    }
+
+    /// A reference that may be kept for any time. [#unstamp] tells whether it still points to the start of a cell.
+    long stamp(int reference) {
+        return (long) lives[reference >>> OFFSET_BITS] << Integer.SIZE | Integer.toUnsignedLong(reference);
+    }
+
+    /// The reference, or 0 if its page has been freed since it was stamped.
+    int unstamp(long stamped) {
+        return stamp((int) stamped) == stamped ? (int) stamped : 0;
     }
 
     /// For another thread to resolve references with. It stays right for every page that is not freed.
@@ -102,6 +116,7 @@ final class Pages {
 
     void free(Page page) {
         memory.give(addresses[page.number], page.capacity);
+        lives[page.number]++;
         freeNumbers.addFirst(page.number);
         bytes -= page.capacity;
     }
@@ -139,6 +154,7 @@ final class Pages {
         }
         if (number == addresses.length) {
             addresses = Arrays.copyOf(addresses, number * 2);
+            lives = Arrays.copyOf(lives, number * 2);
         }
         addresses[number] = memory.take(capacity);
         bytes += capacity;

@@ -3,10 +3,12 @@ package dev.tidewater.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;
+import dev.tidewater.core.state.Prefetcher;
 import dev.tidewater.core.state.Retained;
 import dev.tidewater.core.state.StateBackend.Capture;
 import dev.tidewater.core.state.StateBackend.Restored;
@@ -135,7 +137,9 @@ class ModelTest {
             int bin = random.nextInt(1 + random.nextInt(BINS));
             int key = random.nextInt(1 + random.nextInt(KEYS));
             int choice = random.nextInt(10_000);
-            if (choice < 4_000) {
+            if (choice < 1_500) {
+                event(bin, key);
+            } else if (choice < 4_000) {
                 byte[] value = Driver.value(random.nextLong(), valueLength(key));
                 driver.put(bins.get(bin), key, value);
                 cells.get(bin).put(key, value);
@@ -158,6 +162,26 @@ class ModelTest {
             } else {
                 restart();
             }
+        }
+
+        /// Reads and writes as a step does. Keys share habits, whose cells may be long gone when they come again.
+        private void event(int bin, int key) {
+            BinState state = bins.get(bin);
+            Prefetcher prefetcher = driver.backend.prefetcher();
+            driver.await(() -> !driver.backend.isFull());
+            prefetcher.expect(new int[] {key}, 0, 1);
+            prefetcher.beginKey(key);
+            check(bin, key);
+            int place = state.lastPlace();
+            for (int left = random.nextInt(3); left > 0; left--) {
+                byte[] value = Driver.value(random.nextLong(), valueLength(key));
+                if (!state.overwrite(place, Slice.of(value))) {
+                    state.put(Driver.key(key), Slice.of(value));
+                }
+                cells.get(bin).put(key, value);
+            }
+            check(bin, (key + random.nextInt(2)) % KEYS);
+            prefetcher.endKey();
         }
 
         private int valueLength(int key) {

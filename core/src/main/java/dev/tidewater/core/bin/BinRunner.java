@@ -290,13 +290,7 @@ public final class BinRunner {
     }
 
     private void commit(Bin bin, Effects effects) {
-        for (int i = 0; i < effects.cells.size(); i++) {
-            if (effects.cells.number(i) == Step.REMOVE) {
-                bin.cells.remove(effects.cells.key(i, cell));
-            } else {
-                bin.cells.put(effects.cells.key(i, cell), effects.cells.value(i, content));
-            }
-        }
+        step.cells.commit();
         for (int i = 0; i < effects.timers.size(); i++) {
             bin.agenda.add(effects.timers.get(i).timeMs(), effects.timers.get(i).entry());
         }

@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/// What one input has caused so far. Nothing reaches the bin until the input has run to its end, so an input that
-/// throws, or meets a cold cell, leaves no trace.
+/// The outputs and timers that one input has caused so far. Nothing reaches the bin until the input has run to its end,
+/// so an input that throws, or meets a cold cell, leaves no trace.
 final class Effects {
     /// Cells start with a number for their state. This one is the agenda's.
     static final int AGENDA_STATE = 0;
@@ -17,18 +17,24 @@ final class Effects {
     @SuppressWarnings("ArrayRecordComponent") // Never compared, and the agenda takes the array over.
     record Timer(long timeMs, byte[] entry) {}
 
-    /// Keys and values, one after the other, of the cells and outputs below.
+    /// Keys and values, one after the other, of the outputs.
     final ByteWriter bytes = new ByteWriter();
 
-    final Pairs cells = new Pairs();
     final Pairs outputs = new Pairs();
     final List<Timer> timers = new ArrayList<>();
 
     void clear() {
         bytes.truncate(0);
-        cells.size = 0;
         outputs.size = 0;
         timers.clear();
+    }
+
+    /// Refuses an output or a cell whose key and value have so many bytes.
+    static void checkSize(int size) {
+        if (size > Graph.MAX_RECORD_BYTES) {
+            throw new IllegalArgumentException(
+                    "a key and value of " + size + " bytes pass the limit of " + Graph.MAX_RECORD_BYTES);
+        }
     }
 
     /// A list of keys with values, each with a number.
@@ -40,10 +46,7 @@ final class Effects {
 
         /// Adds the key that starts at `keyAt` in the bytes, and the value that runs from `valueAt` to their end.
         void add(int number, int keyAt, int valueAt) {
-            if (bytes.length() - keyAt > Graph.MAX_RECORD_BYTES) {
-                throw new IllegalArgumentException("a key and value of " + (bytes.length() - keyAt)
-                        + " bytes pass the limit of " + Graph.MAX_RECORD_BYTES);
-            }
+            checkSize(bytes.length() - keyAt);
             int at = size++ * WIDTH;
             if (at == fields.length) {
                 fields = Arrays.copyOf(fields, at * 2);
@@ -70,18 +73,6 @@ final class Effects {
         Slice value(int index, Slice into) {
             int at = index * WIDTH;
             return into.set(bytes.array(), fields[at + 2], fields[at + 3] - fields[at + 2]);
-        }
-
-        /// The index of the last pair whose key equals the bytes from `keyAt` on, or -1.
-        int findLast(int keyAt) {
-            byte[] all = bytes.array();
-            int index = size - 1;
-            while (index >= 0
-                    && !Arrays.equals(
-                            all, fields[index * WIDTH + 1], fields[index * WIDTH + 2], all, keyAt, bytes.length())) {
-                index--;
-            }
-            return index;
         }
     }
 }

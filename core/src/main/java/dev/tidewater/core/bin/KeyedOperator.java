@@ -23,6 +23,7 @@ final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
     private final Node.Keyed node;
     private final int stage;
     private final Step step;
+    private final StepCells cells;
     private final Consumer<Object> downstream;
     private final State[] states;
     private final int[] stateNumbers;
@@ -32,6 +33,7 @@ final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
         this.node = node;
         this.stage = stage;
         this.step = step;
+        this.cells = step.cells;
         this.downstream = downstream;
         this.states = node.function().states().toArray(State[]::new);
         this.stateNumbers = Arrays.stream(states).mapToInt(this::hashOf).toArray();
@@ -104,60 +106,62 @@ final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
 
     @Override
     public <T> @Nullable T get(ValueState<T> state) {
-        Slice stored = step.read(cell(state));
+        cells.name(numberOf(state));
+        Slice stored = step.read();
         return stored == null ? null : state.codec().borrow(stored.array(), stored.offset(), stored.length());
     }
 
     @Override
     public <T> void put(ValueState<T> state, T value) {
-        int cellAt = cell(state);
-        int valueAt = step.effects.bytes.length();
-        state.codec().encode(value, step.effects.bytes);
-        step.write(cellAt, valueAt);
+        int number = numberOf(state);
+        int at = cells.written.length();
+        state.codec().encode(value, cells.written);
+        cells.write(number, at, at, false);
     }
 
     @Override
     public void remove(ValueState<?> state) {
-        step.remove(cell(state));
+        int at = cells.written.length();
+        cells.write(numberOf(state), at, at, true);
     }
 
     @Override
     public <M, T> @Nullable T get(MapState<M, T> state, M entry) {
-        Slice stored = step.read(cell(state, entry));
+        state.keyCodec().encode(entry, cells.name(numberOf(state)));
+        Slice stored = step.read();
         return stored == null ? null : state.codec().borrow(stored.array(), stored.offset(), stored.length());
     }
 
     @Override
     public <M, T> void put(MapState<M, T> state, M entry, T value) {
-        int cellAt = cell(state, entry);
-        int valueAt = step.effects.bytes.length();
-        state.codec().encode(value, step.effects.bytes);
-        step.write(cellAt, valueAt);
+        int number = numberOf(state);
+        int entryAt = cells.written.length();
+        state.keyCodec().encode(entry, cells.written);
+        int valueAt = cells.written.length();
+        state.codec().encode(value, cells.written);
+        cells.write(number, entryAt, valueAt, false);
     }
 
     @Override
     public <M> void remove(MapState<M, ?> state, M entry) {
-        step.remove(cell(state, entry));
-    }
-
-    private <M> int cell(MapState<M, ?> state, M entry) {
-        int at = cell(state);
-        state.keyCodec().encode(entry, step.effects.bytes);
-        return at;
+        int number = numberOf(state);
+        int entryAt = cells.written.length();
+        state.keyCodec().encode(entry, cells.written);
+        cells.write(number, entryAt, cells.written.length(), true);
     }
 
     /// A function nearly always passes the very object that it declared.
     @SuppressWarnings("ReferenceEquality")
-    private int cell(State state) {
+    private int numberOf(State state) {
         for (int i = 0; i < states.length; i++) {
             if (states[i] == state) {
-                return step.startCell(stateNumbers[i]);
+                return stateNumbers[i];
             }
         }
         String name = state.name();
         for (int i = 0; i < states.length; i++) {
             if (states[i].name().equals(name)) {
-                return step.startCell(stateNumbers[i]);
+                return stateNumbers[i];
             }
         }
         throw new IllegalArgumentException("state " + nameOf(state) + " is not among the function's states()");

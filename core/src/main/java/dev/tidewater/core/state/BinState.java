@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /// One bin's cells: a map from bytes to bytes, which may be larger than memory. No call waits for I/O.
 public interface BinState extends AutoCloseable {
+    int NOWHERE = 0;
+
     /// The outcome of a read.
     enum Lookup {
         FOUND,
@@ -17,7 +19,17 @@ public interface BinState extends AutoCloseable {
     /// Reads a cell, and appends its value to `into` if it is found.
     Lookup get(Slice cell, ByteWriter into);
 
+    /// Where the last [#get] found its cell, or [#NOWHERE]. It holds until the backend next does its own work.
+    default int lastPlace() {
+        return NOWHERE;
+    }
+
     void put(Slice cell, Slice value);
+
+    /// Changes the value of the cell that was read at a place, with no search. Returns false if it has to be put.
+    default boolean overwrite(int place, Slice value) {
+        return false;
+    }
 
     void remove(Slice cell);
 

@@ -38,6 +38,7 @@ public final class Worker implements AutoCloseable {
     private final Link link;
     private final FrontierReporter frontiers;
     private final LoadMeter meter;
+    private final Stride stride;
     /// Every lane that it has had a part in. None is forgotten, so that no ledger is ever read twice.
     private final Map<LaneId, LaneWorker> known = new HashMap<>();
 
@@ -74,6 +75,7 @@ public final class Worker implements AutoCloseable {
         this.link = link;
         this.frontiers = new FrontierReporter(link);
         this.meter = new LoadMeter(host);
+        this.stride = new Stride(host);
         log.confirmConnectionsWith(() -> lanes.stream().allMatch(LaneWorker::isConfirmed));
     }
 
@@ -100,8 +102,9 @@ public final class Worker implements AutoCloseable {
                             .toList());
         }
         boolean worked = host.state().doWork();
+        stride.plan(lanes);
         for (int i = 0; i < lanes.size() && retirement == null; i++) {
-            worked |= lanes.get(i).doWork(nowMs);
+            worked |= stride.run(lanes.get(i), nowMs);
             if (lanes.get(i).isEvicted()) {
                 retire("evicted in the ledger of lane " + lanes.get(i).id, List.of());
             }

@@ -10,9 +10,9 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// Cells on the heap, whose reads are cold when a test says so.
-final class MapCells implements BinState {
+public final class MapCells implements BinState {
     final Map<ByteBuffer, byte[]> cells = new HashMap<>();
-    BooleanSupplier isCold = () -> false;
+    public BooleanSupplier isCold = () -> false;
 
     @Override
     public Lookup get(Slice cell, ByteWriter into) {

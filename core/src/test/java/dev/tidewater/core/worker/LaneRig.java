@@ -4,6 +4,7 @@ import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.bin.MapCells;
 import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.log.Appender;
@@ -16,7 +17,6 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Writer;
-import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.Prefetcher;
 import dev.tidewater.core.state.StateBackend;
@@ -75,8 +75,8 @@ final class LaneRig {
 
     /// Adds a bin whose output goes to `observer`, and then to its holding.
     Holding hold(int number, BooleanSupplier isCold, Consumer<Output> observer) {
-        BinState cells =
-                stub(BinState.class, _ -> isCold.getAsBoolean() ? BinState.Lookup.COLD : BinState.Lookup.ABSENT);
+        MapCells cells = new MapCells();
+        cells.isCold = () -> isCold.getAsBoolean();
         Holding holding = new Holding(number, outlet, host.held());
         Bin bin = new Bin(cells, layout.stage(0), 1 << 20, observer.andThen(holding));
         holding.copy = new Holding.Copy(bin, cursor, CheckpointId.ORIGIN);

@@ -1,0 +1,136 @@
+package dev.tidewater.core.bin;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.state.BinState;
+import dev.tidewater.core.wire.ByteReader;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/// A key's cells as one input sees them: the bin's, under the input's own writes, which wait for [#commit].
+///
+/// A cell's name is its state's number, the key with its length, and for a map the entry. The key is written once for
+/// the input, and a write to the cell that was read last needs no name at all.
+final class StepCells {
+    /// An input that reads more than this leaves what it has read to the collector.
+    private static final int MAX_FOUND_BYTES = 1 << 20;
+
+    /// Its entry and then its value are among the [#written] bytes.
+    private static final class Write {
+        int state;
+        int entryAt;
+        int valueAt;
+        int end;
+        boolean removes;
+        int place;
+    }
+
+    /// Takes the entry and then the value of each write.
+    final ByteWriter written = new ByteWriter();
+
+    /// What the last [#read] found: a copy, which a codec may borrow until the input ends.
+    final Slice value = new Slice();
+
+    private final ByteWriter name = new ByteWriter();
+    private final Slice nameBytes = new Slice();
+    private final Slice content = new Slice();
+    private ByteWriter found = new ByteWriter();
+    private Write[] writes = {};
+    private int count;
+    private @Nullable BinState cells;
+
+    /// Where the entry starts in the name.
+    private int entryAt;
+
+    /// Of the cell that is named.
+    private int state;
+
+    private int place;
+
+    void begin(BinState binCells, Slice key) {
+        cells = binCells;
+        count = 0;
+        place = BinState.NOWHERE;
+        written.truncate(0);
+        found.truncate(0);
+        name.truncate(0);
+        name.reserve(Integer.BYTES);
+        ByteReader.putSized(name, key);
+        entryAt = name.length();
+    }
+
+    /// Starts to name a cell of a state. The caller appends any entry to the result.
+    ByteWriter name(int number) {
+        state = number;
+        place = BinState.NOWHERE;
+        name.truncate(entryAt);
+        name.setInt(0, number);
+        return name;
+    }
+
+    /// Reads the cell that is named into [#value].
+    BinState.Lookup read() {
+        if (found.length() > MAX_FOUND_BYTES) {
+            found = new ByteWriter();
+        }
+        int at = found.length();
+        BinState.Lookup lookup = readInto(found);
+        value.set(found.array(), at, found.length() - at);
+        return lookup;
+    }
+
+    private BinState.Lookup readInto(ByteWriter into) {
+        for (int i = count - 1; i >= 0; i--) {
+            Write write = writes[i];
+            if (isNamed(write)) {
+                into.putBytes(written.array(), write.valueAt, write.end - write.valueAt);
+                return write.removes ? BinState.Lookup.ABSENT : BinState.Lookup.FOUND;
+            }
+        }
+        BinState bin = requireNonNull(cells);
+        BinState.Lookup lookup = bin.get(nameBytes.set(name), into);
+        place = bin.lastPlace();
+        return lookup;
+    }
+
+    private boolean isNamed(Write write) {
+        return write.state == state
+                && Arrays.equals(written.array(), write.entryAt, write.valueAt, name.array(), entryAt, name.length());
+    }
+
+    /// Writes or removes a cell. Its entry starts at `from` in the written bytes, and its value is the rest.
+    void write(int number, int from, int valueAt, boolean removes) {
+        Effects.checkSize(entryAt + written.length() - from);
+        if (count == writes.length) {
+            writes = Arrays.copyOf(writes, Math.max(4, 2 * count));
+            Arrays.setAll(writes, i -> i < count ? writes[i] : new Write());
+        }
+        Write write = writes[count++];
+        write.state = number;
+        write.entryAt = from;
+        write.valueAt = valueAt;
+        write.end = written.length();
+        write.removes = removes;
+        write.place = isNamed(write) ? place : BinState.NOWHERE;
+    }
+
+    void commit() {
+        BinState bin = requireNonNull(cells);
+        for (int i = 0; i < count; i++) {
+            Write write = writes[i];
+            content.set(written.array(), write.valueAt, write.end - write.valueAt);
+            if (write.removes) {
+                bin.remove(nameOf(write));
+            } else if (!bin.overwrite(write.place, content)) {
+                bin.put(nameOf(write), content);
+            }
+        }
+    }
+
+    private Slice nameOf(Write write) {
+        name(write.state).putBytes(written.array(), write.entryAt, write.valueAt - write.entryAt);
+        return nameBytes.set(name);
+    }
+}
