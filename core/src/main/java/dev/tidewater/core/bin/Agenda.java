@@ -45,6 +45,7 @@ final class Agenda {
     final Forecasts forecasts;
     private final BinState cells;
     private final int limitBytes;
+    private final AgendaReserve reserve;
     /// By [Turn].
     private final TreeMap<Long, Moment> moments = new TreeMap<>();
     private final TreeSet<Page> pages = new TreeSet<>();
@@ -52,13 +53,15 @@ final class Agenda {
     private long pagesWritten;
     private long heapBytes;
     private long spillAtBytes;
+    private long borrowedBytes;
     private long nextTurn = Turn.NEVER;
     /// Every entry up to this time is on the heap and sorted.
     private long preparedThroughMs = -1;
     /// Entries up to this time are due soon, and stay on the heap.
     private long keptThroughMs = -1;
 
-    Agenda(BinState cells, int limitBytes) {
+    Agenda(BinState cells, int limitBytes, AgendaReserve reserve) {
+        this.reserve = reserve;
         this.cells = cells;
         this.limitBytes = limitBytes;
         this.spillAtBytes = limitBytes;
@@ -76,9 +79,19 @@ final class Agenda {
 
     void add(long timeMs, byte[] entry) {
         keep(timeMs, entry);
-        if (heapBytes > spillAtBytes) {
-            spill();
+        if (heapBytes > spillAtBytes + borrowedBytes) {
+            if (reserve.lend(limitBytes)) {
+                borrowedBytes += limitBytes;
+            } else {
+                spill();
+            }
         }
+    }
+
+    /// Gives back what it has borrowed.
+    void repay() {
+        reserve.takeBack(borrowedBytes);
+        borrowedBytes = 0;
     }
 
     private void keep(long timeMs, byte[] entry) {
@@ -181,6 +194,9 @@ final class Agenda {
             moments.pollFirstEntry();
             heapBytes -= MOMENT_OVERHEAD_BYTES;
             spillAtBytes = Math.min(spillAtBytes, heapBytes + limitBytes);
+            if (heapBytes <= limitBytes) {
+                repay();
+            }
             findNext();
             if (due != null && nextTurn > due.throughTurn()) {
                 due = null;
@@ -221,7 +237,9 @@ final class Agenda {
     /// Moves the latest entries to pages, until half of the limit is left or only what is due soon.
     private void spill() {
         ArrayDeque<Moment> leaving = new ArrayDeque<>();
-        while (heapBytes > limitBytes / 2 && !moments.isEmpty() && Turn.timeMs(moments.lastKey()) > keptThroughMs) {
+        while (heapBytes > limitBytes / 2 + borrowedBytes
+                && !moments.isEmpty()
+                && Turn.timeMs(moments.lastKey()) > keptThroughMs) {
             Moment last = moments.pollLastEntry().getValue();
             leaving.addFirst(last);
             heapBytes -= MOMENT_OVERHEAD_BYTES;
@@ -241,7 +259,7 @@ final class Agenda {
         if (bytes.length() > 0) {
             writePage(firstMs, bytes);
         }
-        spillAtBytes = Math.max(limitBytes, heapBytes + limitBytes / 2);
+        spillAtBytes = Math.max(limitBytes, heapBytes - borrowedBytes + limitBytes / 2);
     }
 
     private void writePage(long firstMs, ByteWriter bytes) {

@@ -29,8 +29,13 @@ public final class Bin implements AutoCloseable {
 
     /// An empty bin, which hands its output to `receiver`.
     public Bin(BinState cells, Stage stage, int agendaBytes, Consumer<Output> receiver) {
+        this(cells, stage, agendaBytes, new AgendaReserve(0), receiver);
+    }
+
+    /// The same, with more heap to borrow.
+    public Bin(BinState cells, Stage stage, int agendaBytes, AgendaReserve reserve, Consumer<Output> receiver) {
         this.cells = cells;
-        this.agenda = new Agenda(cells, agendaBytes);
+        this.agenda = new Agenda(cells, agendaBytes, reserve);
         this.produced = new long[stage.channels().size()];
         this.digests = new int[produced.length];
         this.receiver = receiver;
@@ -56,6 +61,11 @@ public final class Bin implements AutoCloseable {
         if (most != null) {
             counts.merge(most.timeMs, most.size(), Integer::sum);
         }
+    }
+
+    /// Has [BinRunner#forecast] renew the forecasts that inputs have made void.
+    public void renewForecasts() {
+        agenda.forecasts.rewind();
     }
 
     /// Takes a step towards having what is due by `timeMs` sorted. Returns how many entries it handled.
@@ -130,6 +140,7 @@ public final class Bin implements AutoCloseable {
 
     @Override
     public void close() {
+        agenda.repay();
         cells.close();
     }
 }

@@ -42,13 +42,22 @@ final class Forecasts {
             bytes = 0;
         }
         while (wanted.equals(moment) && next < wanted.size() && bytes < limitBytes) {
+            if (wanted.outcome(next) instanceof Outcome.Forecast forecast && !forecast.isVoid) {
+                next++;
+                continue;
+            }
             int index = next;
             next = wanted.afterRepeats(index);
-            if (wanted.outcome(index) == null && !sharesKey(wanted, index) && !sharesKey(wanted, next)) {
+            if (!sharesKey(wanted, index) && !sharesKey(wanted, next)) {
                 return index;
             }
         }
         return -1;
+    }
+
+    /// Has [#nextIn] go through the moment again, for the timers whose forecasts have become void.
+    void rewind() {
+        next = 0;
     }
 
     /// Whether there is an entry at this index, with the key of the one before.
@@ -67,7 +76,8 @@ final class Forecasts {
         if (current != null) {
             int index = current.firstWaiting(prefix);
             if (index >= 0 && current.outcome(index) instanceof Outcome.Forecast forecast) {
-                forecast.makeVoid();
+                bytes -= forecast.isVoid ? 0 : forecast.output.length + OVERHEAD_BYTES;
+                forecast.isVoid = true;
             }
         }
     }

@@ -13,15 +13,11 @@ sealed interface Outcome {
     final class Forecast implements Outcome {
         final byte[] output;
         private final Program program;
-        private boolean isVoid;
+        boolean isVoid;
 
         Forecast(Program program, byte[] output) {
             this.program = program;
             this.output = output;
-        }
-
-        void makeVoid() {
-            isVoid = true;
         }
 
         /// Whether it still stands. An upgrade may have put another program in charge of its time.

@@ -17,6 +17,10 @@ public final class Turn {
         return ofTimers(timeMs) + 1;
     }
 
+    public static boolean isSecond(long turn) {
+        return (turn & 1) == 1;
+    }
+
     /// [Long#MAX_VALUE] for [#NEVER].
     public static long timeMs(long turn) {
         return (turn ^ Long.MIN_VALUE) >>> 1;

@@ -36,6 +36,12 @@ final class Allowance {
         skips -= items * SKIPS_PER_ITEM;
     }
 
+    /// For a record that has only been put in the bin's agenda.
+    void spendOnBuffering(Holding holding) {
+        holding.items++;
+        skips -= SKIPS_PER_ITEM / 4;
+    }
+
     void spendOnPassing(LogRecord record) {
         skips -= 1 + Math.max(record.value().length(), 0) / BYTES_PER_SKIP;
     }

@@ -100,8 +100,9 @@ final class Cursor implements AutoCloseable {
         }
         boolean worked = allowance.isUsed();
         if (mayDefer || !isMidRecord) {
-            // While events are waiting too, the timers that they may pass get less.
-            allowance.grant(Math.ceilDiv(items, mayDefer && !allowance.remains() && !isMidRecord ? 8 : 2));
+            // Timers that may be passed get less while events are waiting too, or if no output waits for them.
+            boolean yields = mayDefer && !isMidRecord && (!allowance.remains() || timetable.isNextSilent());
+            allowance.grant(Math.ceilDiv(items, yields ? 8 : 2));
             if (timetable.applyDue() && mayDefer) {
                 foresight.prepare(timeMs(), Math.max(wallMs, timeMs()));
             }
@@ -195,7 +196,11 @@ final class Cursor implements AutoCloseable {
 
     private void countEvent(Holding holding) {
         holding.events++;
-        allowance.spend(holding, 1);
+        if (stage.kind() == Stage.Kind.EXCHANGE) {
+            allowance.spendOnBuffering(holding);
+        } else {
+            allowance.spend(holding, 1);
+        }
         timetable.setAlarm(holding);
     }
 

@@ -12,10 +12,13 @@ import java.util.TreeMap;
 final class Foresight {
     private static final long HORIZON_MS = 1_000;
     private static final long SURVEY_INTERVAL_MS = 250;
-    /// Forecasts start as late as they can, since each event makes its key's void. This is a guess at their pace.
+    /// A cautious guess at their pace.
     private static final int FORECASTS_PER_MS = 200;
 
     private static final long LEAST_LEAD_MS = 20;
+    /// Each event makes its key's forecast void, so they are renewed for the last part of the lead.
+    private static final int RENEWAL_DIVISOR = 8;
+
     private static final int BYTES_PER_FORECAST = 200;
     private static final long NONE = -1;
 
@@ -33,6 +36,7 @@ final class Foresight {
     private long crowdMs = NONE;
     private long leadMs;
     private int nextToForecast;
+    private boolean isRenewing;
 
     Foresight(BinRunner runner, Members members, Allowance allowance, WorkerSettings settings) {
         this.runner = runner;
@@ -75,10 +79,12 @@ final class Foresight {
         counts.entrySet().stream()
                 .filter(count -> count.getKey() > laneMs && count.getValue() >= leastCrowd)
                 .findFirst()
+                .filter(crowd -> crowd.getKey() != crowdMs || !isRenewing)
                 .ifPresent(crowd -> {
                     crowdMs = crowd.getKey();
                     leadMs = LEAST_LEAD_MS + Math.min(crowd.getValue(), mostForecasts) / FORECASTS_PER_MS;
                     nextToForecast = 0;
+                    isRenewing = false;
                 });
     }
 
@@ -90,8 +96,14 @@ final class Foresight {
             int done = runner.forecast(Members.binOf(holding), crowdMs, allowance.items());
             allowance.spendOnGlance();
             allowance.spend(holding, done);
-            nextToForecast = done == 0 ? holding.number + 1 : holding.number;
+            if (done == 0) {
+                Members.binOf(holding).renewForecasts();
+                nextToForecast = holding.number + 1;
+            }
         }
-        crowdMs = NONE;
+        nextToForecast = 0;
+        leadMs /= RENEWAL_DIVISOR;
+        crowdMs = isRenewing ? NONE : crowdMs;
+        isRenewing = true;
     }
 }

@@ -2,6 +2,7 @@ package dev.tidewater.core.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.bin.AgendaReserve;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Checkpoint;
@@ -39,6 +40,7 @@ final class Loader implements AutoCloseable {
     private final Host host;
     private final LaneId lane;
     private final LaneLedger ledger;
+    private final AgendaReserve reserve;
     private final Function<Checkpoint, Cursor> newCursor;
     private final Set<Holding> wanted = new LinkedHashSet<>();
     /// For each holding that is being loaded, the load that counts. Any other has been overtaken.
@@ -52,6 +54,7 @@ final class Loader implements AutoCloseable {
         this.host = host;
         this.lane = lane;
         this.ledger = ledger;
+        this.reserve = new AgendaReserve(host.settings().agendaBytes());
         this.newCursor = newCursor;
     }
 
@@ -167,6 +170,7 @@ final class Loader implements AutoCloseable {
                 cells,
                 stage,
                 Math.max(laneBytes / stage.binsPerLane(), Math.min(laneBytes, LEAST_AGENDA_BYTES)),
+                reserve,
                 holding);
     }
 

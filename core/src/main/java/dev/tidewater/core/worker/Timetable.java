@@ -60,7 +60,7 @@ final class Timetable {
     /// The bins have produced all their output before this time, though some may have timers left to run for it.
     long producedMs() {
         Alarm alarm = frontierMs == timeMs ? null : nextAlarm();
-        return alarm == null ? frontierMs : Math.min(timeMs, Turn.timeMs(alarm.turn() + (isExchange ? 0 : 1)));
+        return alarm == null ? frontierMs : Math.min(timeMs, Turn.timeMs(alarm.turn()) + (isNextSilent() ? 1 : 0));
     }
 
     /// The first time of which nothing is due yet. A source's timers fire at their time, and an exchange's after it.
@@ -72,6 +72,12 @@ final class Timetable {
     long nextDueMs() {
         Alarm alarm = nextAlarm();
         return Turn.timeMs(alarm == null ? Turn.NEVER : alarm.turn());
+    }
+
+    /// Whether the next work is to run timers whose output has been produced already.
+    boolean isNextSilent() {
+        Alarm alarm = isExchange || frontierMs == timeMs ? null : nextAlarm();
+        return alarm != null && Turn.isSecond(alarm.turn());
     }
 
     /// Takes in the time of the record at `offset`.

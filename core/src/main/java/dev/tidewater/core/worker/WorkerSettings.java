@@ -4,7 +4,7 @@ package dev.tidewater.core.worker;
 ///
 /// @param heldBytes the most output that its followed bins keep, together
 /// @param backlogBytes unacknowledged output for one partition at which its lanes' input waits
-/// @param agendaBytes one lane's timers and buffered records, beyond which the later ones leave the heap
+/// @param agendaBytes the heap that one lane's bins share out for timers and buffered records, and may borrow again
 /// @param handoffBoundMs how long past its time a handoff may take before the owner releases where it stands
 /// @param sliceItems how many events and timers one cursor handles before others get their turn
 public record WorkerSettings(

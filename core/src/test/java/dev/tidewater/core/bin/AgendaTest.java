@@ -30,7 +30,7 @@ class AgendaTest {
     void givesEntriesInOrderThroughSpillsColdPagesAndRestores(int limitBytes) {
         Random random = new Random(limitBytes);
         cells.isCold = random::nextBoolean;
-        Agenda agenda = new Agenda(cells, limitBytes);
+        Agenda agenda = new Agenda(cells, limitBytes, new AgendaReserve(3L * limitBytes));
         for (long nowMs = 0; nowMs < 2_000; nowMs += random.nextInt(20)) {
             takeThrough(agenda, nowMs);
             for (int left = (int) Math.pow(2, random.nextInt(11)); left > 0; left--) {
@@ -52,7 +52,7 @@ class AgendaTest {
 
     @Test
     void keepsABoundedPartOnTheHeap() {
-        Agenda agenda = new Agenda(cells, 10_000);
+        Agenda agenda = new Agenda(cells, 10_000, new AgendaReserve(0));
         for (int id = 0; id < 100_000; id++) {
             add(agenda, 1 + id % 7, id);
         }
@@ -64,8 +64,22 @@ class AgendaTest {
     }
 
     @Test
+    void borrowsHeapBeforeItWritesPagesAndGivesItBack() {
+        AgendaReserve reserve = new AgendaReserve(10_000);
+        Agenda agenda = new Agenda(cells, 1_000, reserve);
+        for (int id = 0; id < 300; id++) {
+            add(agenda, 1, id);
+        }
+        assertThat(cells.cells).isEmpty();
+        assertThat(reserve.lend(5_000)).isFalse();
+
+        takeThrough(agenda, 1);
+        assertThat(reserve.lend(10_000)).isTrue();
+    }
+
+    @Test
     void aCaptureIsNotChangedByWhatFollows() {
-        Agenda agenda = new Agenda(cells, 1 << 20);
+        Agenda agenda = new Agenda(cells, 1 << 20, new AgendaReserve(0));
         add(agenda, 5, 2);
         add(agenda, 5, 1);
         Consumer<ByteWriter> capture = agenda.capture();
@@ -100,7 +114,7 @@ class AgendaTest {
     private Agenda restore(Consumer<ByteWriter> capture, int limitBytes) {
         ByteWriter out = new ByteWriter();
         capture.accept(out);
-        Agenda agenda = new Agenda(cells, limitBytes);
+        Agenda agenda = new Agenda(cells, limitBytes, new AgendaReserve(3L * limitBytes));
         agenda.restore(new ByteReader().reset(out.array(), 0, out.length()));
         return agenda;
     }

@@ -36,7 +36,7 @@ class DueIndexTest {
 
     @Test
     void anAgendaNoticesAnEntryThatIsAddedAmongThoseItHasIndexed() {
-        Agenda agenda = new Agenda(new MapCells(), 1 << 20);
+        Agenda agenda = new Agenda(new MapCells(), 1 << 20, new AgendaReserve(0));
         byte[] prefix = {0, 7};
         agenda.add(1, new byte[] {0, 5, 0});
         agenda.prepareThrough(3);
