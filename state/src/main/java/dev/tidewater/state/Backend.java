@@ -166,14 +166,12 @@ public final class Backend implements StateBackend, AutoCloseable {
         copy.start();
     }
 
-    /// Writes changed cells out when memory is getting short, so that the cleaner can evict them.
+    /// Writes out the cold cells that the cleaner has gathered, and whole bins' changes if their lists grow too long.
     private boolean spill() {
-        long limit = table.limit();
-        long used = table.memory.used();
-        boolean due = (used > limit - limit / 4 && table.changedBytes > limit / 5 * 2)
-                || (used > limit && table.changedBytes > limit / 16)
-                || table.changedCells > MAX_CHANGED_CELLS;
-        if (!due || table.flushesStarted - table.flushesDone > 1) {
+        if (table.spill.isDue(table.memory.used(), table.limit())) {
+            table.spill.submit(storage.flusher, jobs);
+        }
+        if (table.changedCells <= MAX_CHANGED_CELLS || table.flushesStarted - table.flushesDone > 1) {
             return false;
         }
         List<Flusher.Frozen> frozen = new ArrayList<>();
@@ -188,6 +186,7 @@ public final class Backend implements StateBackend, AutoCloseable {
     }
 
     private void flush(List<Flusher.Frozen> frozen, Runnable then) {
+        table.spill.submit(storage.flusher, jobs);
         long number = ++table.flushesStarted;
         storage.flusher.flush(frozen, table.pages.addresses(), () -> {
             long bytes = frozen.stream().mapToLong(each -> each.changes().bytes).sum();

@@ -26,6 +26,10 @@ final class Bin implements BinState {
     private final long seed;
     private int epoch = 1;
     private @Nullable Changes changes;
+    /// Its cells in the [Spill] batch with the number `lastSpill`, while that is gathering.
+    private @Nullable Changes spilled;
+
+    private int lastSpill;
     private boolean listed;
     private boolean closed;
     private long lastFrozenBytes;
@@ -123,7 +127,10 @@ final class Bin implements BinState {
             return;
         }
         // A flush under way may be about to add the cell to the tree. Its epoch has to be read before the tree.
-        if (warming || flushedEpoch != epoch - 1 || files.tree().mayContain(hash)) {
+        if (warming
+                || flushedEpoch != epoch - 1
+                || lastSpill > table.spill.written()
+                || files.tree().mayContain(hash)) {
             write(hash, key, NO_VALUE, reference);
             table.staleBytes += Cell.size(key.length(), Cell.ABSENT);
         } else if (reference != 0) {
@@ -192,7 +199,25 @@ final class Bin implements BinState {
     }
 
     boolean isClean(long cell) {
-        return Cell.epoch(cell) <= flushedEpoch;
+        int changedIn = Cell.epoch(cell);
+        return changedIn <= flushedEpoch && -changedIn <= table.spill.written();
+    }
+
+    boolean isChanged(long cell) {
+        return Cell.epoch(cell) == epoch;
+    }
+
+    /// Hands a changed cell to the batch that is gathering, which must own its page.
+    void spill(int reference) {
+        long cell = table.pages.address(reference);
+        unlist(cell);
+        if (spilled == null || lastSpill != table.spill.number()) {
+            lastSpill = table.spill.number();
+            spilled = table.spill.join(this);
+        }
+        Cell.setEpoch(cell, -lastSpill);
+        Cell.setNote(cell, spilled.add(CellIndex.entry(Cell.hashOf(cell), reference)));
+        spilled.bytes += Cell.size(cell);
     }
 
     boolean isFrozen(long cell) {
@@ -276,25 +301,28 @@ final class Bin implements BinState {
         Cell.setEpoch(cell, epoch);
         Cell.setNote(cell, changes.add(CellIndex.entry(hash, reference)));
         changes.bytes += size;
-        table.changedBytes += size;
         table.changedCells++;
     }
 
+    /// A cell that is replaced leaves a batch that is gathering too, which could otherwise come to hold it twice.
     private void unlist(long cell) {
         if (Cell.epoch(cell) == epoch) {
-            Changes current = requireNonNull(changes);
-            int place = Cell.note(cell);
-            Cell.setNote(table.pages.address((int) current.remove(place)), place);
-            current.bytes -= Cell.size(cell);
-            table.changedBytes -= Cell.size(cell);
+            unlist(cell, requireNonNull(changes));
             table.changedCells--;
+        } else if (Cell.epoch(cell) == -table.spill.number()) {
+            unlist(cell, requireNonNull(spilled));
         }
+    }
+
+    private void unlist(long cell, Changes list) {
+        int place = Cell.note(cell);
+        Cell.setNote(table.pages.address((int) list.remove(place)), place);
+        list.bytes -= Cell.size(cell);
     }
 
     private @Nullable Changes takeChanges() {
         Changes taken = changes;
         if (taken != null) {
-            table.changedBytes -= taken.bytes;
             table.changedCells -= taken.count();
             changes = null;
         }

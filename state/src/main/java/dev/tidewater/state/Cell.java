@@ -14,8 +14,9 @@ import java.nio.ByteOrder;
 /// 0 hash   4 bin   8 epoch   12 note   16 value length   20 flags and key length   24 key, then value
 /// ```
 ///
-/// `epoch` is the bin's epoch when the cell was last changed, or 0 if it came from a file. `note` is a changed
-/// cell's place in its bin's [Changes], a pending cell's ticket, or the time at which a cell was pinned.
+/// `epoch` is the bin's epoch when the cell was last changed, 0 if it came from a file, or negative after a [Spill].
+/// `note` is a changed cell's place in its bin's [Changes], a pending cell's ticket, or the time at which a cell was
+/// pinned.
 final class Cell {
     static final int ALIGNMENT = 16;
     /// The value length of a cell that is known not to exist.

@@ -19,10 +19,10 @@ final class CellTable {
     final Pages pages;
     final CellIndex index;
     final Habits habits;
+    final Spill spill;
 
     /// The bins that may have changed cells, oldest first.
     final Deque<Bin> changedBins = new ArrayDeque<>();
-    long changedBytes;
     long changedCells;
     long frozenBytes;
     long pinnedBytes;
@@ -38,6 +38,7 @@ final class CellTable {
     CellTable(Memory.Account memory) {
         this.memory = memory;
         pages = new Pages(memory);
+        spill = new Spill(pages);
         index = new CellIndex(memory, pages);
         habits = new Habits(pages, limit());
     }
@@ -93,10 +94,20 @@ final class CellTable {
 
     /// Copies a cell to the open page, and leaves the old bytes for any flush that is reading them.
     void move(Bin bin, int reference) {
+        move(bin, reference, pages.allocate(Cell.size(pages.address(reference))));
+    }
+
+    /// Copies a changed cell to the batch that is to be spilled next.
+    void moveOut(Bin bin, int reference) {
+        int moved = spill.allocate(Cell.size(pages.address(reference)));
+        move(bin, reference, moved);
+        Cell.setFlags(pages.address(reference), Cell.DEAD);
+        bin.spill(moved);
+    }
+
+    private void move(Bin bin, int reference, int moved) {
         long cell = pages.address(reference);
-        int size = Cell.size(cell);
-        int moved = pages.allocate(size);
-        MemorySegment.copy(Memory.ALL, cell, Memory.ALL, pages.address(moved), size);
+        MemorySegment.copy(Memory.ALL, cell, Memory.ALL, pages.address(moved), Cell.size(cell));
         index.replace(Cell.hashOf(cell), reference, moved);
         bin.onMoved(cell, moved);
         Cell.setFlags(cell, Cell.DEAD);
@@ -119,6 +130,7 @@ final class CellTable {
     /// Frees all memory. No flush may be running.
     void close() {
         index.close();
+        spill.close();
         pages.close();
         memory.close();
     }

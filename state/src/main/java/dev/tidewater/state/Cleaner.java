@@ -6,8 +6,9 @@ import dev.tidewater.core.model.Clock;
 
 /// Wins back memory a page at a time, oldest page first, by moving the cells worth keeping to the open page.
 ///
-/// Under pressure it *evicts*: clean cells that nobody has used since its last visit are dropped. Otherwise, when
-/// enough has gone stale, it *sweeps* all pages once, and empties only those that are largely dead.
+/// Under pressure it *evicts*: clean cells that nobody has used since its last visit are dropped, and changed ones go
+/// to the [Spill]. Otherwise, when enough has gone stale, it *sweeps* all pages once, and empties only those that are
+/// largely dead.
 final class Cleaner {
     /// How long a fetched cell waits for its reader, who may have been a dry run that guessed wrong.
     static final int PIN_MS = 30_000;
@@ -64,8 +65,9 @@ final class Cleaner {
     }
 
     private boolean mustEvict(long limit) {
-        long held = pages.retiredBytes() + table.changedBytes + table.frozenBytes + table.pinnedBytes;
-        return table.memory.used() - pages.retiredBytes() > limit - limit / 8
+        long leaving = pages.retiredBytes() + table.spill.bytes();
+        long held = leaving + table.frozenBytes + table.pinnedBytes;
+        return table.memory.used() - leaving > limit - limit / 8
                 && pages.bytes() - held > limit / 16 + Memory.PAGE_BYTES;
     }
 
@@ -84,6 +86,14 @@ final class Cleaner {
             }
             if (bin == null) {
                 table.drop(null, reference);
+            } else if (evict && Cell.flags(cell) == 0 && bin.isChanged(cell)) {
+                if (size > Pages.LARGE_BYTES) {
+                    table.spill.adopt(page);
+                    bin.spill(reference);
+                    return;
+                }
+                table.moveOut(bin, reference);
+                work += size / 256;
             } else if (stays(bin, cell, evict, nowMs)) {
                 liveBytes += size;
             } else {

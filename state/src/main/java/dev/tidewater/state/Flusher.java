@@ -15,7 +15,7 @@ import java.util.function.IntToLongFunction;
 
 /// Writes frozen cells to local runs, strictly in the order in which they were frozen. It never needs the store.
 final class Flusher extends SerialJob {
-    /// One bin's changes up to the end of an epoch.
+    /// One bin's changes up to the end of an epoch, or with epoch 0, some that are spilled.
     record Frozen(Bin bin, Changes changes, int epoch) {}
 
     private record Flush(Deque<Frozen> left, IntToLongFunction addresses, Runnable then) {}
@@ -71,7 +71,7 @@ final class Flusher extends SerialJob {
                     bin.files.update(tree -> tree.with(output.runs()));
                     storage.merger.consider(bin.files);
                 }
-                bin.flushedEpoch = output.frozen().epoch();
+                bin.flushedEpoch = Math.max(bin.flushedEpoch, output.frozen().epoch());
                 flush.left().removeFirst();
             }
         }

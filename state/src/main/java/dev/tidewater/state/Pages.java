@@ -12,7 +12,7 @@ final class Pages {
     /// What references can address, less a margin for going over the limit.
     static final long MAX_BYTES = 12L << 30;
 
-    private static final int LARGE_BYTES = Memory.PAGE_BYTES / 4;
+    static final int LARGE_BYTES = Memory.PAGE_BYTES / 4;
     private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(Memory.PAGE_BYTES / Cell.ALIGNMENT);
     private static final int MAX_PAGES = 1 << (Integer.SIZE - OFFSET_BITS);
 
@@ -114,6 +114,11 @@ final class Pages {
         filled.addLast(page);
     }
 
+    /// Makes a page the next that [#takeOldest] gives.
+    void offerFirst(Page page) {
+        filled.addFirst(page);
+    }
+
     void free(Page page) {
         memory.give(addresses[page.number], page.capacity);
         lives[page.number]++;
@@ -147,7 +152,8 @@ final class Pages {
         }
     }
 
-    private Page newPage(int capacity) {
+    /// The caller has to keep or free it in the end.
+    Page newPage(int capacity) {
         int number = freeNumbers.isEmpty() ? nextNumber++ : freeNumbers.removeFirst();
         if (number >= MAX_PAGES) {
             throw new OutOfMemoryError("one writer's state fills " + MAX_PAGES + " pages of memory");

@@ -1,5 +1,6 @@
 package dev.tidewater.state;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -54,6 +55,9 @@ class BackendTest {
         assertThat(a.host.memoryUsedBytes()).isLessThanOrEqualTo(2 * MIB);
         assertThat(a.backend.trouble()).isNull();
 
+        // Reading pushes the last changed cells out, and their merges would be counted too.
+        a.assertFilled(bin, 8_000, 1_000);
+        a.pass(1_000);
         long reads = disk.reads;
         a.assertFilled(bin, 2_000, 1_000);
         assertThat(disk.reads - reads).as("reads for 2,000 cold cells").isBetween(1_500L, 2_100L);
@@ -71,6 +75,26 @@ class BackendTest {
         assertThat(a.backend.trouble()).isNull();
         Driver b = boot(otherDisk, 2 * MIB);
         b.assertFilled(b.restore(id, 0, Urgency.NOW), 20_000, 1_000);
+    }
+
+    @Test
+    void busyCellsAreNotSpilledWhileColdOnesPassThrough() throws IOException {
+        Driver a = boot(disk, 4 * MIB);
+        BinState bin = a.backend.empty(Driver.LANE, 0);
+        int busyCells = 2_000;
+        for (int i = 0; i < 200_000; i++) {
+            a.get(bin, i % busyCells);
+            a.put(bin, i % busyCells, "busy".repeat(250).getBytes(US_ASCII));
+            if (i % 20 == 0) {
+                a.put(bin, busyCells + i, Driver.value(i, 1_000));
+                a.step();
+            }
+        }
+        assertThat(disk.bytes()).isGreaterThan(7 * MIB);
+        assertThat(disk.files.values()).noneMatch(file -> new String(file, US_ASCII).contains("busybusy"));
+        BinState restored = boot(otherDisk, 4 * MIB).restore(a.checkpoint(List.of(bin)), 0, Urgency.NOW);
+        assertThat(drivers.getLast().get(restored, 7)).asString(US_ASCII).startsWith("busy");
+        assertThat(drivers.getLast().get(restored, busyCells + 20)).isEqualTo(Driver.value(20, 1_000));
     }
 
     @Test
