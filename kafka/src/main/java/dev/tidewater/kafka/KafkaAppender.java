@@ -19,6 +19,8 @@ final class KafkaAppender implements Appender {
     private static final int SMALL_BATCH_BYTES = 16 << 10;
     private static final int GATHERED_ROUND_TRIPS = 6;
     private static final long LONGEST_GATHERING_NS = 80 * MS;
+    /// A greater backlog goes unpaced, since it is about to make its writer's events wait.
+    private static final int MOST_PACED_BYTES = 3 << 20;
 
     final Route route;
     private final Producer producer;
@@ -36,8 +38,12 @@ final class KafkaAppender implements Appender {
     private boolean wantsConnection;
     private long hurriedThrough;
     private long sentNs;
+    private long acknowledgedNs;
     private long gatherUntilNs;
     private boolean inFlight;
+    /// What the batch in flight takes of the burst window.
+    private int pacedBytes;
+
     private boolean stopped;
 
     KafkaAppender(Route route, Producer producer, LoopTime time) {
@@ -100,9 +106,14 @@ final class KafkaAppender implements Appender {
         }
     }
 
-    /// When the oldest unacknowledged batch was opened, or the greatest long if there is none.
+    /// Since when its records have waited with no progress, or the greatest long if there are none.
     long waitingSinceNs() {
-        return batches.isEmpty() ? Long.MAX_VALUE : batches.getFirst().openedNs;
+        if (batches.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        OutgoingBatch oldest = batches.getFirst();
+        boolean waitsForWindow = gathers && !oldest.isSealed() && route.leader != null && producer.burst.isFull();
+        return Math.max(oldest.openedNs, waitsForWindow ? producer.burst.answeredNs() : acknowledgedNs);
     }
 
     /// The broker to send a batch to now, if there is both.
@@ -116,16 +127,29 @@ final class KafkaAppender implements Appender {
             stop(obstacle);
             return null;
         }
-        if (gathers
-                && backlogBytes < SMALL_BATCH_BYTES
-                && acknowledged >= hurriedThrough
-                && !time.reached(gatherUntilNs)) {
+        if (isPaced()
+                && (producer.burst.isFull() || (backlogBytes < SMALL_BATCH_BYTES && !time.reached(gatherUntilNs)))) {
             return null;
         }
         return time.reached(notBeforeNs) ? route.leader : null;
     }
 
+    private boolean isPaced() {
+        return gathers
+                && acknowledged >= hurriedThrough
+                && backlogBytes < MOST_PACED_BYTES
+                && !batches.getFirst().isSealed();
+    }
+
     MemoryRecords send(long producerId) {
+        boolean paced = isPaced();
+        OutgoingBatch oldest = batches.getFirst();
+        int size = paced ? producer.burst.admit(oldest.size(), time.nowNs()) : oldest.size();
+        if (size < oldest.size() || !oldest.isWhole()) {
+            cutOldest(size);
+        }
+        pacedBytes = paced ? batches.getFirst().size() : 0;
+        producer.burst.onSent(pacedBytes);
         inFlight = true;
         sentNs = time.nowNs();
         // Sequences count records from 0, and wrap to 0 after the greatest int.
@@ -133,15 +157,40 @@ final class KafkaAppender implements Appender {
         return batches.getFirst().seal(producerId, sequence, System.currentTimeMillis());
     }
 
-    void onLost() {
+    private void cutOldest(int size) {
+        OutgoingBatch oldest = batches.getFirst();
+        OutgoingBatch head = new OutgoingBatch(producer.takeBuffer(), time.nowNs());
+        backlogBytes -= oldest.size();
+        oldest.cut(size, head);
+        backlogBytes += head.size() + oldest.size();
+        if (oldest.count() == 0) {
+            removeOldest();
+        }
+        batches.addFirst(head);
+    }
+
+    private void removeOldest() {
+        producer.returnBuffer(batches.removeFirst().bytes);
+        if (batches.isEmpty()) {
+            newest = null;
+        }
+    }
+
+    private void onReturned() {
         inFlight = false;
+        producer.burst.onReturned(pacedBytes);
+        pacedBytes = 0;
+    }
+
+    void onLost() {
+        onReturned();
         notBeforeNs = time.nowNs() + RETRY_NS;
         time.wakeAt(notBeforeNs);
     }
 
     void onAnswer(PartitionProduceResponse answer) {
         Errors error = Errors.forCode(answer.errorCode());
-        inFlight = false;
+        onReturned();
         switch (error) {
             case NONE -> acknowledge(answer.baseOffset());
             // The batch is in the log, but the broker no longer knows where.
@@ -166,18 +215,17 @@ final class KafkaAppender implements Appender {
                     .formatted(baseOffset, acknowledgedEnd));
             return;
         }
-        OutgoingBatch batch = batches.removeFirst();
-        if (batches.isEmpty()) {
-            newest = null;
-        }
+        OutgoingBatch batch = batches.getFirst();
+        acknowledgedNs = time.nowNs();
+        producer.burst.onAcknowledged(sentNs, acknowledgedNs);
         // The rest of a burst is no trickle.
         gatherUntilNs = batch.bytes.length() < SMALL_BATCH_BYTES
                 ? sentNs + Math.min((time.nowNs() - sentNs) * GATHERED_ROUND_TRIPS, LONGEST_GATHERING_NS)
                 : 0;
         acknowledged += batch.count();
         acknowledgedEnd = baseOffset + batch.count();
-        backlogBytes -= batch.bytes.length() - BatchFormat.RECORDS;
-        producer.returnBuffer(batch.bytes);
+        backlogBytes -= batch.size();
+        removeOldest();
     }
 
     private void stop(String reason) {

@@ -5,6 +5,7 @@ import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.Slice;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /// A record batch, written in place. Once sealed it never changes, so that every retry sends the same bytes.
 final class OutgoingBatch {
@@ -18,6 +19,10 @@ final class OutgoingBatch {
     final long openedNs;
     private int count;
     private boolean sealed;
+    /// How many records [#cut] has taken from the front, and where the rest start.
+    private int taken;
+
+    private int restStart = BatchFormat.RECORDS;
 
     OutgoingBatch(ByteWriter buffer, long openedNs) {
         this.bytes = buffer;
@@ -41,14 +46,9 @@ final class OutgoingBatch {
 
     /// Returns how many bytes the batch grew by.
     int append(int payloadBytes, Slice key, Slice value, Header[] headers) {
-        int body = 2 + varintSize(count) + payloadBytes;
-        int size = varintSize(body) + body;
-        int at = bytes.reserve(size);
+        int before = bytes.length();
+        int at = beginRecord(payloadBytes);
         byte[] out = bytes.array();
-        at = putVarint(out, at, body);
-        out[at] = 0; // Attributes.
-        out[at + 1] = 0; // Time delta.
-        at = putVarint(out, at + 2, count++);
         at = put(out, at, key.array(), key.offset(), key.length());
         at = put(out, at, value.array(), value.offset(), value.length());
         at = putVarint(out, at, headers.length);
@@ -57,11 +57,50 @@ final class OutgoingBatch {
             at = put(out, at, header.name(), 0, header.name().length);
             at = put(out, at, content.array(), content.offset(), content.length());
         }
-        return size;
+        return bytes.length() - before;
+    }
+
+    /// Makes room for a record, and returns where its payload goes.
+    private int beginRecord(int payloadBytes) {
+        int body = 2 + varintSize(count) + payloadBytes;
+        int at = bytes.reserve(varintSize(body) + body);
+        byte[] out = bytes.array();
+        at = putVarint(out, at, body);
+        out[at] = 0; // Attributes.
+        out[at + 1] = 0; // Time delta.
+        return putVarint(out, at + 2, count++);
     }
 
     int count() {
-        return count;
+        return count - taken;
+    }
+
+    /// The size of its records.
+    int size() {
+        return bytes.length() - restStart;
+    }
+
+    boolean isSealed() {
+        return sealed;
+    }
+
+    /// Whether it can be sealed. After a cut, its records' numbers no longer start at 0.
+    boolean isWhole() {
+        return taken == 0;
+    }
+
+    /// Moves records from the front to an empty batch, until that has about `size` bytes.
+    void cut(int size, OutgoingBatch head) {
+        int end = restStart + size;
+        ByteBuffer in = ByteBuffer.wrap(bytes.array(), restStart, size());
+        for (; in.hasRemaining() && restStart < end; taken++) {
+            int body = ByteUtils.readVarint(in);
+            int payloadBytes = body - 2 - varintSize(taken);
+            restStart = in.position() + body;
+            in.position(restStart);
+            int at = head.beginRecord(payloadBytes);
+            System.arraycopy(in.array(), restStart - payloadBytes, head.bytes.array(), at, payloadBytes);
+        }
     }
 
     /// Seals the batch, unless it is sealed already, and returns it.

@@ -32,6 +32,8 @@ final class Producer {
     private static final short ALL_REPLICAS = -1;
     private static final long CONFIRM_INTERVAL_NS = 5 * MS;
 
+    final BurstWindow burst = new BurstWindow();
+
     private final Network network;
     private final Routes routes;
     private final LoopTime time;

@@ -3,6 +3,7 @@ package dev.tidewater.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Log.Isolation;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.LogReader;
@@ -38,6 +39,24 @@ class KafkaLogTest extends OnSharedBrokers {
                 .toList();
         sent.getLast().get();
         assertThat(rig.readAll(rig.open(), partition, 123)).isEqualTo(values.subList(123, values.size()));
+    }
+
+    @Test
+    void gatheredBurstsArriveWholeAndInOrder() {
+        List<Partition> partitions = rig.partitions(3);
+        KafkaLog log = rig.open();
+        List<Appender> appenders = partitions.stream().map(log::appender).toList();
+        List<String> values = Rig.numbers(150_000);
+        appenders.forEach(Appender::gather);
+        for (List<String> burst : List.of(values.subList(0, 100_000), values.subList(100_000, values.size()))) {
+            appenders.forEach(appender -> burst.forEach(value -> Rig.append(appender, value)));
+            rig.await(() -> appenders.getFirst().acknowledged() > 0);
+        }
+        rig.await(() -> appenders.stream().allMatch(appender -> appender.acknowledged() == values.size()));
+
+        assertThat(appenders).allMatch(appender -> appender.backlogBytes() == 0);
+        partitions.forEach(
+                partition -> assertThat(rig.readAll(log, partition, 0)).isEqualTo(values));
     }
 
     @Test

@@ -25,6 +25,13 @@ import java.util.stream.IntStream;
 /// @param overrides settings that the operator typed, which do go on the command line
 public record Launch(Role role, String name, Path configFile, Map<String, String> overrides) {
     private static final long LEAST_ZGC_HEAP = 256 << 20;
+    private static final int FEW_CORES = 2;
+    /// Makes threads of the lowest priority give way to event loops when cores are short, and raises no others.
+    private static final List<String> PRIORITIES = List.of(
+            "-XX:ThreadPriorityPolicy=1",
+            "-XX:JavaPriority1_To_OSPriority=8",
+            "-XX:JavaPriority9_To_OSPriority=0",
+            "-XX:JavaPriority10_To_OSPriority=0");
 
     public Launch {
         for (String setting : overrides.keySet()) {
@@ -108,6 +115,12 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                 "-XX:MaxDirectMemorySize=" + memory.totalBytes(),
                 // For jobs that use it. The JVM notes this in one line of the log.
                 "--add-modules=jdk.incubator.vector"));
+        flags.addAll(PRIORITIES);
+        if (Runtime.getRuntime().availableProcessors() <= FEW_CORES) {
+            // The compiler would take half of a core for minutes, and a collection that starts late cannot catch up.
+            flags.add("-XX:CompilerThreadPriority=8");
+            flags.add("-XX:SoftMaxHeapSize=" + (memory.heapBytes() * 2 / 3 >> 20) + "m");
+        }
         flags.addAll(
                 memory.heapBytes() >= LEAST_ZGC_HEAP
                         ? List.of("-XX:+UseZGC")

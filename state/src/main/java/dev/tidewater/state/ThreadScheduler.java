@@ -31,6 +31,9 @@ final class ThreadScheduler implements Scheduler {
                 case UPKEEP -> Math.max(2, cores / 4);
                 case UPLOAD, DOWNLOAD -> 8;
             };
+            // Events wait for reads, and for nothing else here.
+            int priority =
+                    pool == Pool.DISK_READ || pool == Pool.STORE_READ ? Thread.NORM_PRIORITY : Thread.MIN_PRIORITY;
             String name = "state-" + pool.name().toLowerCase(Locale.ROOT).replace('_', '-') + "-";
             ThreadPoolExecutor executor = new ThreadPoolExecutor(
                     threads,
@@ -38,7 +41,11 @@ final class ThreadScheduler implements Scheduler {
                     30,
                     TimeUnit.SECONDS,
                     new LinkedBlockingQueue<>(),
-                    Thread.ofPlatform().daemon().name(name, 0).factory(),
+                    Thread.ofPlatform()
+                            .daemon()
+                            .name(name, 0)
+                            .priority(priority)
+                            .factory(),
                     new ThreadPoolExecutor.DiscardPolicy());
             executor.allowCoreThreadTimeOut(true);
             pools.put(pool, executor);

@@ -17,6 +17,7 @@ public interface Appender {
 
     /// Lets small batches wait for several of the log's round trips. A trickle costs the brokers as many requests and
     /// syncs as a flood, and those delay every other partition. A lone record does not wait.
+    /// A burst is spread over as long as it takes not to delay them either.
     default void gather() {}
 
     /// Ends any such wait for the records appended so far.

@@ -95,7 +95,7 @@ final class Handoff {
             return null;
         }
         if (sent == null) {
-            sent = outlet.barrier();
+            sent = outlet.urgentBarrier();
         }
         return sent.hasPassed()
                 ? new LedgerRecord.Released(generation, bins, agreedMs, List.copyOf(cuts.values()))

@@ -114,10 +114,15 @@ final class Outlet {
         List.of(all).forEach(Appender::connect);
     }
 
-    /// Stands behind all that has been sent, and hurries it.
+    /// Stands behind all that has been sent.
     Barrier barrier() {
-        List.of(all).forEach(Appender::hurry);
         return new Barrier(all);
+    }
+
+    /// The same, and hurries it.
+    Barrier urgentBarrier() {
+        List.of(all).forEach(Appender::hurry);
+        return barrier();
     }
 
     /// Stands behind the output that is sent without delay.

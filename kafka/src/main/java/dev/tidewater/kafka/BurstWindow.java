@@ -1,0 +1,80 @@
+package dev.tidewater.kafka;
+
+import static dev.tidewater.kafka.LoopTime.MS;
+
+/// How many bytes of gathered output one log may have in flight.
+///
+/// When windows close, every writer has megabytes to send in the same millisecond. Sent at once, they queue on the
+/// brokers' links, ahead of every event. So the window shrinks while round trips take much longer than usual, and
+/// grows while they do not.
+final class BurstWindow {
+    static final int LEAST_BYTES = 4 << 10;
+    static final int FIRST_BYTES = 64 << 10;
+
+    private static final int MOST_BYTES = 4 << 20;
+    /// A round trip may take twice as long as usual, or this much longer.
+    private static final long LEAST_ALLOWANCE_NS = 10 * MS;
+    /// A burst is over once the window has held nothing back for this long.
+    private static final long QUIET_NS = 500 * MS;
+
+    private int windowBytes = FIRST_BYTES;
+    /// The next burst starts near this. By the end of one, other writers have finished and the window is too wide.
+    private int narrowestBytes = FIRST_BYTES / 2;
+
+    private int inFlightBytes;
+    private long usualNs;
+    private long limitedNs = Long.MIN_VALUE / 2;
+    private long changedNs;
+    private long answeredNs;
+
+    boolean isFull() {
+        return inFlightBytes >= windowBytes;
+    }
+
+    /// How much of so many bytes may go now.
+    int admit(int bytes, long nowNs) {
+        if (!isBursting(nowNs)) {
+            windowBytes = Math.min(2 * narrowestBytes, MOST_BYTES);
+        }
+        if (inFlightBytes + bytes <= windowBytes) {
+            return bytes;
+        }
+        narrowestBytes = isBursting(nowNs) ? narrowestBytes : windowBytes;
+        limitedNs = nowNs;
+        return Math.max(windowBytes - inFlightBytes, LEAST_BYTES / 2);
+    }
+
+    void onSent(int bytes) {
+        inFlightBytes += bytes;
+    }
+
+    /// Gives back the room of a batch that has been answered or lost.
+    void onReturned(int bytes) {
+        inFlightBytes -= bytes;
+    }
+
+    /// Takes in the round trip of any batch, gathered or not. It changes the window at most once for each round trip.
+    void onAcknowledged(long sentNs, long nowNs) {
+        answeredNs = nowNs;
+        long tripNs = nowNs - sentNs;
+        if (!isBursting(nowNs)) {
+            usualNs += usualNs == 0 ? tripNs : (tripNs - usualNs) / (tripNs < usualNs ? 8 : 32);
+        } else if (sentNs >= changedNs && tripNs > usualNs + Math.max(usualNs, LEAST_ALLOWANCE_NS)) {
+            windowBytes = Math.max(windowBytes / 2, LEAST_BYTES);
+            narrowestBytes = Math.min(narrowestBytes, windowBytes);
+            changedNs = nowNs;
+        } else if (sentNs >= changedNs && limitedNs >= changedNs) {
+            windowBytes = Math.min(windowBytes + windowBytes / 4, MOST_BYTES);
+            changedNs = nowNs;
+        }
+    }
+
+    /// When the log last acknowledged a batch. Output that waits only for the window has not stalled since then.
+    long answeredNs() {
+        return answeredNs;
+    }
+
+    private boolean isBursting(long nowNs) {
+        return nowNs - limitedNs < QUIET_NS;
+    }
+}
