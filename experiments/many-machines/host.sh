@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # host.sh STEP [UNIX_TIME]   does this machine's part of a step. Run each step on all machines at once, in this order:
-#   start, floor TIME, prefill, run TIME, verify, stop
+#   start, prefill, floor TIME, run TIME, verify, stop
 # The environment names this machine (HOST), the machines of each role (BROKERS, STORES, COORDINATORS, CLIENTS and
 # WORKERS), the programs (TIDEWATER, WEED), and folders for data (DIR) and for logs and results (RESULTS).
 set -u

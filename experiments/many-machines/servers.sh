@@ -4,7 +4,7 @@
 addresses() { printf "$1," "${@:2}" | sed 's/,$//'; }
 
 configure() {
-    local gateway=${stores[$(($(cksum <<<"$HOST" | cut -d' ' -f1) % ${#stores[@]}))]}
+    local gateway=${stores[$(($(place "${machines[@]}" || echo 0) % ${#stores[@]}))]}
     cat >"$DIR/fleet.conf" <<CONF
 job = fleet
 param.window = ${WINDOW:-10s}
@@ -33,18 +33,19 @@ launch() {
 
 node() { launch "$2" "$TIDEWATER" "$1" --config "$DIR/fleet.conf" --name "$2" --set "data=$DIR/$2" "${@:3}"; }
 
-# The first machine keeps the metadata. Each holds data, and has a gateway.
+# The first machine keeps the metadata. Each holds an equal part of the data, and has a gateway.
 start_store() {
-    local first=${stores[0]} weed=("$WEED" -logtostderr -v=-1)
+    local first=${stores[0]} weed=(env GOMEMLIMIT=2500MiB GOGC=400 "$WEED" -logtostderr -v=-1)
     mkdir -p "$DIR/master" "$DIR/volumes"
     if [ "$HOST" = "$first" ]; then
-        launch master env WEED_MASTER_VOLUME_GROWTH_COPY_1=$((2 * ${#stores[@]})) "${weed[@]}" master -mdir="$DIR/master" \
-            -ip="$HOST" -port=5333 -peers=none -telemetry=false -volumeSizeLimitMB=1024
+        launch master "${weed[@]}" master -mdir="$DIR/master" -ip="$HOST" -port=5333 -peers=none -telemetry=false
         launch filer "${weed[@]}" filer -ip="$HOST" -port=5888 -master="$first:5333" -defaultStoreDir="$DIR/master"
     fi
-    launch volume "${weed[@]}" volume -dir="$DIR/volumes" -max=64 -ip="$HOST" -port=5080 -master="$first:5333"
+    launch volume "${weed[@]}" volume -dir="$DIR/volumes" -max=8 -ip="$HOST" -port=5080 -master="$first:5333"
+    until curl -s "http://$first:5333/vol/grow?collection=tidewater&count=3&dataNode=$HOST:5080" | grep -q '"count":3'; do sleep 1; done
     until curl -s -o /dev/null "http://$first:5888"; do sleep 1; done
-    launch gateway "${weed[@]}" s3 -filer="$first:5888" -ip.bind=0.0.0.0 -port=5334 -port.iceberg=0 -config="$DIR/s3.json"
+    launch gateway "${weed[@]}" s3 -filer="$first:5888" -ip.bind=0.0.0.0 -port=5334 -port.iceberg=0 \
+        -config="$DIR/s3.json" -concurrentUploadLimitMB=256
     [ "$HOST" != "$first" ] ||
         until "$WEED" shell -master="$first:5333" <<<"s3.bucket.create -name tidewater" 2>&1 | grep -q created; do sleep 1; done
 }

@@ -22,6 +22,7 @@ final class ColdReads {
     private record Answer(Read read, Slice value) {}
 
     private static final int MAX_READERS = 16;
+    private static final long LOOK_AGAIN_NS = 100_000_000;
 
     private final Jobs jobs;
     private final Disk disk;
@@ -122,8 +123,16 @@ final class ColdReads {
             served = false;
         }
         if (!served) {
-            jobs.start(Pool.STORE_READ, () -> tryRead(read, true) ? Jobs.DONE : 0);
+            jobs.start(Pool.STORE_READ, () -> serveFromAnywhere(read));
         }
+    }
+
+    private long serveFromAnywhere(Read read) throws IOException {
+        Copier.Copy copy = read.bin().files.copy;
+        if (copy != null && copy.hasHeadStart()) {
+            return tryRead(read, false) ? Jobs.DONE : LOOK_AGAIN_NS;
+        }
+        return tryRead(read, true) ? Jobs.DONE : 0;
     }
 
     /// Any tree will do: they differ on this cell only if it has been written, and then the answer is ignored.

@@ -17,11 +17,13 @@ import java.util.stream.Collectors;
 /// never wait behind paced ones.
 final class Copier {
     private static final int SLOTS = 4;
+    private static final long HEAD_START_NS = 800_000_000;
 
     /// The runs that one restore needs, grouped by file, newest first.
     final class Copy {
         private final Deque<List<Download.Wanted>> left;
         private final Runnable then;
+        private final long plannedNs = storage.jobs.clock.nowNs();
         private volatile boolean urgent;
         private int running;
 
@@ -36,6 +38,12 @@ final class Copier {
 
         void start() {
             enqueue(this);
+        }
+
+        /// Whether single reads should still leave the store to this copy. Its first few requests bring the newest
+        /// runs, which answer most of them. Racing it would take thousands of requests, and the core that it needs.
+        boolean hasHeadStart() {
+            return urgent && storage.jobs.clock.nowNs() - plannedNs < HEAD_START_NS;
         }
 
         void hurry() {
