@@ -40,8 +40,8 @@ final class Copier {
             enqueue(this);
         }
 
-        /// Whether single reads should still leave the store to this copy. Its first few requests bring the newest
-        /// runs, which answer most of them. Racing it would take thousands of requests, and the core that it needs.
+        /// Whether single reads should still leave the store to this copy. Its first requests bring the newest
+        /// runs, which answer most of them. Racing it would take thousands of requests.
         boolean hasHeadStart() {
             return urgent && storage.jobs.clock.nowNs() - plannedNs < HEAD_START_NS;
         }

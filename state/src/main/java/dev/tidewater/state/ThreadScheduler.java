@@ -21,6 +21,7 @@ final class ThreadScheduler implements Scheduler {
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("state-timer").factory(), new ThreadPoolExecutor.DiscardPolicy());
 
+    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
     ThreadScheduler() {
         int cores = Runtime.getRuntime().availableProcessors();
         for (Pool pool : Pool.values()) {
