@@ -37,7 +37,7 @@ final class FrontierReporter {
             for (Cursor cursor : lane.cursors.all()) {
                 if (!cursor.sending().isEmpty()) {
                     now.add(new WorkerMessage.Frontier(
-                            exchange, lane.id, cursor.sending(), cursor.frontierMs(channel)));
+                            exchange, lane.id, cursor.sending(), lane.sentBeforeMs(cursor, channel)));
                 }
             }
             if (!now.equals(probed) && probes.size() < MAX_PROBES) {

@@ -105,6 +105,12 @@ final class LaneWorker implements AutoCloseable {
         return count > 0;
     }
 
+    /// A cursor's sending bins have appended all their output for a channel before this time. A bin that is being
+    /// handed off may run past its tenure's end before it is stopped, and what it produces there is not sent.
+    long sentBeforeMs(Cursor cursor, int channel) {
+        return Math.min(cursor.frontierMs(channel), tenures.awaitedMs());
+    }
+
     /// The first time that this writer's own bins wait for in an idle lane, or [Long#MAX_VALUE].
     long awaitedMs() {
         long awaitedMs = tenures.awaitedMs();
