@@ -119,7 +119,7 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
         if (Runtime.getRuntime().availableProcessors() <= FEW_CORES) {
             // The compiler would take half of a core for minutes, and a collection that starts late cannot catch up.
             flags.add("-XX:CompilerThreadPriority=8");
-            flags.add("-XX:SoftMaxHeapSize=" + (memory.heapBytes() * 2 / 3 >> 20) + "m");
+            flags.add("-XX:SoftMaxHeapSize=" + (memory.heapBytes() >> 20) * 2 / 3 + "m");
         }
         flags.addAll(
                 memory.heapBytes() >= LEAST_ZGC_HEAP
