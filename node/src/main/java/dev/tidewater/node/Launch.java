@@ -24,7 +24,6 @@ import java.util.stream.IntStream;
 ///
 /// @param overrides settings that the operator typed, which do go on the command line
 public record Launch(Role role, String name, Path configFile, Map<String, String> overrides) {
-    private static final long LEAST_ZGC_HEAP = 256 << 20;
     private static final int FEW_CORES = 2;
     /// Makes threads of the lowest priority give way to event loops when cores are short, and raises no others.
     private static final List<String> PRIORITIES = List.of(
@@ -122,7 +121,7 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
             flags.add("-XX:SoftMaxHeapSize=" + (memory.heapBytes() >> 20) * 2 / 3 + "m");
         }
         flags.addAll(
-                memory.heapBytes() >= LEAST_ZGC_HEAP
+                memory.usesZgc()
                         ? List.of("-XX:+UseZGC")
                         : List.of(
                                 "-XX:+UseG1GC",

@@ -13,8 +13,10 @@ public record MemoryPlan(int threads, long totalBytes, long heapBytes, long cach
     private static final long JVM_BYTES = 132 * MIB;
     /// Buffers for the network and the disk.
     private static final long BUFFER_BYTES_PER_THREAD = 14 * MIB;
-    /// The collector's tables, and the kernel's, grow with the memory.
-    private static final long TABLES_SHARE = 64;
+    /// The kernel's page tables and files count against a container too.
+    private static final long KERNEL_SHARE = 128;
+
+    private static final long LEAST_ZGC_HEAP = 256 * MIB;
 
     private static final long LEAST_HEAP_PER_THREAD = 48 * MIB;
     private static final long MOST_HEAP_PER_THREAD = 512 * MIB;
@@ -30,8 +32,18 @@ public record MemoryPlan(int threads, long totalBytes, long heapBytes, long cach
                     .formatted(threads, threads * 3L * LEAST_HEAP_PER_THREAD / MIB, most));
         }
         long heap = Math.min(total / 3, (threads + 1) * MOST_HEAP_PER_THREAD);
-        long overhead = JVM_BYTES + threads * BUFFER_BYTES_PER_THREAD + total / TABLES_SHARE;
+        long overhead = JVM_BYTES + threads * BUFFER_BYTES_PER_THREAD + total / KERNEL_SHARE + collectorBytes(heap);
         return new MemoryPlan(threads, total, heap, total - heap - overhead);
+    }
+
+    /// The collector's tables. A worker with ZGC also has more threads that compile.
+    private static long collectorBytes(long heap) {
+        return heap >= LEAST_ZGC_HEAP ? 40 * MIB + heap / 10 : heap / 16;
+    }
+
+    /// ZGC needs more spare heap than a small worker has.
+    public boolean usesZgc() {
+        return heapBytes >= LEAST_ZGC_HEAP;
     }
 
     /// The machine's memory, or its container's.
