@@ -163,7 +163,12 @@ public final class Backend implements StateBackend, AutoCloseable {
                     jobs.wake();
                 });
         bins.forEach(bin -> bin.files.copy = copy);
-        copy.start();
+        if (urgency == Urgency.NOW) {
+            // The copy would take the disk and the network from it, and no output waits for the copy.
+            new Preload(storage, table, bins, table.limit() / 8, copy::start).start();
+        } else {
+            copy.start();
+        }
     }
 
     /// Writes out the cold cells that the cleaner has gathered, and whole bins' changes if their lists grow too long.

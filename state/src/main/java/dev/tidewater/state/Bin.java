@@ -250,9 +250,13 @@ final class Bin implements BinState {
         return warming;
     }
 
+    /// It also answers a cold read of the cell that is under way.
     void warm(int hash, Slice key, Slice value) {
-        if (warming && table.index.find(hash, number, key) == 0) {
-            table.add(this, hash, key, value, 0);
+        if (warming) {
+            int reference = table.index.find(hash, number, key);
+            if (reference == 0 || Cell.flags(table.pages.address(reference)) == Cell.PENDING) {
+                table.add(this, hash, key, value, reference);
+            }
         }
     }
 

@@ -25,6 +25,7 @@ final class Copier {
         private final Runnable then;
         private final long plannedNs = storage.jobs.clock.nowNs();
         private volatile boolean urgent;
+        private volatile boolean started;
         private int running;
 
         private Copy(Collection<Run> runs, boolean urgent, Runnable then) {
@@ -37,13 +38,14 @@ final class Copier {
         }
 
         void start() {
+            started = true;
             enqueue(this);
         }
 
-        /// Whether single reads should still leave the store to this copy. Its first requests bring the newest
-        /// runs, which answer most of them. Racing it would take thousands of requests.
+        /// Whether single reads should still leave the store to the [Preload] that comes before this copy, and
+        /// answers most of them. Racing it would take thousands of requests.
         boolean hasHeadStart() {
-            return urgent && storage.jobs.clock.nowNs() - plannedNs < HEAD_START_NS;
+            return !started && storage.jobs.clock.nowNs() - plannedNs < HEAD_START_NS;
         }
 
         void hurry() {

@@ -98,6 +98,31 @@ class BackendTest {
     }
 
     @Test
+    void aTakeoverLoadsTheLatestChangesIntoAFullMemory() throws IOException {
+        Driver a = boot(disk, 8 * MIB);
+        BinState bin = a.filled(0, 3_000, 1_000);
+        a.checkpoint(List.of(bin));
+        a.pass(1_000);
+        IntStream.range(0, 150).forEach(key -> a.put(bin, key, Driver.value(-1, 1_000)));
+        a.checkpoint(List.of(bin));
+        IntStream.range(50, 200).forEach(key -> a.put(bin, key, Driver.value(-2, 1_000)));
+        bin.remove(Driver.key(0));
+        CheckpointId id = a.checkpoint(List.of(bin));
+
+        Driver b = boot(otherDisk, 8 * MIB);
+        b.filled(1, 12_000, 1_000);
+        BinState taken = b.restore(id, 0, Urgency.NOW);
+        b.pass(1_000);
+        assertThat(taken.get(Driver.key(0), new ByteWriter())).isEqualTo(Lookup.ABSENT);
+        for (int key = 1; key < 200; key++) {
+            ByteWriter value = new ByteWriter();
+            assertThat(taken.get(Driver.key(key), value)).as("cell %d", key).isEqualTo(Lookup.FOUND);
+            assertThat(value.toArray()).isEqualTo(Driver.value(key < 50 ? -1 : -2, 1_000));
+        }
+        assertThat(b.get(taken, 2_999)).isEqualTo(Driver.value(2_999, 1_000));
+    }
+
+    @Test
     void aFullDiskHoldsInputBackUntilThereIsRoom() throws IOException {
         disk.full = true;
         Driver a = boot(disk, 2 * MIB);

@@ -1,0 +1,173 @@
+package dev.tidewater.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.state.Scheduler.Pool;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+
+/// After a takeover, loads the bins' newest runs from the store straight into memory, in a few large reads. They hold
+/// what the last checkpoints changed, which is what the replay is about to ask for, one cell and one read at a time.
+///
+/// Unlike the [Warmer] it pushes other cells out, and does not wait for the copy. It is right for the same reason:
+/// a run is loaded only after all newer ones of its shard. So whatever goes wrong ends it for good.
+final class Preload implements Jobs.Job {
+    private static final int LEVELS = 3;
+    /// A much larger run is a merge of cells that have mostly gone cold.
+    private static final int MOST_TIMES_NEWEST = 5;
+
+    private static final int READ_BYTES = 2 << 20;
+    private static final int CELLS_PER_SLICE = 256;
+
+    private record Piece(Bin bin, Run run, StorePlace place) {
+        int end() {
+            return place.offset() + run.info.length();
+        }
+    }
+
+    private final Storage storage;
+    private final CellTable table;
+    private final Runnable then;
+    private final Deque<List<Piece>> reads = new ArrayDeque<>();
+
+    /// Takes no more than `maxBytes` of the bins' runs, which must be as they were restored. It runs `then` when it
+    /// ends, however that is.
+    Preload(Storage storage, CellTable table, List<Bin> bins, long maxBytes, Runnable then) {
+        this.storage = storage;
+        this.then = then;
+        this.table = table;
+        long shards =
+                bins.stream().mapToLong(bin -> bin.files.tree().shards().size()).sum();
+        for (int level = 0; level < LEVELS; level++) {
+            List<Piece> pieces = new ArrayList<>();
+            for (Bin bin : bins) {
+                for (Shard<Run> shard : bin.files.tree().shards()) {
+                    if (isWorthLoading(shard, level, maxBytes / shards)) {
+                        Run run = shard.runs().get(level);
+                        pieces.add(new Piece(bin, run, requireNonNull(run.stored)));
+                    }
+                }
+            }
+            Spans.byFile(pieces, Piece::place).forEach(this::plan);
+        }
+    }
+
+    /// If it holds for a level, it holds for all newer ones. A run that two shards share has a level in each.
+    private static boolean isWorthLoading(Shard<Run> shard, int level, long maxBytes) {
+        if (level >= shard.runs().size()) {
+            return false;
+        }
+        List<Run> runs = shard.runs().subList(0, level + 1);
+        return runs.stream().mapToLong(run -> run.info.length()).sum()
+                        <= Math.min(
+                                maxBytes,
+                                (long) MOST_TIMES_NEWEST * runs.getFirst().info.length())
+                && runs.stream()
+                        .allMatch(run -> !run.isLocal()
+                                && run.info.length() <= READ_BYTES
+                                && run.info.range().equals(shard.range()));
+    }
+
+    private void plan(List<Piece> inOneFile) {
+        for (Spans.Span<Piece> span :
+                Spans.join(inOneFile, Piece::place, piece -> piece.run().info.length())) {
+            reads.add(new ArrayList<>());
+            for (Piece piece : span.items()) {
+                List<Piece> last = reads.getLast();
+                if (!last.isEmpty() && piece.end() - last.getFirst().place().offset() > READ_BYTES) {
+                    reads.add(new ArrayList<>());
+                }
+                reads.getLast().add(piece);
+            }
+        }
+    }
+
+    void start() {
+        if (reads.isEmpty()) {
+            then.run();
+        } else {
+            storage.jobs.start(Pool.DOWNLOAD, this);
+        }
+    }
+
+    @Override
+    public long step() {
+        List<Piece> pieces = reads.removeFirst();
+        int offset = pieces.getFirst().place().offset();
+        byte[] bytes = new byte[pieces.getLast().end() - offset];
+        if (read(pieces.getFirst(), bytes) && pieces.stream().allMatch(piece -> verify(piece, bytes, offset))) {
+            storage.jobs.post(new Intake(pieces, bytes, offset));
+        } else {
+            then.run();
+        }
+        return Jobs.DONE;
+    }
+
+    /// Faults of the store are left for the copy to report.
+    private boolean read(Piece first, byte[] into) {
+        StorePlace place = first.place();
+        try {
+            return storage.remote.read(first.bin().files.lane, place.file(), place.offset(), into, into.length);
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    /// A sound run gets its index too, which spares the first cold read of it a trip to the store.
+    private static boolean verify(Piece piece, byte[] bytes, int offset) {
+        RunInfo info = piece.run().info;
+        int at = piece.place().offset() - offset;
+        RunIndex index = RunIndex.parse(Arrays.copyOfRange(bytes, at + info.indexOffset(), at + info.length()), info);
+        if (index == null || Checksums.of(bytes, at, info.length()) != info.checksum()) {
+            return false;
+        }
+        piece.run().setIndex(index);
+        return true;
+    }
+
+    /// Takes one read's cells in on the event thread, a slice at a time, and then starts the next read.
+    private final class Intake implements Runnable {
+        private final Deque<Piece> left;
+        private final byte[] bytes;
+        private final int offset;
+        private final CellReader cell = new CellReader();
+
+        Intake(List<Piece> pieces, byte[] bytes, int offset) {
+            left = new ArrayDeque<>(pieces);
+            this.bytes = bytes;
+            this.offset = offset;
+            open(left.getFirst());
+        }
+
+        @Override
+        public void run() {
+            if (table.memory.used() > table.limit()) {
+                then.run();
+                return;
+            }
+            for (int cells = 0; cells < CELLS_PER_SLICE && !left.isEmpty(); cells++) {
+                if (cell.next()) {
+                    left.getFirst().bin().warm(cell.hash, cell.key, cell.value);
+                } else {
+                    left.removeFirst();
+                    if (!left.isEmpty()) {
+                        open(left.getFirst());
+                    }
+                }
+            }
+            if (left.isEmpty()) {
+                start();
+            } else {
+                storage.jobs.post(CELLS_PER_SLICE / 4, this);
+            }
+        }
+
+        private void open(Piece piece) {
+            cell.reset(bytes, piece.place().offset() - offset, piece.run().info.indexOffset());
+        }
+    }
+}
