@@ -24,6 +24,9 @@ public record Scenario(
         Dice dice = new Dice(seed).split();
         Workload workload = Traffic.draw(dice);
         long durationNs = dice.between(3, 8) * SECOND;
+        if (seed % 20 == 19) {
+            durationNs *= 5; // The autopilot, and workers that come back, wait for longer than most runs last.
+        }
         if (dice.chance(0.1)) {
             Setup setup = Setup.standard(dice.between(2, 4), dice.between(1, 2));
             return new Scenario(seed, setup, workload, List.of(), true, durationNs);

@@ -20,6 +20,7 @@ import dev.tidewater.sim.invariant.Ledgers;
 import dev.tidewater.sim.invariant.OneSender;
 import dev.tidewater.sim.invariant.OutputEqualsReference;
 import dev.tidewater.sim.invariant.OutputHasNoGapOrRepeat;
+import dev.tidewater.sim.invariant.PlansAreObeyed;
 import dev.tidewater.sim.invariant.Progress;
 import dev.tidewater.sim.invariant.TenuresTile;
 import dev.tidewater.sim.workload.Traffic;
@@ -31,8 +32,17 @@ import org.jspecify.annotations.Nullable;
 /// One run: input, faults and commands for a while, and then calm, in which the cluster has to settle.
 public final class Simulation {
     /// What happened in runs that passed.
-    public record Tally(long events, long faults, long handoffs, long takeovers, long checkpoints, long outputs) {
-        public static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0);
+    public record Tally(
+            long events,
+            long faults,
+            long handoffs,
+            long takeovers,
+            long checkpoints,
+            long outputs,
+            long plansSteered,
+            long autopilotPlans,
+            long refills) {
+        public static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0, 0, 0, 0);
 
         public Tally plus(Tally other) {
             return new Tally(
@@ -41,7 +51,10 @@ public final class Simulation {
                     handoffs + other.handoffs,
                     takeovers + other.takeovers,
                     checkpoints + other.checkpoints,
-                    outputs + other.outputs);
+                    outputs + other.outputs,
+                    plansSteered + other.plansSteered,
+                    autopilotPlans + other.autopilotPlans,
+                    refills + other.refills);
         }
     }
 
@@ -106,6 +119,9 @@ public final class Simulation {
             ledgers.watch(agreedTime);
         }
 
+        PlansAreObeyed plans = new PlansAreObeyed(layout, world.brokers(), ledgers, scheduler);
+        plans.setChecking(calm && scenario.setup().coordinator().standbys() == 0);
+        ledgers.watch(plans);
         Janitor.employ(cluster, ledgers::onDeletion);
         Nemesis nemesis = new Nemesis(cluster, ledgers, scenario.faults());
         Operator operator = new Operator(cluster, !calm);
@@ -124,6 +140,7 @@ public final class Simulation {
         progress.await(operator::tidyUp);
         if (scenario.workload() instanceof Traffic traffic && world.dice().chance(0.1)) {
             ledgers.unwatch(agreedTime);
+            plans.setChecking(false);
             new FirstStageWaitsForNobody(cluster, ledgers, outputs).probe(traffic);
             progress.await(operator::tidyUp);
         }
@@ -133,6 +150,9 @@ public final class Simulation {
                 counter.handoffs,
                 counter.takeovers,
                 counter.checkpoints,
-                outputs.matched());
+                outputs.matched(),
+                plans.steered(),
+                plans.autopilotPlans(),
+                plans.refills());
     }
 }

@@ -99,6 +99,11 @@ public final class Backend implements StateBackend, AutoCloseable {
         return table.habits;
     }
 
+    @Override
+    public long diskBytes() {
+        return storage.cache.capacityBytes();
+    }
+
     /// Zero or less lifts the limit.
     @Override
     public void setCopyRate(long bytesPerSecond) {

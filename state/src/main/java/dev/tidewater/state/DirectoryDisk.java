@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -128,6 +129,12 @@ final class DirectoryDisk implements Disk {
                     .toList());
         }
         Disk.super.readAll(reads);
+    }
+
+    @Override
+    public OptionalLong freeBytes() throws IOException {
+        return OptionalLong.of(
+                Files.getFileStore(Files.createDirectories(directory)).getUsableSpace());
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /// The flat folder of a worker's local files. Nothing in it has to survive a crash. Thread-safe.
 ///
@@ -46,6 +47,11 @@ public interface Disk {
                 // The caller finds out why when it tries this one alone.
             }
         }
+    }
+
+    /// The room left for more files, if that is known.
+    default OptionalLong freeBytes() throws IOException {
+        return OptionalLong.empty();
     }
 
     /// Does nothing if the file is gone.

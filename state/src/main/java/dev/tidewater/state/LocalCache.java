@@ -78,6 +78,7 @@ final class LocalCache {
     private long claimedBytes;
     private long spareBytes;
     private long peakBytes;
+    private volatile long capacityBytes;
 
     /// Takes stock of the files that an earlier process left. Files with other names are never touched.
     LocalCache(Disk disk, Scheduler scheduler, Clock clock, RandomGenerator random) throws IOException {
@@ -90,6 +91,20 @@ final class LocalCache {
                 adopt(file.getKey(), file.getValue());
             }
         }
+        measureCapacity();
+    }
+
+    /// What its files took and what was free when it last tidied, or 0 if the disk does not say.
+    long capacityBytes() {
+        return capacityBytes;
+    }
+
+    private void measureCapacity() throws IOException {
+        disk.freeBytes().ifPresent(free -> capacityBytes = Math.max(1, free + usedBytes()));
+    }
+
+    private synchronized long usedBytes() {
+        return claimedBytes + spareBytes;
     }
 
     synchronized PackWriter newPack() {
@@ -193,6 +208,7 @@ final class LocalCache {
                 }
             }
             out.finishMove(moved);
+            measureCapacity();
         } catch (IOException e) {
             LOG.debug("Compacting has to wait", e);
         }

@@ -5,18 +5,19 @@ import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.Autopilot;
 import dev.tidewater.core.plan.Plan;
-import dev.tidewater.core.plan.Planner;
 import dev.tidewater.core.plan.Slot;
 import dev.tidewater.core.plan.Step;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /// Makes the plans that nobody has to ask for: it empties drained and leaving workers of whatever is still on them,
-/// takes bins from writers on which they are stuck, and runs the autopilot.
+/// takes bins from writers on which they are stuck, gives workers that come back their share, and runs the autopilot.
 final class Caretaker {
     /// For how long bins must be stuck before they are moved. A bin gets one try in each round, and a lane's rounds
     /// come four times further apart each time, so that bins that fail everywhere come to rest.
@@ -24,8 +25,7 @@ final class Caretaker {
 
     private static final long FORGIVE_MS = 6 * 3_600_000;
     private static final long REPLAN_MS = 1_000;
-    /// A survey looks at every bin, and frontiers wait meanwhile. So the more bins, the more rarely the autopilot
-    /// looks.
+    /// A survey looks at every bin, so the more bins, the more rarely the autopilot looks.
     private static final int SURVEY_BINS_PER_MS = 10;
 
     private record Round(int number, long startMs, BinSet tried) {}
@@ -34,7 +34,9 @@ final class Caretaker {
     private final Roster roster;
     private final Loads loads;
     private final Survey survey;
+    private final Drafts drafts;
     private final Plans plans;
+    private final Homecomings homecomings;
     private final Clock clock;
     private final Autopilot autopilot;
     private final Every autopilotChecks = new Every(2_000);
@@ -42,22 +44,33 @@ final class Caretaker {
     private final Map<String, Long> emptiedMs = new HashMap<>();
     private long nextSurveyMs;
 
-    Caretaker(ClusterLedger ledger, Roster roster, Loads loads, Survey survey, Plans plans, Clock clock) {
+    Caretaker(
+            ClusterLedger ledger,
+            Roster roster,
+            Loads loads,
+            Survey survey,
+            Drafts drafts,
+            Plans plans,
+            Homecomings homecomings,
+            Clock clock) {
         this.ledger = ledger;
         this.roster = roster;
         this.loads = loads;
         this.survey = survey;
+        this.drafts = drafts;
         this.plans = plans;
+        this.homecomings = homecomings;
         this.clock = clock;
         this.autopilot = new Autopilot(clock.nowMs());
     }
 
     /// Makes at most one plan, since each must see the one before.
     void review() {
-        if (!ledger.hasUnread(ClusterRecord.Planned.class)
+        if (drafts.isIdle()
                 && !emptyWorkers()
                 && !relieveStuckBins()
-                && autopilotChecks.isDue(clock.nowMs())) {
+                && autopilotChecks.isDue(clock.nowMs())
+                && !refillWorkers()) {
             steer();
         }
     }
@@ -88,10 +101,12 @@ final class Caretaker {
         if (takers.isEmpty()) {
             return false;
         }
-        Survey.Evacuees all =
-                (owner, lane) -> owner.worker().equals(worker) ? lane.ledger().all() : BinSet.EMPTY;
         Plan.Kind kind = roster.drained().contains(worker) ? Plan.Kind.DRAIN : Plan.Kind.LEAVE;
-        plans.start(kind, worker, survey.take(takers, all, true).planner().evacuate());
+        plans.start(
+                kind,
+                worker,
+                () -> survey.take(takers, Survey.Evacuees.allOn(worker), true),
+                picture -> picture.planner().evacuate());
         return true;
     }
 
@@ -123,7 +138,8 @@ final class Caretaker {
                 plans.start(
                         Plan.Kind.RELIEF,
                         member.worker(),
-                        survey.take(takers, those, true).planner().evacuate());
+                        () -> survey.take(takers, those, true),
+                        picture -> picture.planner().evacuate());
                 return true;
             }
         }
@@ -164,6 +180,22 @@ final class Caretaker {
         return over ? new Round(last.number() + 1, nowMs, BinSet.EMPTY) : last;
     }
 
+    private boolean refillWorkers() {
+        List<Member> takers = survey.takers("");
+        SortedSet<String> back = homecomings.takeDue(takers);
+        if (!back.isEmpty()) {
+            plans.start(
+                    Plan.Kind.REBALANCE,
+                    back.size() == 1 ? back.first() : back.size() + " workers",
+                    () -> survey.take(takers, Survey.Evacuees.NONE, true),
+                    picture -> picture.planner()
+                            .refill(back.stream()
+                                    .flatMap(worker -> picture.takersOn(worker).stream())
+                                    .toList()));
+        }
+        return !back.isEmpty();
+    }
+
     private void steer() {
         long nowMs = clock.nowMs();
         if (!ledger.state().autopilot()) {
@@ -183,12 +215,18 @@ final class Caretaker {
                                 .mapToInt(taker -> taker.count(Portion::newest))
                                 .sum()
                         / SURVEY_BINS_PER_MS;
-        Planner planner = survey.take(takers, Survey.Evacuees.NONE, true).planner();
+        Supplier<Picture> surveyed = () -> survey.take(takers, Survey.Evacuees.NONE, true);
         boolean urgent =
                 lagging || takers.stream().anyMatch(taker -> taker.holdings().isEmpty());
-        if (autopilot.observe(planner.imbalance(), urgent, nowMs)) {
-            plans.start(Plan.Kind.AUTOPILOT, "", planner.rebalance());
-        }
+        drafts.start(surveyed, picture -> picture.planner().imbalance(), imbalance -> {
+            if (autopilot.observe(imbalance, urgent, nowMs)) {
+                plans.start(
+                        Plan.Kind.AUTOPILOT,
+                        "",
+                        surveyed,
+                        picture -> picture.planner().rebalance());
+            }
+        });
     }
 
     private boolean isOwnPlanRunning() {

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +51,7 @@ public final class Coordinator implements AutoCloseable {
     private @Nullable Leader leader;
     private @Nullable String gap;
 
+    /// @param background runs the planner
     public Coordinator(
             String name,
             Layout layout,
@@ -57,7 +59,8 @@ public final class Coordinator implements AutoCloseable {
             Log log,
             Outbox outbox,
             ExchangeBoard board,
-            Clock clock) {
+            Clock clock,
+            Executor background) {
         this.name = name;
         log.confirmConnectionsWith(() -> true); // A coordinator writes to no sink, so no fence concerns it.
         Clock awake = new AwakeClock(clock);
@@ -67,7 +70,7 @@ public final class Coordinator implements AutoCloseable {
         ledger = new ClusterLedger(log, layout);
         election = new Election(name, settings.leaderTimeoutMs(), log, layout, ledger, roster, awake);
         base = new Leader.Base(
-                layout, settings, log, outbox, board, awake, ledger, readers, roster, new Fencer.Recent());
+                layout, settings, log, outbox, board, awake, background, ledger, readers, roster, new Fencer.Recent());
     }
 
     /// Takes in a writer's message, unless it is for the [Aggregator].
@@ -258,7 +261,7 @@ public final class Coordinator implements AutoCloseable {
     }
 
     /// What [#drain] would do.
-    public PlanView previewDrain(String worker) {
+    public CompletableFuture<PlanView> previewDrain(String worker) {
         return leading().planning().previewDrain(worker);
     }
 

@@ -21,6 +21,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -42,6 +43,7 @@ final class Leader {
             Outbox outbox,
             ExchangeBoard board,
             Clock clock,
+            Executor background,
             ClusterLedger ledger,
             SortedMap<LaneId, LedgerReader> readers,
             Roster roster,
@@ -63,6 +65,7 @@ final class Leader {
     private final Pacer pacer;
     private final Mover mover;
     private final PlanViews planViews;
+    private final Drafts drafts;
     private final Plans plans;
     private final Caretaker caretaker;
     private final StatusViews statusViews;
@@ -111,8 +114,17 @@ final class Leader {
         mover = new Mover(ledger, this::lane, roster, loads, pacer, clock);
         planViews = new PlanViews(layout, mover, pacer);
         Survey survey = new Survey(lanes.values(), ledger.state(), roster, loads, mover, clock);
-        plans = new Plans(layout, ledger, roster, survey, planViews, clock);
-        caretaker = new Caretaker(ledger, roster, loads, survey, plans, clock);
+        drafts = new Drafts(ledger, base.background());
+        plans = new Plans(layout, ledger, roster, survey, drafts, planViews, clock);
+        caretaker = new Caretaker(
+                ledger,
+                roster,
+                loads,
+                survey,
+                drafts,
+                plans,
+                new Homecomings(base.settings().silenceMs(), clock),
+                clock);
         statusViews = new StatusViews(layout, lanes.values(), ledger.state(), roster, loads, mover);
         lookups = new Lookups(term, layout, this::lane, base.outbox(), clock);
         upgrader = new Upgrader(layout, ledger, lanes.values(), base.log(), clock);
@@ -178,6 +190,7 @@ final class Leader {
         }
         if (muster.isComplete()) {
             worked |= placeOrphans();
+            worked |= drafts.doWork();
             worked |= runMoves(nowMs);
             worked |= adjustFollowers();
         }
@@ -290,7 +303,7 @@ final class Leader {
     }
 
     long idleMs() {
-        return muster.isComplete() && (movesDue || scheduleDue) ? MOVES_MS : SWEEP_MS;
+        return muster.isComplete() && (movesDue || scheduleDue || !drafts.isIdle()) ? MOVES_MS : SWEEP_MS;
     }
 
     /// Refuses while plans would be made from a partial picture.
@@ -334,6 +347,7 @@ final class Leader {
     }
 
     void close() {
+        drafts.close();
         lookups.close();
         roster.forgetTerm();
     }

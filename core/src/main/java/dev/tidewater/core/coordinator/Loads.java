@@ -9,6 +9,7 @@ import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.plan.BinLoad;
+import dev.tidewater.core.plan.Host;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -59,6 +60,29 @@ final class Loads {
             work = new float[count];
             bytes = new long[count];
             Arrays.fill(work, -1);
+        }
+    }
+
+    /// A copy of one lane's figures, which any thread may read.
+    static final class Figures {
+        private final LaneId lane;
+        private final float[] work;
+        private final long[] bytes;
+        private final double eventMicros;
+
+        private Figures(LaneId lane, float[] work, long[] bytes, double eventMicros) {
+            this.lane = lane;
+            this.work = work;
+            this.bytes = bytes;
+            this.eventMicros = eventMicros;
+        }
+
+        int bins() {
+            return work.length;
+        }
+
+        BinLoad of(int bin, int host, BinLoad.Freedom freedom) {
+            return new BinLoad(lane, bin, host, Math.max(0, work[bin]) * eventMicros / 1e6, bytes[bin], freedom);
         }
     }
 
@@ -157,10 +181,14 @@ final class Loads {
         return meter == null || meter.slowness < SLOW ? 1 : 1 / meter.slowness;
     }
 
-    BinLoad of(LaneId lane, int bin, int host, BinLoad.Freedom freedom) {
-        Bins bins = bins(lane);
-        double cpu = Math.max(0, bins.work[bin]) * eventMicros[lane.stage()] / 1e6;
-        return new BinLoad(lane, bin, host, cpu, bins.bytes[bin], freedom);
+    /// See [Host#diskBytes].
+    long diskBytes(Member member) {
+        Meter meter = meters.get(member.id());
+        return meter == null || meter.last.diskBytes() == 0 ? Host.UNKNOWN_DISK : meter.last.diskBytes();
+    }
+
+    Figures figures(LaneId lane) {
+        return new Figures(lane, bins(lane).work.clone(), bins(lane).bytes.clone(), eventMicros[lane.stage()]);
     }
 
     long bytes(LaneId lane, BinSet which) {

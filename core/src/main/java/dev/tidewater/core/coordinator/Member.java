@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class Member {
     /// Long before any coordinator started.
     static final long NEVER = Long.MIN_VALUE / 2;
+    /// A writer that lasts this long has its thread's earlier troubles forgotten.
+    private static final long LASTING_MS = 1_200_000;
 
     /// Bins of one lane that have been in the writer's problems without a break.
     record Trouble(BinSet bins, long sinceMs, String text) {}
@@ -24,6 +26,7 @@ final class Member {
     private Heartbeat heartbeat;
     private long firstHeardMs = NEVER;
     private long lastHeardMs = NEVER;
+    private int returns;
     private SortedMap<LaneId, Trouble> troubles = new TreeMap<>();
 
     /// From the lanes' ledgers, and from decisions on their way there. Like all below, it is known only to a leader.
@@ -68,6 +71,16 @@ final class Member {
 
     long firstHeardMs() {
         return firstHeardMs;
+    }
+
+    /// Notes that it has replaced another writer on its thread.
+    void succeed(Member earlier) {
+        returns = 1 + (earlier.lastHeardMs - earlier.firstHeardMs < LASTING_MS ? earlier.returns : 0);
+    }
+
+    /// How many writers it has had before it on its thread, back to one that lasted.
+    int returns() {
+        return returns;
     }
 
     long lastHeardMs() {

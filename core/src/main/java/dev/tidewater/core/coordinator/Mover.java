@@ -81,12 +81,12 @@ final class Mover {
 
     /// Starts what may start. It looks at every queued step, so it is not for every duty cycle.
     void schedule() {
-        Map<String, Integer> counts = new HashMap<>();
-        int total = 0;
+        Map<String, Double> counts = new HashMap<>();
+        double total = 0;
         for (Move move : active) {
             if (move.phase() == Move.Phase.COPYING) {
-                counts.merge(move.step().to().worker(), 1, Integer::sum);
-                total += move.phaseMs() < PATIENCE_MS ? 1 : 0;
+                counts.merge(move.step().to().worker(), Pacer.weightOf(move.step()), Double::sum);
+                total += move.phaseMs() < PATIENCE_MS ? Pacer.weightOf(move.step()) : 0;
             }
         }
         long wallMs = clock.wallMs();
@@ -102,14 +102,14 @@ final class Mover {
                 record(move);
             } else if (!plan.isDue(wallMs)) {
                 move.waitFor(plan.state() == Plan.State.PAUSED ? "the plan to be resumed" : "the plan's start time");
-            } else if (counts.getOrDefault(worker, 0) >= pacer.steps(worker)) {
+            } else if (counts.getOrDefault(worker, 0.0) >= pacer.steps(worker)) {
                 move.waitFor("earlier steps to the same worker");
             } else if (total >= pacer.clusterSteps()) {
                 move.waitFor("room under the cluster's limit on steps");
             } else {
                 start(move);
-                counts.merge(worker, 1, Integer::sum);
-                total++;
+                counts.merge(worker, Pacer.weightOf(move.step()), Double::sum);
+                total += Pacer.weightOf(move.step());
             }
         }
         queued.removeIf(move -> move.phase() != Move.Phase.QUEUED);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -25,23 +26,34 @@ final class Plans {
     private final ClusterLedger ledger;
     private final Roster roster;
     private final Survey survey;
+    private final Drafts drafts;
     private final PlanViews views;
     private final Clock clock;
     private long lastId;
 
-    Plans(Layout layout, ClusterLedger ledger, Roster roster, Survey survey, PlanViews views, Clock clock) {
+    Plans(
+            Layout layout,
+            ClusterLedger ledger,
+            Roster roster,
+            Survey survey,
+            Drafts drafts,
+            PlanViews views,
+            Clock clock) {
         this.layout = layout;
         this.ledger = ledger;
         this.roster = roster;
         this.survey = survey;
+        this.drafts = drafts;
         this.views = views;
         this.clock = clock;
         this.lastId = ledger.state().lastPlan();
     }
 
     CompletableFuture<PlanView> rebalance(Start start) {
-        Planner planner = survey.take(takers(""), Survey.Evacuees.NONE, true).planner();
-        return submit(plan(Plan.Kind.REBALANCE, "", Tenure.AT_ONCE, planner.rebalance()), start);
+        return drafts.add(
+                () -> survey.take(takers(""), Survey.Evacuees.NONE, true),
+                picture -> picture.planner().rebalance(),
+                result -> submit(plan(Plan.Kind.REBALANCE, "", Tenure.AT_ONCE, result), start));
     }
 
     CompletableFuture<PlanView> move(int stageIndex, BinSet bins, String worker, long plannedMs, Start start) {
@@ -55,20 +67,33 @@ final class Plans {
                     .formatted(Instant.ofEpochMilli(plannedMs)));
         }
         checkKnown(worker);
+        Survey.Evacuees named = (owner, lane) -> lane.id().stage() != stageIndex
+                        || owner.worker().equals(worker)
+                ? BinSet.EMPTY
+                : BinSet.of(owner.holding(lane.id()).newest().stream()
+                        .filter(bin -> bins.contains(stage.binNumber(lane.id().index(), bin))));
+        return drafts.add(
+                () -> survey.take(takersOn(worker), named, false),
+                picture -> picture.planner().moveTo(picture.takersOn(worker)),
+                result -> submit(plan(Plan.Kind.MOVE, worker, plannedMs, checkRoom(result)), start));
+    }
+
+    private List<Member> takersOn(String worker) {
         List<Member> takers = roster.takers().stream()
                 .filter(taker -> taker.worker().equals(worker))
                 .toList();
         if (takers.isEmpty()) {
             throw invalid(worker + " is down, drained or stopping; start or undrain it first");
         }
-        Survey.Evacuees named = (owner, lane) -> lane.id().stage() != stageIndex
-                        || owner.worker().equals(worker)
-                ? BinSet.EMPTY
-                : BinSet.of(owner.holding(lane.id()).newest().stream()
-                        .filter(bin -> bins.contains(stage.binNumber(lane.id().index(), bin))));
-        Survey.Result found = survey.take(takers, named, false);
-        List<Integer> targets = takers.stream().map(found.owners()::indexOf).toList();
-        return submit(plan(Plan.Kind.MOVE, worker, plannedMs, found.planner().moveTo(targets)), start);
+        return takers;
+    }
+
+    private static Planner.Result checkRoom(Planner.Result result) {
+        if (result.homelessBins() > 0) {
+            throw invalid("%d of the bins would fit on no disk that they may go to; free some room or add a worker"
+                    .formatted(result.homelessBins()));
+        }
+        return result;
     }
 
     static Stage stage(Layout layout, int index) {
@@ -79,12 +104,15 @@ final class Plans {
         return layout.stage(index);
     }
 
-    PlanView previewDrain(String worker) {
-        return views.preview(planDrain(worker), Plan.State.PREVIEW);
+    CompletableFuture<PlanView> previewDrain(String worker) {
+        return planDrain(worker, plan -> submit(plan, Start.DRY_RUN));
     }
 
     CompletableFuture<PlanView> drain(String worker) {
-        Plan plan = planDrain(worker);
+        return planDrain(worker, plan -> startDrain(worker, plan));
+    }
+
+    private CompletableFuture<PlanView> startDrain(String worker, Plan plan) {
         roster.drained().add(worker);
         ClusterRecord.Drained drained = new ClusterRecord.Drained(worker, true);
         if (plan.steps().isEmpty()) {
@@ -99,15 +127,13 @@ final class Plans {
         return submit(plan, Start.NOW);
     }
 
-    private Plan planDrain(String worker) {
+    private CompletableFuture<PlanView> planDrain(String worker, Function<Plan, CompletableFuture<PlanView>> then) {
         checkKnown(worker);
-        Survey.Evacuees all =
-                (owner, lane) -> owner.worker().equals(worker) ? lane.ledger().all() : BinSet.EMPTY;
-        return plan(
-                Plan.Kind.DRAIN,
-                worker,
-                Tenure.AT_ONCE,
-                survey.take(takers(worker), all, true).planner().evacuate());
+        var _ = takers(worker);
+        return drafts.add(
+                () -> survey.take(takers(worker), Survey.Evacuees.allOn(worker), true),
+                picture -> picture.planner().evacuate(),
+                result -> then.apply(plan(Plan.Kind.DRAIN, worker, Tenure.AT_ONCE, checkRoom(result))));
     }
 
     <T> CompletableFuture<T> undrain(String worker, Supplier<T> answer) {
@@ -168,11 +194,22 @@ final class Plans {
     }
 
     /// Starts a plan that nobody asked for, unless it is empty.
-    void start(Plan.Kind kind, String subject, Planner.Result result) {
-        if (!result.steps().isEmpty()) {
-            Plan plan = plan(kind, subject, Tenure.AT_ONCE, result);
-            ledger.decide(new ClusterRecord.Planned(++lastId, plan, Plan.State.RUNNING, 0));
-        }
+    void start(Plan.Kind kind, String subject, Supplier<Picture> surveyed, Function<Picture, Planner.Result> planning) {
+        drafts.start(surveyed, planning, result -> {
+            if (!result.steps().isEmpty() && isStillWanted(kind, subject)) {
+                Plan plan = plan(kind, subject, Tenure.AT_ONCE, result);
+                ledger.decide(new ClusterRecord.Planned(++lastId, plan, Plan.State.RUNNING, 0));
+            }
+        });
+    }
+
+    /// An operator may have said otherwise while the plan was worked out.
+    private boolean isStillWanted(Plan.Kind kind, String subject) {
+        return switch (kind) {
+            case DRAIN -> roster.drained().contains(subject);
+            case AUTOPILOT -> ledger.state().autopilot() && !ledger.hasUnread(ClusterRecord.AutopilotSwitched.class);
+            case REBALANCE, LEAVE, RELIEF, MOVE -> true;
+        };
     }
 
     private Plan plan(Plan.Kind kind, String subject, long plannedMs, Planner.Result result) {

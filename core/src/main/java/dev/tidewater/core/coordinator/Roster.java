@@ -62,6 +62,9 @@ final class Roster {
         if (other == null
                 || (!member.isDoomed() && (other.firstHeardMs() < member.firstHeardMs() || !isAlive(other)))) {
             slots.put(member.slot(), member);
+            if (other != null) {
+                member.succeed(other);
+            }
         }
         return member;
     }

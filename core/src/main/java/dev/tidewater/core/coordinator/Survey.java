@@ -3,20 +3,15 @@ package dev.tidewater.core.coordinator;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.plan.BinLoad;
-import dev.tidewater.core.plan.BinLoad.Freedom;
 import dev.tidewater.core.plan.Host;
 import dev.tidewater.core.plan.Plan;
-import dev.tidewater.core.plan.Planner;
 import dev.tidewater.core.plan.Slot;
 import dev.tidewater.core.plan.Step;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,10 +24,12 @@ final class Survey {
         Evacuees NONE = (_, _) -> BinSet.EMPTY;
 
         BinSet of(Member owner, Lane lane);
-    }
 
-    /// @param owners in the order of the planner's hosts
-    record Result(Planner planner, List<Member> owners) {}
+        static Evacuees allOn(String worker) {
+            return (owner, lane) ->
+                    owner.worker().equals(worker) ? lane.ledger().all() : BinSet.EMPTY;
+        }
+    }
 
     private final Collection<Lane> lanes;
     private final ClusterState state;
@@ -76,7 +73,7 @@ final class Survey {
     }
 
     /// @param expect whether to count bins where their pending steps will put them
-    Result take(List<Member> takers, Evacuees evacuees, boolean expect) {
+    Picture take(List<Member> takers, Evacuees evacuees, boolean expect) {
         Set<Member> accepting = Set.copyOf(takers);
         List<Member> owners =
                 roster.latest().stream().filter(member -> !member.isDoomed()).toList();
@@ -84,34 +81,27 @@ final class Survey {
         List<Host> hosts = new ArrayList<>();
         for (Member owner : owners) {
             hostOf.put(owner.slot(), hosts.size());
-            hosts.add(new Host(owner.slot(), loads.speed(owner), accepting.contains(owner)));
+            hosts.add(new Host(owner.slot(), loads.speed(owner), accepting.contains(owner), loads.diskBytes(owner)));
         }
         Map<LaneId, List<Step>> steps = expect ? promised().collect(Collectors.groupingBy(Step::lane)) : Map.of();
-        List<BinLoad> bins = new ArrayList<>();
+        List<Picture.OfLane> pictured = new ArrayList<>();
         for (Lane lane : lanes) {
-            BinLoad[] own = new BinLoad[lane.ledger().all().size()];
+            List<Picture.Owned> owned = new ArrayList<>();
             for (Member holder : lane.holders()) {
                 Integer host = hostOf.get(holder.slot());
                 if (host != null && !holder.isDoomed()) {
-                    BinSet leaving = evacuees.of(holder, lane);
-                    for (int bin : holder.holding(lane.id()).newest().toArray()) {
-                        own[bin] = loads.of(
-                                lane.id(), bin, host, leaving.contains(bin) ? Freedom.MUST_MOVE : Freedom.FREE);
-                    }
+                    owned.add(new Picture.Owned(host, holder.holding(lane.id()).newest(), evacuees.of(holder, lane)));
                 }
             }
+            List<Picture.Promised> promised = new ArrayList<>();
             for (Step step : steps.getOrDefault(lane.id(), List.of())) {
                 Integer to = hostOf.get(step.to());
-                for (int bin : step.bins().toArray()) {
-                    if (to != null
-                            && own[bin] != null
-                            && hosts.get(own[bin].host()).slot().equals(step.from())) {
-                        own[bin] = loads.of(lane.id(), bin, to, Freedom.FIXED);
-                    }
+                if (to != null) {
+                    promised.add(new Picture.Promised(step.bins(), step.from(), to));
                 }
             }
-            Arrays.stream(own).filter(Objects::nonNull).forEach(bins::add);
+            pictured.add(new Picture.OfLane(loads.figures(lane.id()), owned, promised));
         }
-        return new Result(new Planner(hosts, bins), owners);
+        return new Picture(hosts, pictured);
     }
 }

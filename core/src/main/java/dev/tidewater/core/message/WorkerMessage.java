@@ -36,7 +36,8 @@ public sealed interface WorkerMessage {
     /// @param busy the share of the time that the thread spent working
     /// @param p50Us from an event's log time until its output is acknowledged
     /// @param lagMs how far the slowest owned bin is behind its lane's end
-    /// @param bins per-bin figures, included every few reports and after ownership changed; otherwise null
+    /// @param diskBytes see [dev.tidewater.core.state.StateBackend#diskBytes]
+    /// @param bins figures for some or all bins, every few reports and after ownership changed; otherwise null
     record Load(
             long writer,
             double busy,
@@ -45,6 +46,7 @@ public sealed interface WorkerMessage {
             long p50Us,
             long p99Us,
             long lagMs,
+            long diskBytes,
             @Nullable List<LaneLoad> bins)
             implements WorkerMessage {}
 

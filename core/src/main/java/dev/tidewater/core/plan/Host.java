@@ -4,4 +4,11 @@ package dev.tidewater.core.plan;
 ///
 /// @param speed how much it gets done in a second, where the usual writer does 1
 /// @param accepts whether it may be given bins; if not, it counts for nothing in the balance
-public record Host(Slot slot, double speed, boolean accepts) {}
+/// @param diskBytes the size of its worker's disk, which all of that worker's hosts share
+public record Host(Slot slot, double speed, boolean accepts, long diskBytes) {
+    public static final long UNKNOWN_DISK = Long.MAX_VALUE;
+
+    public Host(Slot slot, double speed, boolean accepts) {
+        this(slot, speed, accepts, UNKNOWN_DISK);
+    }
+}

@@ -17,6 +17,10 @@ public final class Pacer {
     private static final double ALLOWANCE = 0.25;
 
     private static final long LAGGING_MS = 500;
+    /// About what a step takes besides its copy: chiefly replaying the few seconds that its checkpoint lacks.
+    private static final double STEP_SECONDS = 1.3;
+    /// The least that a step counts against the limits on steps. Small ones that run together share one replay.
+    private static final double LIGHTEST_STEP = 0.25;
     /// How quickly the usual latency follows the measured one: slowly during moves, lest it learn their harm.
     private static final double LEARN_AT_REST = 0.1;
 
@@ -29,6 +33,7 @@ public final class Pacer {
 
     private static final class Gauge {
         double share = START;
+        boolean wasHurt;
         double usualUs;
         double swingUs;
 
@@ -68,6 +73,7 @@ public final class Pacer {
             Gauge gauge = gauges.computeIfAbsent(entry.getKey(), _ -> new Gauge());
             boolean isHurt = gauge.isHurt(entry.getValue());
             hurt += isHurt ? 1 : 0;
+            gauge.wasHurt = isHurt && moving;
             gauge.share = next(gauge.share, isHurt, moving);
             gauge.learn(entry.getValue().p99Us(), moving ? LEARN_MOVING : LEARN_AT_REST);
         }
@@ -98,21 +104,39 @@ public final class Pacer {
         return (int) Math.ceil(limits.workerSteps() * share(worker));
     }
 
+    /// What a step counts as against the limits on steps.
+    public static double weightOf(Step step) {
+        return step.bytes() < Step.MAX_BYTES * LIGHTEST_STEP ? LIGHTEST_STEP : 1;
+    }
+
     public int clusterSteps() {
         return (int) Math.ceil(limits.clusterSteps() * clusterShare);
     }
 
-    /// How long steps should take at the present pace: as long as the destination with the most to do.
+    /// How long steps should take: as long as the destination with the most to do.
     public long expectedMs(List<Step> steps) {
-        long stepMs = 300;
         Map<String, List<Step>> byWorker =
                 steps.stream().collect(Collectors.groupingBy(step -> step.to().worker()));
+        long topRate =
+                Math.min(limits.workerBytesPerSecond(), limits.clusterBytesPerSecond() / Math.max(1, byWorker.size()));
         return byWorker.entrySet().stream()
-                .mapToLong(own -> own.getValue().stream().mapToLong(Step::bytes).sum()
-                                * 1000
-                                / Math.max(1, bytesPerSecond(own.getKey(), byWorker.size()))
-                        + stepMs * Math.ceilDiv(own.getValue().size(), steps(own.getKey())))
+                .mapToLong(own -> Math.round(1000 * expectedSeconds(own.getKey(), own.getValue(), topRate)))
                 .max()
                 .orElse(0);
+    }
+
+    /// The pace grows as [#adjust] would have it, unless moves are hurting the worker now.
+    private double expectedSeconds(String worker, List<Step> steps, long topRate) {
+        double copying = steps.stream().mapToLong(Step::bytes).sum() / (double) Math.max(1, topRate);
+        double rounds = steps.stream().mapToDouble(Pacer::weightOf).sum() / limits.workerSteps();
+        double leftAtTopPace = Math.max(copying, rounds * STEP_SECONDS);
+        Gauge gauge = gauges.get(worker);
+        double seconds = STEP_SECONDS;
+        double share = share(worker);
+        for (; share < 1 && leftAtTopPace > share && (gauge == null || !gauge.wasHurt); seconds++) {
+            leftAtTopPace -= share;
+            share = next(share, false, true);
+        }
+        return seconds + leftAtTopPace / share;
     }
 }

@@ -21,13 +21,19 @@ public final class Planner {
     /// How many partners a host tries in each pass.
     private static final int PARTNERS = 4;
 
+    /// What moving a bin costs whatever its size, as a share of the average bin. Empty ones would otherwise all go.
+    private static final double PER_BIN = 0.25;
+
     private static final int MAX_PASSES = 64;
 
     /// The steps, and what they do to each worker that they touch.
-    public record Result(List<Step> steps, List<Plan.LoadChange> loads) {}
+    ///
+    /// @param homelessBins how many bins must move, but fit on no disk that they may go to
+    public record Result(List<Step> steps, List<Plan.LoadChange> loads, int homelessBins) {}
 
     private final List<Host> hosts;
     private final List<BinLoad> bins;
+    private final Disks disks;
     private final Scales scales;
     private final int[] takers;
     private final int[] hostOf;
@@ -41,7 +47,8 @@ public final class Planner {
     public Planner(List<Host> hosts, List<BinLoad> bins) {
         this.hosts = hosts;
         this.bins = bins;
-        this.scales = new Scales(hosts, bins);
+        this.disks = new Disks(hosts, bins);
+        this.scales = new Scales(hosts, disks.sizes(), bins);
         this.takers = IntStream.range(0, hosts.size())
                 .filter(host -> hosts.get(host).accepts())
                 .toArray();
@@ -90,11 +97,20 @@ public final class Planner {
         return result();
     }
 
+    /// Gives those of the hosts that have under half of their share the rest of it, and changes nothing else.
+    public Result refill(List<Integer> targets) {
+        targets.stream().filter(host -> scales.peak(host) < 0.5).toList().forEach(this::fill);
+        return result();
+    }
+
     /// Moves the bins that must move to the given hosts, in equal ranges.
     public Result moveTo(List<Integer> targets) {
         int[] named = IntStream.range(0, bins.size()).filter(this::mustMove).toArray();
         for (int i = 0; i < named.length; i++) {
-            hostOf[named[i]] = targets.get((int) ((long) i * targets.size() / named.length));
+            int to = targets.get((int) ((long) i * targets.size() / named.length));
+            if (fits(named[i], to)) {
+                move(named[i], to);
+            }
         }
         return result();
     }
@@ -104,7 +120,19 @@ public final class Planner {
     }
 
     private Result result() {
-        return new Result(Steps.between(hosts, bins, hostOf), Steps.loads(hosts, bins, hostOf));
+        long homeless = IntStream.range(0, bins.size())
+                .filter(bin -> mustMove(bin) && hostOf[bin] == bins.get(bin).host())
+                .count();
+        return new Result(Steps.between(hosts, bins, hostOf), Steps.loads(hosts, bins, hostOf), (int) homeless);
+    }
+
+    private boolean fits(int bin, int to) {
+        return disks.fits(bins.get(bin).bytes(), hostOf[bin], to);
+    }
+
+    private boolean helps(int bin, int from, int to) {
+        return fits(bin, to)
+                && (disks.relieves(bins.get(bin).bytes(), from, to) || scales.improves(bin, from, to, TOLERANCE / 2));
     }
 
     /// The heavy bins go first, each to the emptiest host. The rest go in runs, until a host has its share.
@@ -119,11 +147,15 @@ public final class Planner {
                 .toList();
         int to = -1;
         for (int bin : evacuees) {
-            if (to < 0 || isHeavy(bin) || scales.blend(to) >= 1 || !lanesOn[to].get(laneOf[bin])) {
+            if (to < 0 || isHeavy(bin) || scales.blend(to) >= 1 || !lanesOn[to].get(laneOf[bin]) || !fits(bin, to)) {
                 int lane = laneOf[bin];
-                to = ranked(host -> rank(scales.blend(host), lanesOn[host].get(lane)), 1)[0];
+                to = ranked(
+                        host -> fits(bin, host) ? rank(scales.blend(host), lanesOn[host].get(lane)) : Double.MAX_VALUE,
+                        1)[0];
             }
-            move(bin, to);
+            if (fits(bin, to)) {
+                move(bin, to);
+            }
         }
         binsOn.forEach(List::clear);
         for (int bin = 0; bin < hostOf.length; bin++) {
@@ -222,13 +254,13 @@ public final class Planner {
         long[] order = own.stream()
                 .filter(bin -> bins.get(bin).freedom() != Freedom.FIXED
                         && !(keepHot && scales.isTooHot(bin))
-                        && scales.improves(bin, from, to, TOLERANCE / 2))
+                        && helps(bin, from, to))
                 .mapToLong(bin -> (long) cost(bin, to, dimension) << Integer.SIZE | bin)
                 .sorted()
                 .toArray();
         for (int i = 0; i < order.length && wanted.getAsBoolean(); i++) {
             int bin = (int) order[i];
-            if (scales.improves(bin, from, to, TOLERANCE / 2)) {
+            if (helps(bin, from, to)) {
                 move(bin, to);
                 binsOn.get(to).add(bin);
             }
@@ -242,7 +274,8 @@ public final class Planner {
     /// What moving a bin costs for what it sheds, in powers of four. It is coarse so that bins of about the same cost
     /// go in runs, lane by lane. One that the plan moves anyway costs no more bytes.
     private int cost(int bin, int to, int dimension) {
-        double unwanted = scales.weight(dimension == Scales.CPU ? Scales.BYTES : Scales.CPU, bin);
+        double unwanted =
+                scales.weight(dimension == Scales.CPU ? Scales.BYTES : Scales.CPU, bin) + PER_BIN * scales.meanWeight();
         int cost = Math.clamp(Math.round(Math.log(unwanted / scales.weight(dimension, bin)) / Math.log(4)), -8, 8);
         return cost
                 + (lanesOn[to].get(laneOf[bin]) ? 0 : 2)
@@ -250,6 +283,7 @@ public final class Planner {
     }
 
     private void move(int bin, int to) {
+        disks.move(bins.get(bin).bytes(), hostOf[bin], to);
         scales.move(bin, hostOf[bin], to);
         hostOf[bin] = to;
         lanesOn[to].set(laneOf[bin]);

@@ -4,6 +4,7 @@ import dev.tidewater.core.plan.BinLoad.Freedom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 
 /// Weighs bins in two dimensions, CPU and bytes, and keeps each host's level in both as bins move. A level of 1 is
 /// the host's fair share.
@@ -30,9 +31,13 @@ final class Scales {
     private final double[][] weights = new double[2][];
     private final double[][] levels;
 
-    Scales(List<Host> hosts, List<BinLoad> bins) {
-        speeds = hosts.stream().mapToDouble(Host::speed).toArray();
-        capacity = hosts.stream().filter(Host::accepts).mapToDouble(Host::speed).sum();
+    /// @param speeds each host's part in the balance
+    Scales(List<Host> hosts, double[] speeds, List<BinLoad> bins) {
+        this.speeds = speeds;
+        capacity = IntStream.range(0, speeds.length)
+                .filter(host -> hosts.get(host).accepts())
+                .mapToDouble(host -> speeds[host])
+                .sum();
         counted = new boolean[bins.size()];
         for (int bin = 0; bin < counted.length; bin++) {
             counted[bin] =
@@ -91,6 +96,11 @@ final class Scales {
 
     double weight(int dimension, int bin) {
         return weights[dimension][bin];
+    }
+
+    /// What the average bin weighs, in either dimension.
+    double meanWeight() {
+        return capacity / counted.length;
     }
 
     /// Whether the bin needs a writer of its own.

@@ -48,6 +48,11 @@ public interface StateBackend {
         return Prefetcher.NONE;
     }
 
+    /// What the worker's files take on its disk and what is free there, together; or 0 if that is not known.
+    default long diskBytes() {
+        return 0;
+    }
+
     /// Limits paced copying.
     void setCopyRate(long bytesPerSecond);
 

@@ -4,18 +4,25 @@ import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Stage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /// One pass over all of a writer's bins that takes their figures. A writer may have 100,000, so it goes in steps.
 final class Census {
-    private static final int BINS_PER_STEP = 1024;
+    private static final int BINS_PER_STEP = 512;
+
+    /// Some of a lane's bins, whose figures are worked out only when they are sent.
+    record Piece(int bins, Supplier<WorkerMessage.LaneLoad> figures) {}
 
     private static final class Tally {
         final LaneWorker lane;
-        final List<Integer> bins = new ArrayList<>();
-        final List<Long> events = new ArrayList<>();
-        final List<Long> items = new ArrayList<>();
-        final List<Long> bytes = new ArrayList<>();
+        final IntStream.Builder bins = IntStream.builder();
+        final LongStream.Builder events = LongStream.builder();
+        final LongStream.Builder items = LongStream.builder();
+        final LongStream.Builder bytes = LongStream.builder();
         long timeMs;
 
         Tally(LaneWorker lane) {
@@ -26,6 +33,7 @@ final class Census {
     private final List<Tally> tallies;
     private int tallying;
     private int nextBin;
+    private int ownedBins;
     /// Of followed bins too, since they take the thread's time as well.
     private long allItems;
 
@@ -55,6 +63,7 @@ final class Census {
     private void count(Tally tally, Holding holding) {
         if (holding.ownership != null) {
             long size = holding.copy == null ? 0 : holding.copy.bin.cells().sizeBytes();
+            ownedBins++;
             tally.bins.add(holding.number);
             tally.events.add(holding.events);
             tally.items.add(holding.items);
@@ -77,23 +86,36 @@ final class Census {
     }
 
     int ownedBins() {
-        return tallies.stream().mapToInt(tally -> tally.bins.size()).sum();
+        return ownedBins;
     }
 
     /// Each bin's figures, with the thread's time since the last census shared out by events and timers.
-    List<WorkerMessage.LaneLoad> detail(float seconds, long busyNs) {
+    List<Piece> detail(float seconds, long busyNs, int mostBins) {
         float microsPerItem = busyNs / 1e3f / Math.max(allItems, 1);
-        return tallies.stream()
-                .filter(tally -> !tally.bins.isEmpty())
-                .map(tally -> new WorkerMessage.LaneLoad(
-                        tally.lane.id,
-                        tally.timeMs,
-                        BinSet.of(tally.bins.stream().mapToInt(Integer::intValue)),
-                        tally.events.stream().map(events -> events / seconds).toList(),
-                        tally.items.stream()
-                                .map(items -> items * microsPerItem / seconds)
-                                .toList(),
-                        tally.bytes))
-                .toList();
+        List<Piece> pieces = new ArrayList<>();
+        for (Tally tally : tallies) {
+            int[] bins = tally.bins.build().toArray();
+            long[] events = tally.events.build().toArray();
+            long[] items = tally.items.build().toArray();
+            long[] bytes = tally.bytes.build().toArray();
+            for (int start = 0; start < bins.length; start += mostBins) {
+                int from = start;
+                int to = Math.min(bins.length, from + mostBins);
+                pieces.add(new Piece(
+                        to - from,
+                        () -> new WorkerMessage.LaneLoad(
+                                tally.lane.id,
+                                tally.timeMs,
+                                BinSet.of(Arrays.stream(bins, from, to)),
+                                Arrays.stream(events, from, to)
+                                        .mapToObj(count -> count / seconds)
+                                        .toList(),
+                                Arrays.stream(items, from, to)
+                                        .mapToObj(count -> count * microsPerItem / seconds)
+                                        .toList(),
+                                Arrays.stream(bytes, from, to).boxed().toList())));
+            }
+        }
+        return pieces;
     }
 }

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -179,15 +180,32 @@ final class Checkpointer {
                 || !copy.base.equals(ledger.status(holding.number).current().id());
     }
 
-    private Phase capture(Cursor cursor, List<Long> sinkEnds) {
-        List<Holding> holdings = cursor.members().stream()
-                .sorted(Comparator.<Holding>comparingLong(holding -> holding.checkpointOffset)
-                        .thenComparing(holding -> !stale.get(holding.number))
-                        .thenComparingInt(holding -> holding.number))
+    /// The bin that has waited longest and those that follow it, round the lane. Sorting all would hold the thread.
+    private List<Holding> turnOf(Cursor cursor) {
+        @Nullable
+        Holding[] byNumber = new Holding[host.layout().stage(lane.stage()).binsPerLane()];
+        Comparator<Holding> byNeed = Comparator.<Holding>comparingLong(holding -> holding.checkpointOffset)
+                .thenComparing(holding -> !stale.get(holding.number))
+                .thenComparingInt(holding -> holding.number);
+        Holding neediest = null;
+        for (Holding holding : cursor.members()) {
+            byNumber[holding.number] = holding;
+            if ((neediest == null || byNeed.compare(holding, neediest) < 0) && canCapture(holding)) {
+                neediest = holding;
+            }
+        }
+        int first = requireNonNull(neediest).number;
+        return IntStream.range(first, first + byNumber.length)
+                .mapToObj(number -> byNumber[number % byNumber.length])
+                .filter(Objects::nonNull)
                 .filter(Checkpointer::canCapture)
                 .limit(MOST_BINS)
                 .sorted(Comparator.comparingInt(holding -> holding.number))
                 .toList();
+    }
+
+    private Phase capture(Cursor cursor, List<Long> sinkEnds) {
+        List<Holding> holdings = turnOf(cursor);
         Map<Holding, Holding.Copy> copies = new LinkedHashMap<>();
         Map<Lineage, IntStream.Builder> lineages = new LinkedHashMap<>();
         List<StateBackend.Capture> captures = new ArrayList<>();

@@ -61,6 +61,7 @@ final class Cursor implements AutoCloseable {
 
     private boolean mayDefer;
     private boolean isWarm;
+    private boolean isPrompt;
     private @Nullable String gap;
 
     Cursor(Host host, LaneId lane, BinRunner runner, Listener listener, Checkpoint start) {
@@ -212,6 +213,7 @@ final class Cursor implements AutoCloseable {
 
     void add(Holding holding) {
         requireNonNull(holding.copy).cursor = this;
+        isPrompt |= holding.isAssigned;
         members.add(holding);
         timetable.setAlarm(holding);
     }
@@ -225,6 +227,7 @@ final class Cursor implements AutoCloseable {
     void absorb(Cursor other) {
         timetable.absorb(other.timetable, Math.max(position, other.position));
         isMidRecord |= other.isMidRecord;
+        isPrompt |= other.isPrompt;
         detour.absorb(other.detour);
         upgrades.absorb(other.upgrades);
         other.members().forEach(this::add);
@@ -254,6 +257,15 @@ final class Cursor implements AutoCloseable {
         isWarm = isWarm
                 || members().stream()
                         .allMatch(holding -> Members.binOf(holding).cells().isWarm());
+    }
+
+    /// Ends its pacing, since output waits for it or it has only to keep up with the lane.
+    void makePrompt() {
+        isPrompt = true;
+    }
+
+    boolean isPrompt() {
+        return isPrompt;
     }
 
     boolean isWarm() {

@@ -4,9 +4,7 @@ import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +13,6 @@ final class Cursors implements AutoCloseable {
     private final Host host;
     private final Outlet outlet;
     private final List<Cursor> cursors = new ArrayList<>();
-    /// Those that have reached the lane's end once. They only have to keep up, so they are not paced.
-    private final Set<Cursor> caughtUp = new HashSet<>();
     private final CatchUp catchUp;
     private boolean isCatchingUp;
     private int turn;
@@ -46,7 +42,7 @@ final class Cursors implements AutoCloseable {
         turn = cursors.isEmpty() ? 0 : (turn + 1) % cursors.size();
         for (int i = 0; i < cursors.size(); i++) {
             Cursor cursor = cursors.get((turn + i) % cursors.size());
-            if (isPrompt(cursor)) {
+            if (cursor.isPrompt()) {
                 worked |= advance(cursor, host.settings().sliceItems());
             } else if (canMerge(cursor) && (rearmost == null || cursor.position() < rearmost.position())) {
                 rearmost = cursor;
@@ -56,15 +52,10 @@ final class Cursors implements AutoCloseable {
         worked |= rearmost != null && catchUp(rearmost);
         for (int i = cursors.size() - 1; i >= 0; i--) {
             if (cursors.get(i).members().isEmpty()) {
-                caughtUp.remove(cursors.get(i));
                 cursors.remove(i).close();
             }
         }
         return worked;
-    }
-
-    private boolean isPrompt(Cursor cursor) {
-        return !cursor.sending().isEmpty() || caughtUp.contains(cursor) || isAwaited(cursor);
     }
 
     private boolean catchUp(Cursor cursor) {
@@ -76,14 +67,9 @@ final class Cursors implements AutoCloseable {
         boolean worked = advance(cursor, items);
         catchUp.onReplayed(fromMs, cursor.timeMs());
         if (cursor.isAtEnd()) {
-            caughtUp.add(cursor);
+            cursor.makePrompt();
         }
         return worked;
-    }
-
-    /// Whether some output will wait for this cursor. Other followers replay only once their copy is whole.
-    private static boolean isAwaited(Cursor cursor) {
-        return cursor.members().stream().anyMatch(holding -> holding.isAssigned);
     }
 
     private boolean advance(Cursor cursor, int items) {

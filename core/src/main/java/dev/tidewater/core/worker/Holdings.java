@@ -1,25 +1,31 @@
 package dev.tidewater.core.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
+import java.util.AbstractCollection;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.TreeMap;
+import java.util.Iterator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The bins of one lane that the ledger has a writer hold, whether it owns or follows them.
 final class Holdings implements AutoCloseable {
-    private static final int BINS_CHECKED_AT_ONCE = 512;
+    private static final int BINS_CHECKED_AT_ONCE = 128;
 
     private final Host host;
     private final LaneId lane;
     private final Outlet outlet;
     private final Loader loader;
-    private final TreeMap<Integer, Holding> holdings = new TreeMap<>();
+    private final @Nullable Holding[] byNumber;
+    private final BitSet numbers = new BitSet();
     private final BitSet diverged = new BitSet();
     private int nextToCheck;
 
@@ -28,16 +34,18 @@ final class Holdings implements AutoCloseable {
         this.lane = lane;
         this.outlet = outlet;
         this.loader = loader;
+        this.byNumber = new Holding[host.layout().stage(lane.stage()).binsPerLane()];
     }
 
     /// Takes up, keeps or drops a bin, as its pins say, and forgets a tenure that has ended.
     @Nullable
     Holding hold(int bin, BinStatus status) {
         long me = host.writer().id();
-        Holding holding = holdings.get(bin);
+        Holding holding = byNumber[bin];
         if (!status.pins().containsKey(me)) {
             if (holding != null) {
-                holdings.remove(bin);
+                byNumber[bin] = null;
+                numbers.clear(bin);
                 diverged.clear(bin);
                 loader.forget(holding);
             }
@@ -45,13 +53,15 @@ final class Holdings implements AutoCloseable {
         }
         if (holding == null) {
             holding = new Holding(bin, outlet, host.held());
-            holdings.put(bin, holding);
+            byNumber[bin] = holding;
+            numbers.set(bin);
             loader.load(holding);
         }
         holding.checkpointOffset = status.current().offset();
         holding.held.dropBefore(holding.checkpointOffset);
         if (!holding.isAssigned && status.hasTenure(me) && holding.copy != null) {
             host.state().hurry(holding.copy.bin.cells());
+            holding.copy.cursor.makePrompt();
         }
         holding.isAssigned = status.hasTenure(me);
         Tenure head = status.head();
@@ -88,22 +98,36 @@ final class Holdings implements AutoCloseable {
                         "stopped: a replay gave other output than was sent, so the job is not deterministic"));
     }
 
+    /// In ascending order.
     Collection<Holding> all() {
-        return holdings.values();
+        return new AbstractCollection<>() {
+            @Override
+            public Iterator<Holding> iterator() {
+                return from(0).iterator();
+            }
+
+            @Override
+            public int size() {
+                return numbers.cardinality();
+            }
+        };
     }
 
-    Collection<Holding> from(int bin) {
-        return holdings.tailMap(bin).values();
+    Iterable<Holding> from(int bin) {
+        return () -> IntStream.iterate(numbers.nextSetBit(bin), at -> at >= 0, at -> numbers.nextSetBit(at + 1))
+                .mapToObj(at -> requireNonNull(byNumber[at]))
+                .iterator();
     }
 
     @Nullable
     Holding get(int bin) {
-        return holdings.get(bin);
+        return byNumber[bin];
     }
 
     @Override
     public void close() {
-        holdings.values().forEach(loader::forget);
-        holdings.clear();
+        all().forEach(loader::forget);
+        numbers.clear();
+        Arrays.fill(byNumber, null);
     }
 }

@@ -177,7 +177,7 @@ final class LaneWorker implements AutoCloseable {
         return holdings.all();
     }
 
-    Collection<Holding> holdingsFrom(int bin) {
+    Iterable<Holding> holdingsFrom(int bin) {
         return holdings.from(bin);
     }
 

@@ -4,6 +4,7 @@ import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -16,9 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class LoadMeter {
     private static final long REPORT_MS = 1_000;
     private static final long DETAIL_MS = 3_000;
-    /// Bounds the per-bin figures that a writer with very many bins sends.
-    private static final int DETAILED_BINS_PER_MS = 2;
-
+    /// Bounds what a writer with very many bins sends, and for how long writing one report holds its thread.
+    private static final int DETAILED_BINS_PER_REPORT = 2_048;
     private static final long SAMPLE_MS = 4;
     private static final int MAX_SAMPLES = 1024;
     private static final long LONGEST_LATENCY_MS = 3_600_000;
@@ -39,7 +39,7 @@ final class LoadMeter {
     private long busyNsSinceCount;
     private double eventsPerSecond;
     private long stateBytes;
-    private @Nullable List<WorkerMessage.LaneLoad> detail;
+    private final ArrayDeque<Census.Piece> detail = new ArrayDeque<>();
     private long detailedMs = Long.MIN_VALUE / 2;
     private int detailedBins;
 
@@ -105,12 +105,21 @@ final class LoadMeter {
                 latencyMs.getValueAtPercentile(50) * 1000,
                 latencyMs.getValueAtPercentile(99) * 1000,
                 lanes.stream().mapToLong(this::lagMs).max().orElse(0),
-                detail);
-        detail = null;
+                host.state().diskBytes(),
+                takeDetail());
         busyNs = 0;
         reportedMs = nowMs;
         latencyMs.reset();
         return load;
+    }
+
+    private @Nullable List<WorkerMessage.LaneLoad> takeDetail() {
+        List<WorkerMessage.LaneLoad> some = new ArrayList<>();
+        for (int left = DETAILED_BINS_PER_REPORT; left > 0 && !detail.isEmpty(); ) {
+            left -= detail.getFirst().bins();
+            some.add(detail.removeFirst().figures().get());
+        }
+        return some.isEmpty() && detailedBins > 0 ? null : some;
     }
 
     private void takeIn(Census done, long nowMs) {
@@ -118,8 +127,8 @@ final class LoadMeter {
         eventsPerSecond = done.sourceEvents() / (double) seconds;
         stateBytes = done.stateBytes();
         int bins = done.ownedBins();
-        if (nowMs - detailedMs >= Math.max(bins == detailedBins ? DETAIL_MS : 0, bins / DETAILED_BINS_PER_MS)) {
-            detail = done.detail(seconds, busyNsSinceCount);
+        if (detail.isEmpty() && (bins != detailedBins || nowMs - detailedMs >= DETAIL_MS)) {
+            detail.addAll(done.detail(seconds, busyNsSinceCount, DETAILED_BINS_PER_REPORT));
             detailedMs = nowMs;
             detailedBins = bins;
         }

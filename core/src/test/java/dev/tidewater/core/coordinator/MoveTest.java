@@ -14,6 +14,7 @@ import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class MoveTest {
@@ -190,6 +191,60 @@ class MoveTest {
 
         rig.run(200_000);
         assertThat(rig.leader().plans()).hasSize(1);
+    }
+
+    @Test
+    void leaderCarriesOnWhileAPlanIsWorkedOutAndTheNextCountsOnIt() {
+        Rig rig = Rig.running(3, 0);
+        rig.startWriter("w3");
+        rig.run(500);
+        Coordinator leader = rig.leader();
+        rig.plannerHangs = true;
+        CompletableFuture<PlanView> first = leader.rebalance(Start.NOW);
+        CompletableFuture<PlanView> second = leader.rebalance(Start.NOW);
+        rig.run(10_000);
+        assertThat(first).isNotDone();
+        assertThat(rig.leader()).isSameAs(leader);
+
+        rig.plannerHangs = false;
+        rig.run(200);
+        assertThat(first.resultNow().steps()).isNotEmpty();
+        assertThat(second.resultNow().steps()).isEmpty();
+    }
+
+    @Test
+    void drainIsRefusedIfTheOtherDisksAreTooSmall() {
+        Rig rig = Rig.running(3, 0);
+        rig.writers.values().forEach(writer -> writer.diskBytes = 150 << 20);
+        rig.run(1_000);
+        CompletableFuture<PlanView> drain = rig.leader().drain("w0");
+        rig.run(1_000);
+        assertThat(drain.exceptionNow()).hasMessageContaining("would fit on no disk");
+        assertThat(rig.worker("w0").draining()).isFalse();
+
+        rig.writer("w1").diskBytes = 1 << 30;
+        rig.run(1_000);
+        rig.await(rig.leader().drain("w0"));
+        rig.run(3_000);
+        assertThat(rig.worker("w0").bins()).isZero();
+        assertThat(rig.worker("w2").bins()).isLessThanOrEqualTo(105);
+    }
+
+    @Test
+    void workerThatComesBackGetsItsShareAgainButLaterEachTimeAndANewOneDoesNot() {
+        Rig rig = Rig.running(4, 0);
+        for (long waitMs : new long[] {15_000, 60_000}) {
+            rig.writer("w0").running = false;
+            rig.run(5_000);
+            rig.startWriter("w0");
+            rig.run(waitMs - 1_000);
+            assertThat(rig.worker("w0").bins()).isZero();
+            rig.run(6_000);
+            assertThat(rig.worker("w0").bins()).isBetween(56, 68);
+        }
+        rig.startWriter("w4");
+        rig.run(60_000);
+        assertThat(rig.worker("w4").bins()).isZero();
     }
 
     @Test

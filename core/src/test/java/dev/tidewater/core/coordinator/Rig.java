@@ -9,7 +9,9 @@ import dev.tidewater.core.message.CoordinatorMessage.Directions;
 import dev.tidewater.core.message.WorkerMessage.Heartbeat;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Writer;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +34,10 @@ final class Rig {
     final SortedMap<Long, StubWriter> writers = new TreeMap<>();
     final Set<Coordinator> paused = new HashSet<>();
     final Set<Coordinator> deaf = new HashSet<>();
+    /// Whether the planner's thread makes no progress.
+    boolean plannerHangs;
+
+    private final Deque<Runnable> planning = new ArrayDeque<>();
     private final CoordinatorSettings settings;
     private long producers;
 
@@ -61,7 +67,8 @@ final class Rig {
                 writer.directions = next;
             }
         };
-        Coordinator coordinator = new Coordinator(name, layout, settings, log, outbox, new ExchangeBoard(), clock);
+        Coordinator coordinator =
+                new Coordinator(name, layout, settings, log, outbox, new ExchangeBoard(), clock, planning::add);
         coordinators.put(coordinator, log);
         return coordinator;
     }
@@ -88,6 +95,9 @@ final class Rig {
             for (StubWriter writer : writers.values()) {
                 if (writer.running && (clock.elapsedMs + writer.writer.id() * STEP_MS) % HEARTBEAT_MS == 0) {
                     Heartbeat heartbeat = writer.step();
+                    if (writer.diskBytes > 0) {
+                        awake.forEach(each -> each.onMessage(writer.load()));
+                    }
                     awake.stream().filter(each -> !deaf.contains(each)).forEach(each -> each.onMessage(heartbeat));
                 }
             }
@@ -95,6 +105,9 @@ final class Rig {
                 for (int cycles = 0; coordinator.doWork(); cycles++) {
                     assertThat(cycles).as("duty cycles without rest").isLessThan(1_000);
                 }
+            }
+            while (!plannerHangs && !planning.isEmpty()) {
+                planning.remove().run();
             }
         }
     }

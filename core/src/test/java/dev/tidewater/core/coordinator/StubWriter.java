@@ -10,6 +10,7 @@ import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.message.CoordinatorMessage.Directions;
+import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.message.WorkerMessage.Followed;
 import dev.tidewater.core.message.WorkerMessage.Heartbeat;
 import dev.tidewater.core.message.WorkerMessage.Problem;
@@ -35,6 +36,8 @@ final class StubWriter {
     boolean broken;
 
     long logStalledMs;
+    /// If it is set, the writer reports this disk, and that every bin of its lanes has a mebibyte.
+    long diskBytes;
     Directions directions;
 
     private final Layout layout;
@@ -76,6 +79,17 @@ final class StubWriter {
             }
         }
         return new Heartbeat(writer, leaving, logStalledMs, followed, problems);
+    }
+
+    WorkerMessage.Load load() {
+        List<WorkerMessage.LaneLoad> lanes = new ArrayList<>();
+        readers.forEach((lane, reader) -> {
+            BinSet bins = reader.ledger().all();
+            List<Float> idle = Collections.nCopies(bins.size(), 0f);
+            lanes.add(new WorkerMessage.LaneLoad(
+                    lane, clock.wallMs(), bins, idle, idle, Collections.nCopies(bins.size(), 1L << 20)));
+        });
+        return new WorkerMessage.Load(writer.id(), 0, 0, 0, 0, 0, 0, diskBytes, lanes);
     }
 
     private void act(LaneId lane, LaneLedger ledger, LaneLedger.Group group, Tenure head) {

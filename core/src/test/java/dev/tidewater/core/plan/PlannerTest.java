@@ -59,6 +59,38 @@ class PlannerTest {
     }
 
     @Test
+    void smallDiskIsRelievedAndTheOthersShareTheRest() {
+        cluster(4, 4, 4, 1_000, _ -> 0.001, _ -> 1L << 20);
+        hosts.set(0, new Host(hosts.getFirst().slot(), 1, true, 150 << 20));
+        rebalance();
+        assertThat(bins.stream().filter(bin -> bin.host() == 0)).hasSizeBetween(85, 105);
+        assertThat(peakOverMean(BinLoad::bytes)).isLessThan(1.1 * 4 / 3 * 0.91);
+        assertThat(rebalance()).isEmpty();
+    }
+
+    @Test
+    void noPlanFillsADiskPastItsLimit() {
+        for (int seed = 0; seed < 300; seed++) {
+            Random random = new Random(seed);
+            int count = 2 + random.nextInt(12);
+            cluster(count, 1 + random.nextInt(count), 4, 4 << random.nextInt(8), _ -> uneven(random) / 1e3, _ ->
+                    (long) (uneven(random) * 1e6));
+            double fairBytes = 1.6e6 * bins.size() / count;
+            hosts.replaceAll(host -> new Host(host.slot(), 1, true, (long) (2 * fairBytes * uneven(random))));
+            double[] before = sums(BinLoad::bytes);
+            rebalance();
+            double[] after = sums(BinLoad::bytes);
+            for (int host = 0; host < count; host++) {
+                assertThat(after[host])
+                        .as("seed %d", seed)
+                        .isLessThanOrEqualTo(
+                                Math.max(before[host], hosts.get(host).diskBytes() * Disks.FILL));
+            }
+            assertThat(rebalance()).as("seed %d", seed).isEmpty();
+        }
+    }
+
+    @Test
     void evacuationMovesNothingElseAndKeepsStepsSmall() {
         cluster(4, 4, 1, 8_192, _ -> 0, bin -> bin == 3 ? 10L << 30 : 1L << 10);
         hosts.set(0, new Host(hosts.getFirst().slot(), 1, false));
@@ -144,9 +176,14 @@ class PlannerTest {
         return steps.stream().mapToInt(step -> step.bins().size()).sum();
     }
 
-    private double peakOverMean(ToDoubleFunction<BinLoad> measure) {
+    private double[] sums(ToDoubleFunction<BinLoad> measure) {
         double[] sums = new double[hosts.size()];
         bins.forEach(bin -> sums[bin.host()] += measure.applyAsDouble(bin));
+        return sums;
+    }
+
+    private double peakOverMean(ToDoubleFunction<BinLoad> measure) {
+        double[] sums = sums(measure);
         return Arrays.stream(sums).max().orElseThrow()
                 / Arrays.stream(sums).average().orElseThrow();
     }

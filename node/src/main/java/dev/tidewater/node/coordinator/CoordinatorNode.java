@@ -20,6 +20,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 
 /// A running coordinator. Its ports and threads last as long as the process, which may end at any moment.
 public final class CoordinatorNode {
@@ -40,6 +42,8 @@ public final class CoordinatorNode {
                 new ApiHandler(
                         name, config, token, loop::leads, new Endpoints(cluster, () -> versions, loop).routes()));
         ExchangeBoard board = new ExchangeBoard();
+        Executor planner = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("planner").daemon().factory());
         Thread.ofPlatform()
                 .name("aggregator")
                 .start(() -> aggregation.run(
@@ -50,7 +54,7 @@ public final class CoordinatorNode {
                 .start(() -> loop.run(
                         cluster.kafka(),
                         log -> new Coordinator(
-                                name, cluster.layout(), settings, log, link::send, board, new SystemClock())));
+                                name, cluster.layout(), settings, log, link::send, board, new SystemClock(), planner)));
     }
 
     private void deliver(WorkerMessage message) {

@@ -115,7 +115,7 @@ final class Endpoints {
     private Object drain(Request request) {
         String worker = request.need("worker", Values::name);
         return flag(request, "dryRun")
-                ? loop.view(leader -> leader.previewDrain(worker))
+                ? loop.command(leader -> leader.previewDrain(worker))
                 : loop.command(leader -> leader.drain(worker));
     }
 

@@ -9,6 +9,7 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.sim.world.Actor;
 import dev.tidewater.sim.world.Machine;
+import dev.tidewater.sim.world.Scheduler;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,8 @@ public final class CoordinatorNode implements Node {
                 log,
                 (writer, message) -> cluster.send(this, writer, message),
                 board,
-                machine);
+                machine,
+                task -> actor.postAfter(world.dice().scale(Scheduler.MS, 100 * Scheduler.MS), task));
         process = new Running(actor, coordinator, aggregator);
         actor.start(() -> dutyCycle(coordinator, aggregator));
     }

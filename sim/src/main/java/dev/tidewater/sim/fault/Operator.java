@@ -126,7 +126,7 @@ public final class Operator {
         return switch (dice.below(4)) {
             case 0 -> reckless || leader.plan(id).plannedMs() == 0 ? leader.pause(id) : leader.resume(id);
             case 1 -> leader.resume(id);
-            case 2 -> leader.apply(id, 0);
+            case 2 -> leader.apply(id, dice.chance(0.5) ? 0 : world.scheduler().wallMs() + dice.between(1, 1_500));
             default -> leader.cancel(id);
         };
     }

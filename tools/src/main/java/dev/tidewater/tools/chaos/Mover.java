@@ -46,7 +46,7 @@ final class Mover implements AutoCloseable {
 
     private void command() {
         String worker = workers.get(random.nextInt(workers.size()));
-        switch (random.nextInt(12)) {
+        switch (random.nextInt(14)) {
             case 0 -> {
                 operator.drain(worker);
                 linger(3_000);
@@ -64,8 +64,20 @@ final class Mover implements AutoCloseable {
                 operator.cancel(plan);
             }
             case 8 -> move(worker, System.currentTimeMillis() + random.nextInt(200, 2_000));
+            case 9 -> {
+                long plan = operator.rebalance(Start.SAVE).id();
+                linger(600);
+                if (plan != 0) {
+                    operator.apply(plan, soonMs());
+                }
+            }
+            case 10 -> operator.rebalance(Start.at(soonMs()));
             default -> move(worker, 0);
         }
+    }
+
+    private long soonMs() {
+        return System.currentTimeMillis() + random.nextInt(2_000);
     }
 
     private PlanView move(String worker, long plannedMs) {
