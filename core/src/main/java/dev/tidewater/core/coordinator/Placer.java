@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator;
 
+import java.util.stream.IntStream;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Layout;
@@ -16,6 +17,11 @@ import java.util.stream.Collectors;
 final class Placer {
     /// Among how many writers one writer's bins in a lane are spread. More would load faster, but all read the lane.
     private static final int SPREAD = 8;
+
+    /// How many writers share an exchange's lane at first, unless a source's lanes have more. A closing sends it a
+    /// record for every key before it, and its broker has to send them all to each of its readers.
+    private static final int EXCHANGE_READERS = 4;
+
 
     /// Reading this many lanes weighs like a whole share of the bins. Otherwise an empty writer would be given a few
     /// bins of every lane, stall on all their ledgers, be evicted, and come back empty.
@@ -48,7 +54,7 @@ final class Placer {
         List<Orphans> left = new ArrayList<>();
         for (Lane lane : lanes) {
             if (lane.ownerless().equals(lane.ledger().all()) && (lane.ledger().generation() == 0 || muster.isCold())) {
-                placeRanges(lane, takers);
+                placeRanges(lane, firstTakers(layout.stage(lane.id().stage()), takers));
             } else {
                 left.add(new Orphans(lane, toFollowers(lane, lane.ownerless())));
             }
@@ -83,6 +89,17 @@ final class Placer {
                 .map(Member::slot)
                 .collect(Collectors.toSet());
         return takers.stream().anyMatch(taker -> !holding.contains(taker.slot()));
+    }
+
+    /// Those who get a stage's bins at first. Exchanges take turns, so that few writers have two.
+    private List<Member> firstTakers(Stage stage, List<Member> takers) {
+        int count = stage.lanes() * Math.max(EXCHANGE_READERS, Math.ceilDiv(takers.size(), layout.spec().lanes()));
+        if (stage.kind() != Stage.Kind.EXCHANGE || count >= takers.size()) {
+            return takers;
+        }
+        return IntStream.range(0, count)
+                .mapToObj(i -> takers.get((i * takers.size() / count + stage.index()) % takers.size()))
+                .toList();
     }
 
     /// Lays the stage's bins end to end and gives each writer an equal range, so that each lane has few writers.
@@ -150,7 +167,7 @@ final class Placer {
                                     : owned + size / SPREAD + taker.holdings().size() * laneCost);
                 })
                 .sorted(Comparator.comparingInt(Candidate::rank))
-                .limit(SPREAD)
+                .limit(stage.kind() == Stage.Kind.EXCHANGE ? EXCHANGE_READERS / 2 : SPREAD)
                 .toList();
         int[] counts = chosen.stream().mapToInt(Candidate::owned).toArray();
         for (int bin = 0; bin < size; bin++) {
