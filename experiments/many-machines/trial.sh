@@ -20,7 +20,11 @@ floor() {
     at 0 && load --floor --duration 25s --log "$RESULTS/floor.hlog"
 }
 
-prefill() { load --prefill --duration 0s --patience 3m; }
+prefill() {
+    place "${clients[@]}" >/dev/null || return 0
+    until call GET status | grep -q '"running":true'; do sleep 1; done
+    load --prefill --duration 0s --patience 3m
+}
 
 # Each line has the time, the machine's busy and total ticks, its bytes in and out, and a coordinator's ticks and the
 # bytes on its links.

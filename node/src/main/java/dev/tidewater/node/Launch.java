@@ -117,7 +117,7 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
         flags.addAll(PRIORITIES);
         if (Runtime.getRuntime().availableProcessors() <= FEW_CORES) {
             // The compiler would take half of a core for minutes, and a collection that starts late cannot catch up.
-            flags.add("-XX:CompilerThreadPriority=8");
+            flags.add("-XX:CompilerThreadPriority=4");
             flags.add("-XX:SoftMaxHeapSize=" + (memory.heapBytes() >> 20) * 2 / 3 + "m");
         }
         flags.addAll(

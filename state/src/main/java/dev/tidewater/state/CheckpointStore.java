@@ -56,6 +56,13 @@ public interface CheckpointStore extends AutoCloseable {
     /// Does nothing if the file is gone.
     void delete(String folder, String name) throws IOException;
 
+    /// The same for many files, of which any may be left if it throws.
+    default void deleteAll(String folder, List<String> names) throws IOException {
+        for (String name : names) {
+            delete(folder, name);
+        }
+    }
+
     /// Asks a store that is on a file system to keep its files out of this machine's page cache from now on.
     default void avoidPageCache() {}
 

@@ -6,6 +6,7 @@ import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.Retained;
 import java.io.IOException;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -38,9 +39,7 @@ public final class Collector {
                         .forEach(file -> garbage.remove(file.name()));
             }
         }
-        for (String name : garbage) {
-            store.delete(folder, name);
-        }
+        store.deleteAll(folder, List.copyOf(garbage));
         return garbage.size();
     }
 

@@ -24,6 +24,8 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /// A store under a prefix of an S3 bucket. Credentials come from system properties, environment variables or the
@@ -32,6 +34,8 @@ final class S3Store implements CheckpointStore {
     private static final int RANGE_NOT_SATISFIABLE = 416;
     /// Enough for every thread that uses the store.
     private static final int MAX_CONNECTIONS = 128;
+    /// The most that S3 takes in one request.
+    private static final int MAX_DELETIONS = 1000;
 
     private interface Call<T> {
         T run() throws IOException;
@@ -146,6 +150,25 @@ final class S3Store implements CheckpointStore {
     @Override
     public void delete(String folder, String name) throws IOException {
         call(() -> client.deleteObject(request -> request.bucket(bucket).key(key(folder, name))));
+    }
+
+    @Override
+    public void deleteAll(String folder, List<String> names) throws IOException {
+        for (int from = 0; from < names.size(); from += MAX_DELETIONS) {
+            List<ObjectIdentifier> objects = names.stream()
+                    .skip(from)
+                    .limit(MAX_DELETIONS)
+                    .map(name ->
+                            ObjectIdentifier.builder().key(key(folder, name)).build())
+                    .toList();
+            List<S3Error> errors = call(() -> client.deleteObjects(request -> request.bucket(bucket)
+                            .delete(delete -> delete.objects(objects).quiet(true))))
+                    .errors();
+            if (!errors.isEmpty()) {
+                throw new IOException("cannot delete " + errors.getFirst().key() + ": "
+                        + errors.getFirst().message());
+            }
+        }
     }
 
     @Override

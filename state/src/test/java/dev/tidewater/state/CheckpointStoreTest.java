@@ -91,7 +91,8 @@ class CheckpointStoreTest {
         assertThat(part).isEqualTo(Arrays.copyOfRange(bytes, 90, 100));
         assertThatThrownBy(() -> store.read("lane", "one", 95, part, 10)).isInstanceOf(EOFException.class);
         assertThatThrownBy(() -> store.read("lane", "one", 200, part, 10)).isInstanceOf(EOFException.class);
-        store.delete("lane", "two");
+        store.deleteAll("lane", List.of("never there", "two"));
+        assertThat(store.list("lane")).containsExactly("one");
         store.delete("lane", "two");
         assertThatThrownBy(() -> store.get("lane", "two")).isInstanceOf(NoSuchFileException.class);
         assertThatThrownBy(() -> store.read("lane", "two", 0, part, 1)).isInstanceOf(NoSuchFileException.class);

@@ -6,7 +6,7 @@ import java.util.List;
 /// All that passes between a [Coordinator] and its [Aggregator], which may run on different threads.
 public final class ExchangeBoard {
     /// The aggregator gets about this many reports a millisecond at most, however many writers there are.
-    private static final int REPORTS_PER_MS = 30;
+    private static final int REPORTS_PER_MS = 15;
 
     private static final long LEAST_INTERVAL_MS = 5;
 

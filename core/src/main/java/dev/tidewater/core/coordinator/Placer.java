@@ -1,6 +1,5 @@
 package dev.tidewater.core.coordinator;
 
-import java.util.stream.IntStream;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Layout;
@@ -11,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /// Records evictions, and finds owners for the bins that have none. Both go into the ledger together, so that the
 /// new owners load while the old one is being fenced.
@@ -21,7 +21,6 @@ final class Placer {
     /// How many writers share an exchange's lane at first, unless a source's lanes have more. A closing sends it a
     /// record for every key before it, and its broker has to send them all to each of its readers.
     private static final int EXCHANGE_READERS = 4;
-
 
     /// Reading this many lanes weighs like a whole share of the bins. Otherwise an empty writer would be given a few
     /// bins of every lane, stall on all their ledgers, be evicted, and come back empty.
@@ -93,7 +92,10 @@ final class Placer {
 
     /// Those who get a stage's bins at first. Exchanges take turns, so that few writers have two.
     private List<Member> firstTakers(Stage stage, List<Member> takers) {
-        int count = stage.lanes() * Math.max(EXCHANGE_READERS, Math.ceilDiv(takers.size(), layout.spec().lanes()));
+        int count = stage.lanes()
+                * Math.max(
+                        EXCHANGE_READERS,
+                        Math.ceilDiv(takers.size(), layout.spec().lanes()));
         if (stage.kind() != Stage.Kind.EXCHANGE || count >= takers.size()) {
             return takers;
         }
@@ -167,7 +169,7 @@ final class Placer {
                                     : owned + size / SPREAD + taker.holdings().size() * laneCost);
                 })
                 .sorted(Comparator.comparingInt(Candidate::rank))
-                .limit(stage.kind() == Stage.Kind.EXCHANGE ? EXCHANGE_READERS / 2 : SPREAD)
+                .limit(firstTakers(stage, takers).size() < takers.size() ? EXCHANGE_READERS / 2 : SPREAD)
                 .toList();
         int[] counts = chosen.stream().mapToInt(Candidate::owned).toArray();
         for (int bin = 0; bin < size; bin++) {

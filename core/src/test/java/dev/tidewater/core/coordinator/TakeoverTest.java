@@ -43,11 +43,15 @@ class TakeoverTest {
     void anExchangesLaneGetsFewReadersHoweverManyWorkersThereAre() {
         Rig rig = new Rig(Fixtures.layout(4, 240, 1), CoordinatorSettings.DEFAULT.withExpectedWorkers(16));
         rig.startCoordinator("c0");
-        List<StubWriter> writers = IntStream.range(0, 16).mapToObj(worker -> rig.startWriter("w" + worker)).toList();
+        List<StubWriter> writers = IntStream.range(0, 16)
+                .mapToObj(worker -> rig.startWriter("w" + worker))
+                .toList();
         rig.run(3_000);
 
         assertThat(rig.leader().status().running()).isTrue();
-        assertThat(writers).filteredOn(writer -> writer.directions.lanes().contains(new LaneId(1, 0))).hasSize(4);
+        assertThat(writers)
+                .filteredOn(writer -> writer.directions.lanes().contains(new LaneId(1, 0)))
+                .hasSize(4);
     }
 
     @Test
