@@ -7,6 +7,9 @@ final class Broker {
     final String host;
     final int port;
     final Pool produce;
+    /// For the appenders that are kept apart.
+    final Pool express;
+
     final Pool fetch;
     final Pool metadata;
     final Pool offsets;
@@ -24,6 +27,7 @@ final class Broker {
         this.host = host;
         this.port = port;
         this.produce = new Pool(network, this, produceConnections);
+        this.express = new Pool(network, this, produceConnections);
         this.fetch = new Pool(network, this, Integer.MAX_VALUE);
         this.metadata = new Pool(network, this, 1);
         this.offsets = new Pool(network, this, 2);

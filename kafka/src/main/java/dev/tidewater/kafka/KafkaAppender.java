@@ -35,6 +35,7 @@ final class KafkaAppender implements Appender {
 
     private long notBeforeNs;
     private boolean gathers;
+    private boolean isApart;
     private boolean wantsConnection;
     private long hurriedThrough;
     private long sentNs;
@@ -90,6 +91,15 @@ final class KafkaAppender implements Appender {
     }
 
     @Override
+    public void keepApart() {
+        isApart = true;
+    }
+
+    Pool poolAt(Broker broker) {
+        return isApart ? broker.express : broker.produce;
+    }
+
+    @Override
     public void hurry() {
         hurriedThrough = appended;
     }
@@ -102,7 +112,7 @@ final class KafkaAppender implements Appender {
     void connectIfWanted() {
         if (wantsConnection && route.leader != null) {
             wantsConnection = false;
-            var _ = route.leader.produce.free();
+            var _ = poolAt(route.leader).free();
         }
     }
 

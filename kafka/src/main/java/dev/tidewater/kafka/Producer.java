@@ -81,9 +81,10 @@ final class Producer {
         for (int i = 0; i < appenders.size(); i++) {
             appenders.get(i).connectIfWanted();
             Broker broker = appenders.get(i).destination();
-            Connection connection = broker == null ? null : broker.produce.free();
-            if (broker != null && connection != null && mayAppendOver(connection)) {
-                send(broker, connection, producerId);
+            Pool pool = broker == null ? null : appenders.get(i).poolAt(broker);
+            Connection connection = pool == null ? null : pool.free();
+            if (pool != null && connection != null && mayAppendOver(connection)) {
+                send(pool, connection, producerId);
             }
         }
     }
@@ -99,10 +100,10 @@ final class Producer {
         return connection.isConfirmed();
     }
 
-    private void send(Broker broker, Connection connection, long producerId) {
+    private void send(Pool pool, Connection connection, long producerId) {
         List<KafkaAppender> ready = new ArrayList<>();
         for (KafkaAppender appender : appenders) {
-            if (broker.equals(appender.destination())) {
+            if (pool.equals(appender.poolAt(pool.broker)) && pool.broker.equals(appender.destination())) {
                 ready.add(appender);
             }
         }
@@ -119,7 +120,7 @@ final class Producer {
         }
         List<KafkaAppender> sent = ready.subList(0, count);
         if (bytes < OutgoingBatch.FULL_BYTES / 2) {
-            broker.produce.rest(lingerNs);
+            pool.rest(lingerNs);
         }
         if (count < ready.size()) {
             time.wakeAt(time.nowNs());

@@ -21,6 +21,9 @@ final class TopicSettings {
     /// Trimming frees the disk a whole segment at a time.
     private static final int SEGMENT_BYTES = 128 << 20;
 
+    /// A sync writes both of a segment's indexes too, if they have a new entry. A fetch scans from the last entry.
+    private static final int SYNCED_INDEX_INTERVAL_BYTES = 32 << 10;
+
     private TopicSettings() {}
 
     static Map<String, String> of(Topic.Use use, Durability durability, int replicas) {
@@ -30,6 +33,9 @@ final class TopicSettings {
         settings.put(TopicConfig.SEGMENT_BYTES_CONFIG, Integer.toString(SEGMENT_BYTES));
         settings.put(TopicConfig.COMPRESSION_TYPE_CONFIG, "producer");
         settings.putIfAbsent(TopicConfig.RETENTION_BYTES_CONFIG, Long.toString(UNLIMITED));
+        if (durability == Durability.SYNCED) {
+            settings.put(TopicConfig.INDEX_INTERVAL_BYTES_CONFIG, Integer.toString(SYNCED_INDEX_INTERVAL_BYTES));
+        }
         if (use == Topic.Use.SINK) {
             settings.put(TopicConfig.RETENTION_MS_CONFIG, Long.toString(SINK_RETENTION.toMillis()));
         } else if (use == Topic.Use.PULSE) {

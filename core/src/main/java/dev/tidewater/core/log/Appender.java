@@ -15,6 +15,10 @@ public interface Appender {
     /// The size of the records not yet acknowledged.
     long backlogBytes();
 
+    /// Sends its batches only beside those of other appenders that are kept apart. A broker writes and syncs a
+    /// request's partitions one after another, and answers when the slowest is replicated.
+    default void keepApart() {}
+
     /// Lets small batches wait for several of the log's round trips. A trickle costs the brokers as many requests and
     /// syncs as a flood, and those delay every other partition. A lone record does not wait.
     /// A burst is spread over as long as it takes not to delay them either.

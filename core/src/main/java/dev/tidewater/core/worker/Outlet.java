@@ -54,8 +54,9 @@ final class Outlet {
     /// Where events and timers have separate outputs, lets the timers' gather, so that the events' go faster. Returns
     /// the other appenders.
     private Appender[] favourEvents(IntPredicate isTimed) {
-        boolean eventsHaveSink = IntStream.range(0, channels.length)
-                .anyMatch(i -> i != Stage.REJECTS && channels[i] instanceof Channel.Sink && !isTimed.test(i));
+        IntPredicate isEventSink = i -> i != Stage.REJECTS && channels[i] instanceof Channel.Sink && !isTimed.test(i);
+        boolean eventsHaveSink = IntStream.range(0, channels.length).anyMatch(isEventSink);
+        IntStream.range(0, channels.length).filter(isEventSink).forEach(i -> appenders[i][0].keepApart());
         List<Appender> others = new ArrayList<>();
         for (int i = 0; i < channels.length; i++) {
             List.of(appenders[i]).forEach(eventsHaveSink && isTimed.test(i) ? Appender::gather : others::add);

@@ -83,6 +83,11 @@ final class Brokers implements AutoCloseable {
         return config;
     }
 
+    /// Where the first broker keeps its partitions. Each broker has a replica of every one.
+    Path firstData() {
+        return dir.resolve("broker-0").resolve("data");
+    }
+
     StockKafka stock() {
         return stock;
     }

@@ -49,7 +49,7 @@ final class Case {
     Disturbance disturbance;
     /// Whether the floor is measured too.
     boolean floor;
-    /// Whether the check runs beside the load and the logs are trimmed behind it, as they would not fit on the disk.
+    /// Whether the logs are trimmed during the run, with one copy kept for the check, as three would not fit.
     boolean trimmed;
 
     final List<Target> targets = new ArrayList<>();

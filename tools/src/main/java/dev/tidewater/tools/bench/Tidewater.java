@@ -27,9 +27,10 @@ final class Tidewater implements Engine {
     private final Blueprint blueprint;
     private final Disturber disturber;
     private final Ledgers ledgers;
+    private final Archive archive;
     private final Spool spool;
     private final Verifier verifier;
-    private @Nullable TrailingCheck trailing;
+    private @Nullable Trimmer trimmer;
 
     Tidewater(Rig rig, Case spec) {
         this.rig = rig;
@@ -56,15 +57,16 @@ final class Tidewater implements Engine {
         KafkaLogs logs = new KafkaLogs(rig.brokers().stock());
         disturber = new Disturber(nodes, cluster.operator(), rig.brokers());
         ledgers = new Ledgers(layout, logs);
+        archive = new Archive(logs, rig.brokers().firstData(), rig.dir());
         spool = new FileSpool(rig.dir());
-        verifier = new Verifier(layout, logs, spool, Shard.ALL, rig.traffic().patience());
+        verifier = new Verifier(layout, archive, spool, Shard.ALL, rig.traffic().patience());
     }
 
     @Override
     public void start() {
         nodes.up(blueprint);
         if (spec.trimmed) {
-            trailing = new TrailingCheck(verifier, ledgers, rig.brokers().config());
+            trimmer = new Trimmer(archive, ledgers, rig.brokers().config());
         }
     }
 
@@ -94,13 +96,16 @@ final class Tidewater implements Engine {
 
     @Override
     public Verdict verify() throws InterruptedException {
-        return trailing == null ? verifier.check() : trailing.finish();
+        if (trimmer != null) {
+            trimmer.finish();
+        }
+        return verifier.check();
     }
 
     @Override
     public void close() {
-        if (trailing != null) {
-            trailing.close();
+        if (trimmer != null) {
+            trimmer.close();
         }
         disturber.heal();
         List<ProcessHandle> running = ProcessHandle.current()

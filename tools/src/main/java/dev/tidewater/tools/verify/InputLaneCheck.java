@@ -83,7 +83,6 @@ final class InputLaneCheck {
                     }
                 }
                 next = Math.min(end, cursor.position());
-                scope.progress().put(partition, next);
                 outputs.keepUp();
                 if (scope.ends().isDone()) {
                     patience.demand(next, partition);

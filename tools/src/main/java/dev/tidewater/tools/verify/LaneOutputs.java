@@ -43,12 +43,7 @@ final class LaneOutputs implements AutoCloseable {
     }
 
     void keepUp() {
-        for (SinkCheck sink : sinks.values()) {
-            sink.keepUp();
-            if (!sink.partition().topic().equals(scope.layout().graph().rejectsTopic())) {
-                scope.progress().put(sink.partition(), sink.position());
-            }
-        }
+        sinks.values().forEach(SinkCheck::keepUp);
     }
 
     /// Waits for what is due, and gives the verdict.

@@ -1,17 +1,14 @@
 package dev.tidewater.tools.verify;
 
 import dev.tidewater.api.graph.Graph;
-import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.tools.Shard;
 import dev.tidewater.tools.Tasks;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /// Checks a job's logs, or one shard of them, from the job's start up to a moment. It is used once.
@@ -44,7 +41,6 @@ public final class Verifier {
                 spool,
                 patience,
                 new CompletableFuture<>(),
-                new ConcurrentHashMap<>(),
                 new Verdict.Builder());
     }
 
@@ -67,11 +63,6 @@ public final class Verifier {
             scope.ends().completeExceptionally(e);
             throw e;
         }
-    }
-
-    /// How far the input lanes and their sinks have been read. Only a lane with forwards in it is read again.
-    public Map<Partition, Long> progress() {
-        return Map.copyOf(scope.progress());
     }
 
     private Verdict run(int firstPassThreads) throws InterruptedException {
