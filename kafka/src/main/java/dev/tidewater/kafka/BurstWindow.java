@@ -64,7 +64,8 @@ final class BurstWindow {
             narrowestBytes = Math.min(narrowestBytes, windowBytes);
             changedNs = nowNs;
         } else if (sentNs >= changedNs && limitedNs >= changedNs) {
-            windowBytes = Math.min(windowBytes + windowBytes / 4, MOST_BYTES);
+            boolean isHardlyQueued = tripNs < usualNs + LEAST_ALLOWANCE_NS / 3;
+            windowBytes = Math.min(windowBytes + (isHardlyQueued ? windowBytes : windowBytes / 4), MOST_BYTES);
             changedNs = nowNs;
         }
     }

@@ -43,6 +43,11 @@ class BurstWindowTest {
     }
 
     @Test
+    void doublesWhileNothingQueues() {
+        assertThat(trips(5, 5)).isEqualTo(16 * BurstWindow.FIRST_BYTES);
+    }
+
+    @Test
     void shrinksWhileTheyAreLongButNeverCloses() {
         assertThat(trips(2, 30)).isEqualTo(BurstWindow.FIRST_BYTES / 2);
         assertThat(trips(20, 30)).isEqualTo(BurstWindow.LEAST_BYTES);
