@@ -37,7 +37,7 @@ final class DueIndex {
             throughTurn = turn;
         }
         byte[] nearest = sparse.ceiling(prefix);
-        boolean isInSparse = nearest != null && Arrays.mismatch(prefix, nearest) == prefix.length;
+        boolean isInSparse = nearest != null && Entries.startsWith(nearest, prefix);
         return (isInSparse ? moments : crowded).headMap(turn, true).values();
     }
 

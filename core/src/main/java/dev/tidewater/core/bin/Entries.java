@@ -71,7 +71,16 @@ final class Entries {
 
     static boolean haveSameKey(byte[] timer, byte[] other) {
         int differsAt = Arrays.mismatch(timer, other);
-        return differsAt < 0 || differsAt >= timer.length - Integer.BYTES - Long.BYTES;
+        return differsAt < 0 || differsAt >= prefixLength(timer);
+    }
+
+    /// The length of what [#writeTimerPrefix] wrote of a timer.
+    static int prefixLength(byte[] timer) {
+        return timer.length - Integer.BYTES - Long.BYTES;
+    }
+
+    static boolean startsWith(byte[] timer, byte[] prefix) {
+        return Arrays.mismatch(prefix, timer) == prefix.length;
     }
 
     private static int causeLength(byte[] record) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /// a time. Equal entries keep their order. An index counts from the first entry that has not been removed.
 final class Moment {
     private static final int STEP_ENTRIES = 512;
+    private static final int LEAST_FOR_TABLE = 64;
 
     final long timeMs;
     private byte[][] entries = new byte[2][];
@@ -19,6 +20,8 @@ final class Moment {
     private int sorted;
     private int size;
     private @Nullable Merge merge;
+    /// Made when a key is first sought, and dropped when entries change places.
+    private @Nullable KeyTable keys;
 
     Moment(long timeMs) {
         this.timeMs = timeMs;
@@ -65,6 +68,7 @@ final class Moment {
             }
         }
         sorted = size;
+        keys = null;
     }
 
     /// The place of the first sorted entry that is greater than `bytes`, or `end` if there is none before it.
@@ -124,14 +128,24 @@ final class Moment {
 
     /// The index of the first sorted entry that starts with `prefix` and has not run early, or -1.
     int firstWaiting(byte[] prefix) {
-        int first = firstAfter(prefix, sorted);
-        for (int at = first; at < sorted && Arrays.mismatch(prefix, entries[at]) == prefix.length; at++) {
+        int found = placeOf(prefix);
+        int first = Math.max(found, next);
+        for (int at = first; found >= 0 && at < sorted && Entries.startsWith(entries[at], prefix); at++) {
             if (!(outcome(at - next) instanceof Outcome.Ran)
                     && (at == first || !Arrays.equals(entries[at], entries[at - 1]))) {
                 return at - next;
             }
         }
         return -1;
+    }
+
+    /// Where a key's timers start if there are any, even if some have been removed. Otherwise any place, or -1.
+    private int placeOf(byte[] prefix) {
+        if (sorted < LEAST_FOR_TABLE || sorted > KeyTable.MOST_TIMERS) {
+            return firstAfter(prefix, sorted);
+        }
+        keys = keys == null ? new KeyTable(entries, sorted) : keys;
+        return keys.find(prefix);
     }
 
     /// Sorts the entries that there were at its start: first in stretches, which it then merges.
@@ -173,6 +187,7 @@ final class Moment {
                     System.arraycopy(mergedOutcomes, 0, outcomes, 0, end);
                 }
                 sorted = end;
+                keys = null;
                 merge = null;
             }
         }

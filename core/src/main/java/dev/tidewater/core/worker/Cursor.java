@@ -60,6 +60,7 @@ final class Cursor implements AutoCloseable {
     private boolean isMidRecord;
 
     private boolean mayDefer;
+    private boolean hasFreshEventsWaiting;
     private boolean isWarm;
     private boolean isPrompt;
     private @Nullable String gap;
@@ -100,9 +101,10 @@ final class Cursor implements AutoCloseable {
             gap = e.getMessage();
         }
         boolean worked = allowance.isUsed();
+        hasFreshEventsWaiting = mayDefer && !isMidRecord && !allowance.remains();
         if (mayDefer || !isMidRecord) {
             // Timers that may be passed get less while events are waiting too, or if no output waits for them.
-            boolean yields = mayDefer && !isMidRecord && (!allowance.remains() || timetable.isNextSilent());
+            boolean yields = hasFreshEventsWaiting || (mayDefer && !isMidRecord && timetable.isNextSilent());
             allowance.grant(Math.ceilDiv(items, yields ? 8 : 2));
             if (timetable.applyDue() && mayDefer) {
                 foresight.prepare(timeMs(), Math.max(wallMs, timeMs()));
@@ -280,6 +282,11 @@ final class Cursor implements AutoCloseable {
     /// Whether its bins reflect exactly the records before the position, with no timer left over.
     boolean isSettled() {
         return !isMidRecord && frontierMs() == timeMs() && position > detour.appliedThrough();
+    }
+
+    /// Whether its last slice was too short for the events of the present.
+    boolean hasFreshEventsWaiting() {
+        return hasFreshEventsWaiting;
     }
 
     /// Whether events are passing timers that are due.
