@@ -10,12 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /// A writer's cursors in one lane. It shares the thread between them and merges those that meet.
 final class Cursors implements AutoCloseable {
+    private static final int GIVING_WAY_DIVISOR = 8;
+
     private final Host host;
     private final Outlet outlet;
     private final List<Cursor> cursors = new ArrayList<>();
     private final CatchUp catchUp;
     private boolean isCatchingUp;
     private int turn;
+    private boolean givesWay;
 
     Cursors(Host host, Outlet outlet) {
         this.host = host;
@@ -43,7 +46,8 @@ final class Cursors implements AutoCloseable {
         for (int i = 0; i < cursors.size(); i++) {
             Cursor cursor = cursors.get((turn + i) % cursors.size());
             if (cursor.isPrompt()) {
-                worked |= advance(cursor, host.settings().sliceItems());
+                worked |=
+                        advance(cursor, Math.ceilDiv(host.settings().sliceItems(), givesWay ? GIVING_WAY_DIVISOR : 1));
             } else if (canMerge(cursor) && (rearmost == null || cursor.position() < rearmost.position())) {
                 rearmost = cursor;
             }
@@ -117,6 +121,20 @@ final class Cursors implements AutoCloseable {
         return cursor.isWarm()
                 && cursor.gap() == null
                 && (cursor.isAtEnd() || !cursor.sending().isEmpty());
+    }
+
+    boolean hasFreshEventsWaiting() {
+        for (Cursor cursor : cursors) {
+            if (cursor.hasFreshEventsWaiting() && !cursor.sending().isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /// Whether to take short slices from now on.
+    void giveWay(boolean isWanted) {
+        givesWay = isWanted;
     }
 
     int sendingCount() {

@@ -103,6 +103,7 @@ public final class Worker implements AutoCloseable {
         }
         boolean worked = host.state().doWork();
         stride.plan(lanes);
+        favourFreshEvents();
         for (int i = 0; i < lanes.size() && retirement == null; i++) {
             worked |= stride.run(lanes.get(i), nowMs);
             if (lanes.get(i).isEvicted()) {
@@ -125,6 +126,18 @@ public final class Worker implements AutoCloseable {
             meter.addBusy(host.clock().nowNs() - startNs);
         }
         return worked;
+    }
+
+    /// A closing brings a later stage as many records as there are keys, and events must not queue behind those. If
+    /// the thread is overloaded, its events soon stop being fresh, and the stages share it evenly again.
+    private void favourFreshEvents() {
+        boolean areWaiting = false;
+        for (LaneWorker lane : lanes) {
+            areWaiting |= lane.cursors.hasFreshEventsWaiting();
+        }
+        for (LaneWorker lane : lanes) {
+            lane.cursors.giveWay(areWaiting && lane.stage.kind() == Stage.Kind.EXCHANGE);
+        }
     }
 
     private void follow(CoordinatorMessage.Directions directions) {

@@ -20,15 +20,22 @@ public final class LaneTraffic {
     /// A prime above any lane's size, which scatters the busy ranks over the hash range.
     private static final long SCATTER = 2_147_483_647L;
 
+    private static final int NUMBER = 0;
+    private static final int FLEET = 1;
+    private static final int CELL = 2;
+    private static final int KNOWN_CELLS = 3;
+    private static final int STAYS_FOR = 4;
+    private static final int FIELDS = 5;
+
     private final Traffic traffic;
     private final int lane;
     private final int lanes;
-    private final Vehicles vehicles;
+    private final int size;
     private final SplittableRandom random;
     private final SplittableRandom arrivals;
-    private final int[] cell;
-    private final int[] knownCells;
-    private final byte[] staysFor;
+    /// For each vehicle, its five fields together, since each array that is touched at random costs a cache miss.
+    private final int[] fields;
+
     private final int hotVehicle;
     private final double share;
 
@@ -44,15 +51,17 @@ public final class LaneTraffic {
         this.traffic = traffic;
         this.lane = lane;
         this.lanes = lanes;
-        this.vehicles = vehicles;
+        this.size = vehicles.size();
         random = new SplittableRandom(new SplittableRandom(traffic.seed()).nextLong() + lane).split();
         arrivals = random.split();
-        cell = random.ints(vehicles.size(), 0, traffic.cells()).toArray();
-        knownCells = new int[vehicles.size()];
-        Arrays.fill(knownCells, traffic.cells());
-        staysFor = new byte[vehicles.size()];
-        for (int vehicle = 0; vehicle < staysFor.length; vehicle++) {
-            staysFor[vehicle] = (byte) random.nextInt(1, 51);
+        int[] cells = random.ints(size, 0, traffic.cells()).toArray();
+        fields = new int[size * FIELDS];
+        for (int vehicle = 0, at = 0; vehicle < size; vehicle++, at += FIELDS) {
+            fields[at + NUMBER] = vehicles.number(vehicle);
+            fields[at + FLEET] = vehicles.fleet(vehicle);
+            fields[at + CELL] = cells[vehicle];
+            fields[at + KNOWN_CELLS] = traffic.cells();
+            fields[at + STAYS_FOR] = random.nextInt(1, 51);
         }
         boolean hotKey = traffic.has(Shape.HOT_KEY);
         hotVehicle = hotKey ? vehicles.indexOf(0) : -1;
@@ -87,7 +96,7 @@ public final class LaneTraffic {
 
     /// How many calls of [#sendPrefill] give every vehicle every cell.
     long prefillEvents() {
-        return (long) vehicles.size() * traffic.cells();
+        return (long) size * traffic.cells();
     }
 
     void sendPrefill(long index, long nowUs, Records to) {
@@ -123,7 +132,6 @@ public final class LaneTraffic {
     }
 
     private int pickVehicle(long dueUs) {
-        int size = vehicles.size();
         if (hotVehicle >= 0 && random.nextDouble(share) < HOT_KEY_SHARE) {
             return hotVehicle;
         }
@@ -135,7 +143,7 @@ public final class LaneTraffic {
         if (traffic.has(Shape.MOSTLY_COLD)) {
             if (random.nextInt(20) == 0) {
                 int cold = random.nextInt(size);
-                staysFor[cold] = 0;
+                fields[cold * FIELDS + STAYS_FOR] = 0;
                 return cold;
             }
             ranks = Math.ceilDiv(size, 50);
@@ -147,17 +155,19 @@ public final class LaneTraffic {
     }
 
     private int drive(int vehicle) {
-        if (staysFor[vehicle] == 0) {
-            staysFor[vehicle] = (byte) random.nextInt(20, 51);
-            cell[vehicle] = random.nextInt(10) == 0 ? knownCells[vehicle]++ : random.nextInt(knownCells[vehicle]);
+        int at = vehicle * FIELDS;
+        if (fields[at + STAYS_FOR] == 0) {
+            fields[at + STAYS_FOR] = random.nextInt(20, 51);
+            fields[at + CELL] =
+                    random.nextInt(10) == 0 ? fields[at + KNOWN_CELLS]++ : random.nextInt(fields[at + KNOWN_CELLS]);
         }
-        staysFor[vehicle]--;
-        return cell[vehicle];
+        fields[at + STAYS_FOR]--;
+        return fields[at + CELL];
     }
 
     /// A vehicle's signals scatter around a point that is fixed for each cell, which the model learns.
     private void usualSignals(int vehicle, int itsCell) {
-        long centre = new SplittableRandom((long) vehicles.number(vehicle) << 32 | itsCell).nextLong();
+        long centre = new SplittableRandom((long) fields[vehicle * FIELDS + NUMBER] << 32 | itsCell).nextLong();
         long noise = random.nextLong();
         for (int i = 0; i < signals.length; i++, centre >>>= 8, noise >>>= 8) {
             signals[i] = (int) (centre & 0xff) * 15 + (int) (noise & (NOISE - 1));
@@ -172,9 +182,9 @@ public final class LaneTraffic {
     }
 
     private ByteWriter encode(int vehicle, int itsCell, long deviceTimeMs, long sentUs) {
-        Vehicles.writeKey(vehicles.number(vehicle), keyBytes);
+        Vehicles.writeKey(fields[vehicle * FIELDS + NUMBER], keyBytes);
         key.set(keyBytes, 0, keyBytes.length);
-        return writer.write(++sent, deviceTimeMs, vehicles.fleet(vehicle), itsCell, signals, sentUs);
+        return writer.write(++sent, deviceTimeMs, fields[vehicle * FIELDS + FLEET], itsCell, signals, sentUs);
     }
 
     /// Fault 0, a signal out of range, is in the message already.
