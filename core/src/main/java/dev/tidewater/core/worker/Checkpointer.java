@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class Checkpointer {
     /// Capturing holds the thread, so a writer with more bins in a lane takes them in turns.
     private static final int MOST_BINS = 2048;
+    /// With more turns than this the interval stretches. Each bin costs a file, a merge and garbage, however little of
+    /// it has changed, and 100,000 of them every few seconds would take more time than their events.
+    private static final int MOST_TURNS_PER_INTERVAL = 4;
 
     /// Idle bins are taken this often too. Otherwise retention would in the end remove the part of the sinks that a
     /// takeover scans, and nobody would notice an absent store until it was needed.
@@ -135,7 +138,8 @@ final class Checkpointer {
         int turns = cursors.all().stream()
                 .mapToInt(cursor -> Math.ceilDiv(cursor.sending().size(), MOST_BINS))
                 .sum();
-        return new Resting(host.clock().nowMs() + host.settings().checkpointMs() / Math.max(turns, 1));
+        return new Resting(
+                host.clock().nowMs() + host.settings().checkpointMs() / Math.clamp(turns, 1, MOST_TURNS_PER_INTERVAL));
     }
 
     private Phase locate(Cursor cursor) {

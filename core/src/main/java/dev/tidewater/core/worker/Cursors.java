@@ -17,6 +17,7 @@ final class Cursors implements AutoCloseable {
     private final List<Cursor> cursors = new ArrayList<>();
     private final CatchUp catchUp;
     private boolean isCatchingUp;
+    private long missingBytes;
     private int turn;
     private boolean givesWay;
 
@@ -141,19 +142,19 @@ final class Cursors implements AutoCloseable {
         return cursors.stream().mapToInt(cursor -> cursor.sending().size()).sum();
     }
 
+    /// Finds how much the followers have left to copy, which takes a look at each of their files.
+    void countMissingBytes() {
+        missingBytes = cursors.stream()
+                .filter(cursor -> !cursor.isWarm())
+                .flatMap(cursor -> cursor.members().stream())
+                .filter(holding -> holding.ownership == null)
+                .mapToLong(holding -> Members.binOf(holding).cells().missingBytes())
+                .sum();
+    }
+
     WorkerMessage.Followed followed(LaneId lane) {
-        BinSet ready = BinSet.EMPTY;
-        long missingBytes = 0;
-        for (Cursor cursor : cursors) {
-            if (isLevel(cursor)) {
-                ready = ready.union(cursor.following());
-            } else if (!cursor.isWarm()) {
-                missingBytes += cursor.members().stream()
-                        .filter(holding -> holding.ownership == null)
-                        .mapToLong(holding -> Members.binOf(holding).cells().missingBytes())
-                        .sum();
-            }
-        }
+        BinSet ready =
+                cursors.stream().filter(Cursors::isLevel).map(Cursor::following).reduce(BinSet.EMPTY, BinSet::union);
         return new WorkerMessage.Followed(lane, ready, missingBytes);
     }
 

@@ -144,6 +144,7 @@ final class LaneWorker implements AutoCloseable {
         cursors.all().forEach(Cursor::checkWarmth);
         holdings.checkSome(thoroughly);
         if (thoroughly && isFollowing()) {
+            cursors.countMissingBytes();
             prepareToSend();
         }
     }
