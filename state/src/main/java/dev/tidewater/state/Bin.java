@@ -237,13 +237,24 @@ final class Bin implements BinState {
 
     /// Takes in a cold read's answer, unless the cell has been written since the read began.
     void onFetched(int hash, Slice key, Slice value, int ticket, int nowMs) {
-        int reference = closed ? 0 : table.index.find(hash, number, key);
+        int reference = pending(hash, key, ticket);
         if (reference != 0) {
-            long cell = table.pages.address(reference);
-            if (Cell.flags(cell) == Cell.PENDING && Cell.note(cell) == ticket) {
-                table.pin(table.pages.address(table.add(this, hash, key, value, reference)), nowMs);
-            }
+            table.pin(table.pages.address(table.add(this, hash, key, value, reference)), nowMs);
         }
+    }
+
+    /// Whether the cold read with this ticket is still wanted.
+    boolean awaits(int hash, Slice key, int ticket) {
+        return pending(hash, key, ticket) != 0;
+    }
+
+    private int pending(int hash, Slice key, int ticket) {
+        int reference = closed ? 0 : table.index.find(hash, number, key);
+        if (reference == 0) {
+            return 0;
+        }
+        long cell = table.pages.address(reference);
+        return Cell.flags(cell) == Cell.PENDING && Cell.note(cell) == ticket ? reference : 0;
     }
 
     boolean isWarming() {

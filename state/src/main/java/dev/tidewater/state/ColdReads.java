@@ -1,12 +1,16 @@
 package dev.tidewater.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.state.DamagedCheckpointException;
 import dev.tidewater.state.Scheduler.Pool;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,13 +26,15 @@ final class ColdReads {
     private record Answer(Read read, Slice value) {}
 
     private static final int MAX_READERS = 16;
-    private static final long LOOK_AGAIN_NS = 100_000_000;
 
     private final Jobs jobs;
     private final Disk disk;
     private final Queue<Read> queue = new ConcurrentLinkedQueue<>();
     private final AtomicInteger waiting = new AtomicInteger();
     private final AtomicInteger readers = new AtomicInteger();
+    /// A [Preload] answers most of these. Racing it would take thousands of requests to the store.
+    private final Map<Copier.Copy, List<Read>> heldBack = new LinkedHashMap<>();
+
     private int lastTicket;
     private boolean gathered;
 
@@ -39,15 +45,38 @@ final class ColdReads {
 
     /// Returns the ticket with which the answer comes to [Bin#onFetched].
     int start(Bin bin, int hash, byte[] key) {
-        queue.add(new Read(bin, hash, Slice.of(key), ++lastTicket));
-        waiting.incrementAndGet();
-        gathered = true;
+        Read read = new Read(bin, hash, Slice.of(key), ++lastTicket);
+        Copier.Copy copy = bin.files.copy;
+        if (copy != null && copy.awaitsPreload()) {
+            heldBack.computeIfAbsent(copy, _ -> new ArrayList<>()).add(read);
+        } else {
+            enqueue(read);
+        }
         jobs.wake();
         return lastTicket;
     }
 
+    private void enqueue(Read read) {
+        queue.add(read);
+        waiting.incrementAndGet();
+        gathered = true;
+    }
+
+    private void releaseHeldBack() {
+        for (Copier.Copy copy : List.copyOf(heldBack.keySet())) {
+            if (!copy.awaitsPreload()) {
+                requireNonNull(heldBack.remove(copy)).stream()
+                        .filter(read -> read.bin().awaits(read.hash(), read.key(), read.ticket()))
+                        .forEach(this::enqueue);
+            }
+        }
+    }
+
     /// Starts enough readers for the reads that have gathered.
     void dispatch() {
+        if (!heldBack.isEmpty()) {
+            releaseHeldBack();
+        }
         if (gathered) {
             gathered = false;
             int wanted = Math.ceilDiv(waiting.get(), Disk.MAX_READS);
@@ -123,16 +152,8 @@ final class ColdReads {
             served = false;
         }
         if (!served) {
-            jobs.start(Pool.STORE_READ, () -> serveFromAnywhere(read));
+            jobs.start(Pool.STORE_READ, () -> tryRead(read, true) ? Jobs.DONE : 0);
         }
-    }
-
-    private long serveFromAnywhere(Read read) throws IOException {
-        Copier.Copy copy = read.bin().files.copy;
-        if (copy != null && copy.hasHeadStart()) {
-            return tryRead(read, false) ? Jobs.DONE : LOOK_AGAIN_NS;
-        }
-        return tryRead(read, true) ? Jobs.DONE : 0;
     }
 
     /// Any tree will do: they differ on this cell only if it has been written, and then the answer is ignored.

@@ -17,13 +17,12 @@ import java.util.stream.Collectors;
 /// never wait behind paced ones.
 final class Copier {
     private static final int SLOTS = 4;
-    private static final long HEAD_START_NS = 800_000_000;
 
     /// The runs that one restore needs, grouped by file, newest first.
     final class Copy {
         private final Deque<List<Download.Wanted>> left;
         private final Runnable then;
-        private final long plannedNs = storage.jobs.clock.nowNs();
+
         private volatile boolean urgent;
         private volatile boolean started;
         private int running;
@@ -39,13 +38,13 @@ final class Copier {
 
         void start() {
             started = true;
+            storage.jobs.wake();
             enqueue(this);
         }
 
-        /// Whether single reads should still leave the store to the [Preload] that comes before this copy, and
-        /// answers most of them. Racing it would take thousands of requests.
-        boolean hasHeadStart() {
-            return !started && storage.jobs.clock.nowNs() - plannedNs < HEAD_START_NS;
+        /// Whether the [Preload] that comes before it is still under way.
+        boolean awaitsPreload() {
+            return !started;
         }
 
         void hurry() {

@@ -140,7 +140,8 @@ final class Agenda {
         return !pages.isEmpty() && pages.first().firstMs() <= timeMs;
     }
 
-    private Collection<Moment> between(long fromMs, long throughMs) {
+    /// Those on the heap.
+    Collection<Moment> between(long fromMs, long throughMs) {
         return moments.subMap(Turn.ofTimers(fromMs), true, Turn.ofRecords(throughMs), true)
                 .values();
     }

@@ -256,6 +256,12 @@ public final class BinRunner {
         step.isRehearsal = false;
     }
 
+    /// Runs up to `limit` of the timers and records that wait until `throughMs` to no effect, so that their cold cells
+    /// are fetched together. Returns how many.
+    public int rehearseDue(Bin bin, long throughMs, int limit) {
+        return dueRunner.rehearse(bin, throughMs, limit);
+    }
+
     /// Runs a later event to no effect, so that the cold cells which it needs are fetched beside the others.
     public void rehearse(Bin bin, LogRecord record, long timeMs) {
         if (stage.kind() == Stage.Kind.SOURCE && !isKeyless(record.key())) {

@@ -102,6 +102,17 @@ final class DueRunner {
         }
     }
 
+    /// See [BinRunner#rehearseDue].
+    int rehearse(Bin bin, long throughMs, int limit) {
+        int done = 0;
+        for (Moment moment : bin.agenda.between(0, throughMs)) {
+            for (int index = 0; index < moment.size() && done < limit; index++, done++) {
+                runner.rehearseEntry(bin, moment.timeMs, moment.entry(index));
+            }
+        }
+        return done;
+    }
+
     /// Runs the timers up to `throughMs` that start with `prefix`, and keeps their output. Returns whether all have
     /// run.
     boolean runEarly(Bin bin, byte[] prefix, long throughMs) {

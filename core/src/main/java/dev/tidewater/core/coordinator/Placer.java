@@ -68,7 +68,7 @@ final class Placer {
                 }
             }
         }
-        left.forEach(orphans -> spread(orphans.lane(), orphans.bins(), takers));
+        left.forEach(orphans -> spread(orphans.lane(), orphans.bins(), takers, share));
     }
 
     /// A drained worker is better than none.
@@ -149,7 +149,7 @@ final class Placer {
     }
 
     /// Tops up the writers with the fewest of the stage's bins, favouring those that read the lane anyway.
-    private void spread(Lane lane, BinSet orphans, List<Member> takers) {
+    private void spread(Lane lane, BinSet orphans, List<Member> takers, boolean toNewcomers) {
         if (orphans.isEmpty() || takers.isEmpty()) {
             return;
         }
@@ -172,10 +172,14 @@ final class Placer {
                 .limit(firstTakers(stage, takers).size() < takers.size() ? EXCHANGE_READERS / 2 : SPREAD)
                 .toList();
         int[] counts = chosen.stream().mapToInt(Candidate::owned).toArray();
+        // After a failure, one empty writer would take them all, and be that much slower to load them.
+        int most = toNewcomers ? size : Math.ceilDiv(2 * size, counts.length);
         for (int bin = 0; bin < size; bin++) {
-            int least = 0;
-            for (int i = 1; i < counts.length; i++) {
-                least = counts[i] < counts[least] ? i : least;
+            int least = -1;
+            for (int i = 0; i < counts.length; i++) {
+                if (counts[i] - chosen.get(i).owned() < most && (least < 0 || counts[i] < counts[least])) {
+                    least = i;
+                }
             }
             counts[least]++;
         }

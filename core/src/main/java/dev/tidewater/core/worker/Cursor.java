@@ -53,6 +53,7 @@ final class Cursor implements AutoCloseable {
     private final Allowance allowance = new Allowance();
     private final Timetable timetable;
     private final Foresight foresight;
+    private final Scout scout;
 
     private @Nullable LogReader reader;
     private long position;
@@ -75,6 +76,7 @@ final class Cursor implements AutoCloseable {
         this.members = new Members(stage.binsPerLane());
         this.timetable = new Timetable(stage, runner, members, allowance, start.timeMs());
         this.foresight = new Foresight(runner, members, allowance, host.settings());
+        this.scout = new Scout(this::open, runner, members, allowance);
         this.prefetcher = host.state().prefetcher();
         this.lookahead = new Lookahead(prefetcher, keyHash -> members.get(stage.binOf(keyHash)) != null);
         this.detour = new Detour(runner, upgrades, lookahead, members, this::applyAt);
@@ -87,7 +89,7 @@ final class Cursor implements AutoCloseable {
             return false;
         }
         if (reader == null) {
-            reader = host.log().read(stage.partition(lane.index()), position, Log.Isolation.COMMITTED);
+            reader = open(position);
             reader.gather(stage.kind() == Stage.Kind.EXCHANGE ? EXCHANGE_GATHER_MS : 0);
         }
         long wallMs = host.clock().wallMs();
@@ -97,6 +99,7 @@ final class Cursor implements AutoCloseable {
         allowance.grant(items);
         try {
             read(reader, limit);
+            scoutIfCold(wallMs);
         } catch (LogGapException e) {
             gap = e.getMessage();
         }
@@ -112,6 +115,22 @@ final class Cursor implements AutoCloseable {
             worked |= allowance.isUsed();
         }
         return worked;
+    }
+
+    private LogReader open(long offset) {
+        return host.log().read(stage.partition(lane.index()), offset, Log.Isolation.COMMITTED);
+    }
+
+    /// Only a cold cell stops a cursor in the middle of a record with work to spare. Once it is level, detours suffice.
+    private void scoutIfCold(long wallMs) {
+        if (isWarm || wallMs - timeMs() < FRESH_MS) {
+            scout.close();
+        } else if (isPrompt && isMidRecord && allowance.remains()) {
+            scout.rehearseAgendas(wallMs + LONGEST_DEFERRAL_MS);
+            if (stage.kind() == Stage.Kind.SOURCE) {
+                scout.rehearseEvents(position, timeMs());
+            }
+        }
     }
 
     private void read(LogReader records, long limit) {
@@ -338,6 +357,7 @@ final class Cursor implements AutoCloseable {
 
     @Override
     public void close() {
+        scout.close();
         if (reader != null) {
             reader.close();
         }

@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +13,10 @@ import dev.tidewater.api.Params;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +46,30 @@ class DetourTest {
         assertThat(cursor.isSettled()).isTrue();
     }
 
+    @Test
+    void aReplayThatOutputWaitsForAsksForCellsFarBeyondADetour() {
+        int records = 5 * Lookahead.MAX_RECORDS;
+        Reading job = new Reading();
+        LaneRig rig = new LaneRig(job, 1);
+        for (int offset = 0; offset < records; offset++) {
+            rig.append(1, Integer.toString(offset).getBytes(UTF_8));
+        }
+        rig.hold(0, () -> isCold, output -> applied.add(output.offset));
+        Runnable work = () -> IntStream.range(0, 100).forEach(_ -> rig.cursor.advance(Long.MAX_VALUE, 512));
+
+        work.run();
+        assertThat(job.keys).as("a follower").hasSize(Lookahead.MAX_RECORDS);
+        rig.cursor.makePrompt();
+        work.run();
+        assertThat(job.keys).hasSize(records);
+        assertThat(applied).isEmpty();
+
+        isCold = false;
+        work.run();
+        assertThat(applied)
+                .containsExactlyElementsOf(LongStream.range(0, records).boxed().toList());
+    }
+
     private Cursor cursorWhoseFirstBinIsCold() {
         LaneRig rig = new LaneRig(new Reading(), 4);
         for (int offset = 0; offset < RECORDS; offset++) {
@@ -56,6 +84,8 @@ class DetourTest {
 
     private static final class Reading implements Job, KeyedFunction<byte[], byte[], Long> {
         private static final ValueState<Long> STORED = new ValueState<>("stored", Codecs.longs());
+
+        final Set<String> keys = new HashSet<>();
 
         @Override
         public String name() {
@@ -76,6 +106,7 @@ class DetourTest {
 
         @Override
         public void onEvent(byte[] value, Context<byte[], Long> context) {
+            keys.add(new String(context.key(), UTF_8));
             context.emit(requireNonNullElse(context.get(STORED), 0L));
         }
     }

@@ -52,8 +52,7 @@ final class LaneRig {
 
     LaneRig(Job job, int bins) {
         layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, bins, 1, 1, "secret", Map.of()));
-        LogReader reader = new Reader();
-        Log log = stub(Log.class, method -> method.equals("read") ? reader : stub(Appender.class, _ -> 0L));
+        Log log = stub(Log.class, method -> method.equals("read") ? new Reader() : stub(Appender.class, _ -> 0L));
         host = new Host(
                 new Writer(1, "worker", 0),
                 layout,
@@ -90,6 +89,7 @@ final class LaneRig {
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, _) -> answer.apply(method.getName())));
     }
 
+    /// Starts at offset 0, wherever it was opened.
     private final class Reader implements LogReader {
         private int next;
 

@@ -1,0 +1,79 @@
+package dev.tidewater.core.worker;
+
+import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.log.LogRecord;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/// Rehearses what lies ahead of a cursor that replays after a takeover, while that waits for a cold cell.
+///
+/// Its cells are still in the store, a slow round trip away. A [Detour] sees only a fraction of a second of a busy
+/// lane, so the replay would gain less than that for each trip, and might never catch up. This changes no result.
+final class Scout implements AutoCloseable {
+    /// Bounds the cells that are fetched ahead of their use, since they have to stay in memory until then.
+    private static final int MOST_AHEAD = 16_384;
+
+    private static final int LEAST_ENTRIES_PER_BIN = 16;
+
+    private final LongFunction<LogReader> open;
+    private final BinRunner runner;
+    private final Members members;
+    private final Allowance allowance;
+    /// The offsets of the rehearsed events that the cursor has yet to reach.
+    private final Deque<Long> ahead = new ArrayDeque<>();
+
+    private @Nullable LogReader reader;
+    private int nextBin;
+
+    Scout(LongFunction<LogReader> open, BinRunner runner, Members members, Allowance allowance) {
+        this.open = open;
+        this.runner = runner;
+        this.members = members;
+        this.allowance = allowance;
+    }
+
+    /// Goes on through the bins' agendas, each only once.
+    void rehearseAgendas(long throughMs) {
+        int limit = Math.max(LEAST_ENTRIES_PER_BIN, MOST_AHEAD / members.all().size());
+        for (Holding holding; allowance.remains() && (holding = members.from(nextBin)) != null; ) {
+            allowance.spend(holding, runner.rehearseDue(Members.binOf(holding), throughMs, limit));
+            allowance.spendOnGlance();
+            nextBin = holding.number + 1;
+        }
+    }
+
+    /// Goes on through a source's events, ahead of a cursor that stands at `position` and `timeMs`.
+    void rehearseEvents(long position, long timeMs) {
+        while (!ahead.isEmpty() && ahead.getFirst() <= position) {
+            ahead.removeFirst();
+        }
+        if (reader == null || reader.position() < position) {
+            close();
+            reader = open.apply(position);
+        }
+        LogReader records = reader;
+        for (LogRecord record;
+                allowance.remains() && ahead.size() < MOST_AHEAD && (record = records.peek()) != null;
+                records.advance()) {
+            Holding holding = members.get(runner.binOf(record.key()));
+            if (holding != null) {
+                runner.rehearse(Members.binOf(holding), record, timeMs);
+                allowance.spend(holding, 1);
+                ahead.add(record.offset());
+            }
+            allowance.spendOnPassing(record);
+        }
+    }
+
+    /// Stops fetching, until it is asked to go on.
+    @Override
+    public void close() {
+        if (reader != null) {
+            reader.close();
+            reader = null;
+        }
+    }
+}
