@@ -4,15 +4,14 @@ import static java.lang.invoke.MethodType.methodType;
 
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Message;
 import com.google.protobuf.WireFormat;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
-import java.util.List;
 
 /// A Protobuf field whose numbers are varints, and the conversions between those and a record's component.
-record NumberField(FieldDescriptor descriptor, Kind kind) {
+record NumberField(FieldDescriptor descriptor, Kind kind, RecordComponent component) {
     /// How a number of one type becomes a varint. Narrower Java types are cast to and from a long.
     enum Kind {
         INT32(int.class),
@@ -55,7 +54,7 @@ record NumberField(FieldDescriptor descriptor, Kind kind) {
                 if (fits
                         && kind.name().equals(field.getType().name())
                         && field.getJsonName().equals(component.getName())) {
-                    return new NumberField(field, kind);
+                    return new NumberField(field, kind, component);
                 }
             }
         }
@@ -63,40 +62,27 @@ record NumberField(FieldDescriptor descriptor, Kind kind) {
                 .formatted(message.getFullName(), component.getType().getSimpleName(), component.getName()));
     }
 
-    boolean isList() {
+    private boolean isList() {
         return descriptor.isRepeated();
     }
 
-    int tag() {
+    private int tag() {
         return descriptor.getNumber() << 3
                 | (isList() ? WireFormat.WIRETYPE_LENGTH_DELIMITED : WireFormat.WIRETYPE_VARINT);
     }
 
-    long varintIn(Message message) {
-        Object value = message.getField(descriptor);
-        return value instanceof Boolean set ? (set ? 1 : 0) : Kind.toVarint(kind, ((Number) value).longValue());
-    }
-
-    int[] listIn(Message message) {
-        return ((List<?>) message.getField(descriptor))
-                .stream().mapToInt(Integer.class::cast).toArray();
-    }
-
-    /// From the `long[]` of all fields' varints, or the `int[][]` of their lists, to the component at `index`.
-    MethodHandle reader(int index) throws ReflectiveOperationException {
-        Class<?> all = isList() ? int[][].class : long[].class;
-        MethodHandle element = MethodHandles.insertArguments(MethodHandles.arrayElementGetter(all), 1, index);
-        if (isList()) {
-            return element;
-        }
-        MethodHandle convert = MethodHandles.lookup()
-                .findStatic(Kind.class, "fromVarint", methodType(long.class, Kind.class, long.class))
-                .bindTo(kind);
+    /// Takes [PlainFields], and gives the component.
+    MethodHandle reader() throws ReflectiveOperationException {
+        MethodHandle read = MethodHandles.lookup()
+                .findVirtual(
+                        PlainFields.class,
+                        isList() ? "list" : "number",
+                        methodType(isList() ? int[].class : long.class, int.class, Kind.class));
         return MethodHandles.explicitCastArguments(
-                MethodHandles.filterReturnValue(element, convert), methodType(kind.javaType, all));
+                MethodHandles.insertArguments(read, 1, tag(), kind), methodType(component.getType(), PlainFields.class));
     }
 
-    /// Takes the component and a [ByteWriter], and appends the field.
+    /// Takes the record and a [ByteWriter], and appends the field.
     MethodHandle writer() throws ReflectiveOperationException {
         Class<?> value = isList() ? int[].class : long.class;
         MethodHandle write = MethodHandles.lookup()
@@ -104,9 +90,11 @@ record NumberField(FieldDescriptor descriptor, Kind kind) {
                         NumberField.class,
                         "write",
                         methodType(void.class, int.class, Kind.class, value, ByteWriter.class));
-        return MethodHandles.explicitCastArguments(
-                MethodHandles.insertArguments(write, 0, tag(), kind),
-                methodType(void.class, isList() ? value : kind.javaType, ByteWriter.class));
+        Method accessor = component.getAccessor();
+        accessor.setAccessible(true);
+        MethodHandle get = MethodHandles.explicitCastArguments(
+                MethodHandles.lookup().unreflect(accessor), methodType(value, component.getDeclaringRecord()));
+        return MethodHandles.filterArguments(MethodHandles.insertArguments(write, 0, tag(), kind), 0, get);
     }
 
     static void write(int tag, Kind kind, long number, ByteWriter out) {

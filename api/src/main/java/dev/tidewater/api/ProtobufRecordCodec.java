@@ -1,87 +1,79 @@
 package dev.tidewater.api;
 
 import static java.lang.invoke.MethodType.methodType;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.Message;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
-import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.stream.IntStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/// Standard Protobuf, straight to and from a record of numbers, with no message or builder in between.
+/// Standard Protobuf, straight to and from a record of numbers. Its method handles compile to the code that one would
+/// write by hand for the message.
 ///
-/// It parses only plain input itself: the record's own fields, with tags of one byte and each list in one piece. All
-/// else goes to the message's own parser, so exactly that parser's input is accepted.
+/// It reads only [PlainFields] itself. All else goes to the message's own parser, so exactly that parser's input is
+/// accepted.
 final class ProtobufRecordCodec<R> implements Codec<R> {
-    private static final int[] EMPTY = {};
-
     private final Codec<Message> standard;
-    private final NumberField[] fields;
 
-    /// For each byte that is the tag of a field, 1 more than its index, negated for a list. Otherwise 0.
-    private final int[] byTag = new int[256];
+    /// In order of their numbers.
+    private final List<NumberField> fields;
 
-    private final int[] listIndexes;
-
-    /// From each field's varint and list, by index, to the record.
-    private final MethodHandle create;
+    /// Takes bytes, an offset and a length. Gives the record, or null if the input is not plain.
+    private final MethodHandle read;
 
     /// Takes the record and a [ByteWriter].
     private final MethodHandle write;
 
     ProtobufRecordCodec(Message prototype, Class<R> type) {
-        RecordComponent[] components = type.getRecordComponents();
         standard = new ProtobufCodec<>(prototype);
-        fields = Arrays.stream(components)
+        List<NumberField> declared = Arrays.stream(type.getRecordComponents())
                 .map(component -> NumberField.of(prototype.getDescriptorForType(), component))
-                .toArray(NumberField[]::new);
-        listIndexes = IntStream.range(0, fields.length)
-                .filter(i -> fields[i].isList())
-                .toArray();
-        for (int i = 0; i < fields.length; i++) {
-            if (Integer.toUnsignedLong(fields[i].tag()) <= Byte.MAX_VALUE) {
-                byTag[fields[i].tag()] = fields[i].isList() ? -(i + 1) : i + 1;
-            }
-        }
+                .toList();
+        fields = declared.stream()
+                .sorted(Comparator.comparingInt(field -> field.descriptor().getNumber()))
+                .toList();
         try {
-            create = creator(type, components);
-            write = writer(type, components);
+            read = reader(type, declared);
+            write = writer(type);
         } catch (ReflectiveOperationException e) {
             throw new IllegalArgumentException("cannot use " + type, e);
         }
     }
 
-    private MethodHandle creator(Class<R> type, RecordComponent[] components) throws ReflectiveOperationException {
-        Constructor<R> constructor = type.getDeclaredConstructor(
-                Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
+    private MethodHandle reader(Class<R> type, List<NumberField> declared) throws ReflectiveOperationException {
+        MethodHandles.Lookup lookup = MethodHandles.lookup();
+        Constructor<R> constructor = type.getDeclaredConstructor(typesOf(declared));
         constructor.setAccessible(true);
-        MethodHandle handle = MethodHandles.lookup().unreflectConstructor(constructor);
-        for (int i = 0; i < fields.length; i++) {
-            handle = MethodHandles.filterArguments(handle, i, fields[i].reader(i));
+        Class<?>[] values = typesOf(fields);
+        MethodHandle create = MethodHandles.permuteArguments(
+                lookup.unreflectConstructor(constructor),
+                methodType(type, values).appendParameterTypes(PlainFields.class),
+                declared.stream().mapToInt(fields::indexOf).toArray());
+        MethodHandle isAtEnd = lookup.findVirtual(PlainFields.class, "isAtEnd", methodType(boolean.class));
+        MethodHandle handle = MethodHandles.guardWithTest(
+                MethodHandles.dropArguments(isAtEnd, 0, values), create, MethodHandles.empty(create.type()));
+        for (int i = values.length - 1; i >= 0; i--) {
+            handle = MethodHandles.foldArguments(handle, i, fields.get(i).reader());
         }
-        int[] sources =
-                Arrays.stream(fields).mapToInt(field -> field.isList() ? 1 : 0).toArray();
-        return MethodHandles.permuteArguments(handle, methodType(type, long[].class, int[][].class), sources)
-                .asType(methodType(Object.class, long[].class, int[][].class));
+        MethodHandle open =
+                lookup.findConstructor(PlainFields.class, methodType(void.class, byte[].class, int.class, int.class));
+        return MethodHandles.filterReturnValue(open, handle).asType(open.type().changeReturnType(Object.class));
     }
 
-    /// Writes the fields in order of their numbers, as the message would.
-    private MethodHandle writer(Class<R> type, RecordComponent[] components) throws ReflectiveOperationException {
+    private static Class<?>[] typesOf(List<NumberField> some) {
+        return some.stream().map(NumberField::component).map(RecordComponent::getType).toArray(Class<?>[]::new);
+    }
+
+    private MethodHandle writer(Class<R> type) throws ReflectiveOperationException {
         MethodHandle handle = MethodHandles.empty(methodType(void.class, type, ByteWriter.class));
-        for (int i : IntStream.range(0, fields.length)
-                .boxed()
-                .sorted(Comparator.comparingInt(i -> -fields[i].descriptor().getNumber()))
-                .toList()) {
-            Method accessor = components[i].getAccessor();
-            accessor.setAccessible(true);
-            handle = MethodHandles.foldArguments(
-                    handle,
-                    MethodHandles.filterArguments(
-                            fields[i].writer(), 0, MethodHandles.lookup().unreflect(accessor)));
+        for (NumberField field : fields.reversed()) {
+            handle = MethodHandles.foldArguments(handle, field.writer());
         }
         return handle.asType(methodType(void.class, Object.class, ByteWriter.class));
     }
@@ -107,55 +99,23 @@ final class ProtobufRecordCodec<R> implements Codec<R> {
 
     @Override
     public R decode(byte[] bytes, int offset, int length) {
-        long[] varints = new long[fields.length];
-        int[][] lists = new int[fields.length][];
-        for (int index : listIndexes) {
-            lists[index] = EMPTY;
+        R value = readPlain(bytes, offset, length);
+        if (value != null) {
+            return value;
         }
-        if (!readPlain(bytes, offset, offset + length, varints, lists)) {
-            copy(standard.decode(bytes, offset, length), varints, lists);
-        }
+        Message whole = standard.decode(bytes, offset, length);
+        Message.Builder known = whole.newBuilderForType();
+        fields.forEach(field -> known.setField(field.descriptor(), whole.getField(field.descriptor())));
+        byte[] plain = known.buildPartial().toByteArray();
+        return requireNonNull(readPlain(plain, 0, plain.length));
+    }
+
+    private @Nullable R readPlain(byte[] bytes, int offset, int length) {
         try {
-            return Flow.erase((Object) create.invokeExact(varints, lists));
+            Object value = (Object) read.invokeExact(bytes, offset, length);
+            return value == null ? null : Flow.erase(value);
         } catch (Throwable e) {
             throw unchecked(e);
-        }
-    }
-
-    /// Returns false if the input is not plain.
-    private boolean readPlain(byte[] bytes, int offset, int end, long[] varints, int[][] lists) {
-        VarintReader in = new VarintReader(bytes, offset);
-        while (in.at < end) {
-            int field = byTag[bytes[in.at++] & 0xff];
-            long varint = in.next();
-            if (field > 0) {
-                varints[field - 1] = varint;
-                continue;
-            }
-            if (field == 0 || varint <= 0 || varint > (long) end - in.at || lists[-field - 1].length > 0) {
-                return false;
-            }
-            int listEnd = in.at + (int) varint;
-            int[] list = new int[in.countBefore(listEnd)];
-            NumberField.Kind kind = fields[-field - 1].kind();
-            for (int i = 0; i < list.length; i++) {
-                list[i] = (int) NumberField.Kind.fromVarint(kind, in.next());
-            }
-            if (in.at != listEnd) {
-                return false;
-            }
-            lists[-field - 1] = list;
-        }
-        return in.at == end;
-    }
-
-    private void copy(Message message, long[] varints, int[][] lists) {
-        for (int i = 0; i < fields.length; i++) {
-            if (fields[i].isList()) {
-                lists[i] = fields[i].listIn(message);
-            } else {
-                varints[i] = fields[i].varintIn(message);
-            }
         }
     }
 

@@ -91,6 +91,12 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                 "-XX:CompileCommand=dontinline,dev.tidewater.kafka.Connection::*",
                 // A move takes branches here that were never taken. Inlined, that would discard an event's whole path.
                 "-XX:CompileCommand=dontinline,dev.tidewater.core.worker.Holding::accept",
+                // An event's path is hot within a second anyway. What runs once a duty cycle is not worth optimising
+                // until it has run for a minute or so.
+                "-XX:Tier4InvocationThreshold=50000",
+                "-XX:Tier4MinInvocationThreshold=6000",
+                "-XX:Tier4CompileThreshold=150000",
+                "-XX:Tier4BackEdgeThreshold=400000",
                 "-XX:+UseCompactObjectHeaders",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",

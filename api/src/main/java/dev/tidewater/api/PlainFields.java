@@ -1,0 +1,108 @@
+package dev.tidewater.api;
+
+/// Reads a Protobuf message's fields in the order of their numbers, as any usual writer leaves them. A field that is
+/// not next reads as absent. It never throws: input that is malformed, or just unusual, is not read to its end.
+final class PlainFields {
+    private static final int[] EMPTY = {};
+    private static final int LOST = Integer.MAX_VALUE;
+
+    private final byte[] bytes;
+    private final int end;
+    private int at;
+
+    PlainFields(byte[] bytes, int offset, int length) {
+        this.bytes = bytes;
+        this.at = offset;
+        this.end = offset + length;
+    }
+
+    boolean isAtEnd() {
+        return at == end;
+    }
+
+    long number(int tag, NumberField.Kind kind) {
+        return takes(tag) ? NumberField.Kind.fromVarint(kind, varint()) : 0;
+    }
+
+    int[] list(int tag, NumberField.Kind kind) {
+        if (!takes(tag)) {
+            return EMPTY;
+        }
+        long size = varint();
+        if (size < 0 || size > (long) end - at) {
+            at = LOST;
+            return EMPTY;
+        }
+        int listEnd = at + (int) size;
+        int count = 0;
+        for (int i = at; i < listEnd; i++) {
+            count += ~bytes[i] >>> 31;
+        }
+        int[] list = new int[count];
+        for (int i = 0; i < count; i++) {
+            list[i] = (int) NumberField.Kind.fromVarint(kind, varint());
+        }
+        at = at == listEnd ? at : LOST;
+        return list;
+    }
+
+    private boolean takes(int tag) {
+        int next = at;
+        int rest = tag;
+        for (; rest >>> 7 != 0; rest >>>= 7) {
+            if (next >= end || bytes[next++] != (byte) (rest | 0x80)) {
+                return false;
+            }
+        }
+        if (next >= end || bytes[next] != rest) {
+            return false;
+        }
+        at = next + 1;
+        return true;
+    }
+
+    private long varint() {
+        int next = at;
+        if (next < end - 1) {
+            int first = bytes[next];
+            int second = bytes[next + 1];
+            if (first >= 0) {
+                at = next + 1;
+                return first;
+            }
+            if (second >= 0) {
+                at = next + 2;
+                return (first & 0x7f) | second << 7;
+            }
+        }
+        if (next <= bytes.length - Long.BYTES) {
+            long word = (long) ByteWriter.LOW_FIRST.get(bytes, next);
+            long lastBits = ~word & 0x8080_8080_8080_8080L;
+            if (lastBits != 0) {
+                at = next + ((Long.numberOfTrailingZeros(lastBits) + 1) >>> 3);
+                return gather(word & (lastBits ^ (lastBits - 1)));
+            }
+        }
+        return varintByBytes();
+    }
+
+    /// Puts the low seven bits of each byte side by side.
+    private static long gather(long groups) {
+        long word = (groups & 0x007f_007f_007f_007fL) | (groups & 0x7f00_7f00_7f00_7f00L) >>> 1;
+        word = (word & 0x0000_3fff_0000_3fffL) | (word & 0x3fff_0000_3fff_0000L) >>> 2;
+        return (word & 0x0fff_ffffL) | (word >>> 32) << 28;
+    }
+
+    private long varintByBytes() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE && at < end; shift += 7) {
+            byte group = bytes[at++];
+            value |= (group & 0x7fL) << shift;
+            if (group >= 0 && (shift < 63 || group <= 1)) {
+                return value;
+            }
+        }
+        at = LOST;
+        return 0;
+    }
+}
