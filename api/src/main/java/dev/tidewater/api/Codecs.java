@@ -42,7 +42,7 @@ public final class Codecs {
         return new ProtobufCodec<>(prototype);
     }
 
-    /// The same bytes as [#protobuf(Message)], read into a record and written from it, in half of the time or less.
+    /// The same bytes as [#protobuf(Message)], read into a record and written from it, which makes reading faster.
     /// Each component is an `int`, `long`, `boolean` or `int[]` with its field's JSON name, such as `sentUs`.
     public static <R extends Record> Codec<R> protobuf(Message prototype, Class<R> type) {
         return new ProtobufRecordCodec<>(prototype, type);

@@ -79,7 +79,8 @@ record NumberField(FieldDescriptor descriptor, Kind kind, RecordComponent compon
                         isList() ? "list" : "number",
                         methodType(isList() ? int[].class : long.class, int.class, Kind.class));
         return MethodHandles.explicitCastArguments(
-                MethodHandles.insertArguments(read, 1, tag(), kind), methodType(component.getType(), PlainFields.class));
+                MethodHandles.insertArguments(read, 1, tag(), kind),
+                methodType(component.getType(), PlainFields.class));
     }
 
     /// Takes the record and a [ByteWriter], and appends the field.

@@ -67,7 +67,10 @@ final class ProtobufRecordCodec<R> implements Codec<R> {
     }
 
     private static Class<?>[] typesOf(List<NumberField> some) {
-        return some.stream().map(NumberField::component).map(RecordComponent::getType).toArray(Class<?>[]::new);
+        return some.stream()
+                .map(NumberField::component)
+                .map(RecordComponent::getType)
+                .toArray(Class<?>[]::new);
     }
 
     private MethodHandle writer(Class<R> type) throws ReflectiveOperationException {

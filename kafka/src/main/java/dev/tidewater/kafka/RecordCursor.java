@@ -20,6 +20,8 @@ final class RecordCursor implements LogRecord {
     private int recordEnd;
     private long offset;
     private long timestampMs;
+    private int keyHash;
+    private boolean isHashed;
 
     RecordCursor(Run run) {
         this.run = run;
@@ -72,6 +74,7 @@ final class RecordCursor implements LogRecord {
         read(key, end);
         read(value, end);
         headersStart = at;
+        isHashed = false;
         recordEnd = end;
         return true;
     }
@@ -89,6 +92,15 @@ final class RecordCursor implements LogRecord {
     @Override
     public Slice key() {
         return key;
+    }
+
+    @Override
+    public int keyHash() {
+        if (!isHashed) {
+            keyHash = LogRecord.super.keyHash();
+            isHashed = true;
+        }
+        return keyHash;
     }
 
     @Override
@@ -133,7 +145,25 @@ final class RecordCursor implements LogRecord {
         return (int) length;
     }
 
+    /// Nearly all have one or two bytes.
     private long varint(int limit) {
+        int start = at;
+        if (start >= limit) {
+            throw overrun();
+        }
+        long raw = bytes[start];
+        if (raw >= 0) {
+            at = start + 1;
+        } else if (start + 1 < limit && bytes[start + 1] >= 0) {
+            raw = (raw & 0x7f) | (long) bytes[start + 1] << 7;
+            at = start + 2;
+        } else {
+            return longVarint(limit);
+        }
+        return (raw >>> 1) ^ -(raw & 1);
+    }
+
+    private long longVarint(int limit) {
         long raw = 0;
         int next = at;
         for (int shift = 0; next < limit && shift < Long.SIZE; shift += 7) {

@@ -8,7 +8,6 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.JobVersion;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
@@ -77,11 +76,11 @@ public final class BinRunner {
     }
 
     /// The bin that handles a record other than a control record.
-    public int binOf(Slice key) {
-        if (stage.kind() == Stage.Kind.BRIDGE || isKeyless(key)) {
+    public int binOf(LogRecord record) {
+        if (stage.kind() == Stage.Kind.BRIDGE || isKeyless(record.key())) {
             return Stage.HOUSEKEEPING_BIN;
         }
-        int hash = KeyHash.of(key.array(), key.offset(), key.length());
+        int hash = record.keyHash();
         return stage.laneOf(hash) == lane.index() ? stage.binOf(hash) : Stage.HOUSEKEEPING_BIN;
     }
 
@@ -97,7 +96,7 @@ public final class BinRunner {
             reject(bin, timeMs, key, record.value(), "the key is null or empty");
         } else if (stage.kind() == Stage.Kind.EXCHANGE) {
             buffer(bin, record, timeMs);
-        } else if (number == Stage.HOUSEKEEPING_BIN && !homeOf(key).equals(lane)) {
+        } else if (number == Stage.HOUSEKEEPING_BIN && !homeOf(record).equals(lane)) {
             forward(bin, record, timeMs);
         } else {
             return event(bin, record, timeMs, false);
@@ -114,7 +113,7 @@ public final class BinRunner {
     /// timers run first, and their output waits for their turn. Returns false if the event has to wait instead.
     public boolean applyAhead(Bin bin, LogRecord record, long timeMs) {
         Slice key = record.key();
-        if (isKeyless(key) || !homeOf(key).equals(lane)) {
+        if (isKeyless(key) || !homeOf(record).equals(lane)) {
             return false;
         }
         if (!dueRunner.runEarly(bin, timerPrefix(key), timeMs)) {
@@ -157,8 +156,8 @@ public final class BinRunner {
         return true;
     }
 
-    private LaneId homeOf(Slice key) {
-        return new LaneId(home.index(), home.laneOf(KeyHash.of(key.array(), key.offset(), key.length())));
+    private LaneId homeOf(LogRecord record) {
+        return new LaneId(home.index(), home.laneOf(record.keyHash()));
     }
 
     private void forward(Bin bin, LogRecord record, long timeMs) {
@@ -174,7 +173,7 @@ public final class BinRunner {
             reject(bin, timeMs, key, value, rejection);
             return;
         }
-        new Origin(lane, offset).write(scratch, signer, homeOf(key), key, value);
+        new Origin(lane, offset).write(scratch, signer, homeOf(record), key, value);
         output.note.set(scratch);
         produceCopy(bin, forwardChannel, timeMs, key, value);
     }

@@ -1,5 +1,6 @@
 package dev.tidewater.core.log;
 
+import dev.tidewater.core.model.KeyHash;
 import org.jspecify.annotations.Nullable;
 
 /// A record, read in place. It and its slices are valid until its reader advances.
@@ -12,6 +13,12 @@ public interface LogRecord {
     Slice key();
 
     Slice value();
+
+    /// The [KeyHash] of the key, which counts as empty if it is null.
+    default int keyHash() {
+        Slice key = key();
+        return KeyHash.of(key.array(), key.offset(), Math.max(key.length(), 0));
+    }
 
     /// The value of the last header with this UTF-8 name, or null if there is none. Valid until the next call.
     @Nullable

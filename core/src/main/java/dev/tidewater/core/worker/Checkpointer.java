@@ -34,6 +34,9 @@ final class Checkpointer {
     /// takeover scans, and nobody would notice an absent store until it was needed.
     private static final long REFRESH_MS = 60_000;
 
+    /// In a backlog the same cells change many times over, and output is late already, so checkpoints are rarer.
+    private static final int BACKLOG_STRETCH = 2;
+
     private sealed interface Phase {}
 
     private record Resting(long untilMs) implements Phase {}
@@ -138,8 +141,9 @@ final class Checkpointer {
         int turns = cursors.all().stream()
                 .mapToInt(cursor -> Math.ceilDiv(cursor.sending().size(), MOST_BINS))
                 .sum();
-        return new Resting(
-                host.clock().nowMs() + host.settings().checkpointMs() / Math.clamp(turns, 1, MOST_TURNS_PER_INTERVAL));
+        boolean isBehind = turns > 0 && cursors.all().stream().allMatch(Cursor::isBehind);
+        long intervalMs = host.settings().checkpointMs() * (isBehind ? BACKLOG_STRETCH : 1);
+        return new Resting(host.clock().nowMs() + intervalMs / Math.clamp(turns, 1, MOST_TURNS_PER_INTERVAL));
     }
 
     private Phase locate(Cursor cursor) {

@@ -180,7 +180,7 @@ final class Cursor implements AutoCloseable {
         } else if (control instanceof Control.Upgrade(JobVersion version)) {
             upgrades.add(version.notBefore(untouchedMs()));
         }
-        Holding holding = control == null ? members.get(runner.binOf(record.key())) : null;
+        Holding holding = control == null ? members.get(runner.binOf(record)) : null;
         if (holding != null && !Detour.hasApplied(holding, record) && !applyTo(holding, records, record)) {
             timetable.setAlarm(holding);
             return false;
@@ -207,7 +207,7 @@ final class Cursor implements AutoCloseable {
     }
 
     private boolean applyAt(Holding holding, LogRecord record, long atMs) {
-        prefetcher.beginKey(Lookahead.hashOf(record.key()));
+        prefetcher.beginKey(record.keyHash());
         boolean applied = runner.apply(Members.binOf(holding), holding.number, record, atMs);
         prefetcher.endKey();
         if (applied) {
@@ -332,6 +332,11 @@ final class Cursor implements AutoCloseable {
 
     long nextDueMs() {
         return timetable.nextDueMs();
+    }
+
+    /// Whether it is working through a backlog of input, so that a little more delay would not be noticed.
+    boolean isBehind() {
+        return stage.kind() != Stage.Kind.EXCHANGE && !isAtEnd() && host.clock().wallMs() - timeMs() >= FRESH_MS;
     }
 
     boolean isAtEnd() {

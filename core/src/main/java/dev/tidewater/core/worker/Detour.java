@@ -65,7 +65,7 @@ final class Detour {
         if (record.key().isNull() || (timeMs != Long.MAX_VALUE && !upgrades.isLoadedThrough(timeMs))) {
             timeMs = Long.MAX_VALUE;
         }
-        Holding holding = members.get(runner.binOf(record.key()));
+        Holding holding = members.get(runner.binOf(record));
         if (holding == null || hasApplied(holding, record)) {
             return;
         }

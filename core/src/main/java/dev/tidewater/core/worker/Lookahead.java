@@ -2,8 +2,6 @@ package dev.tidewater.core.worker;
 
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
-import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.state.Prefetcher;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -54,15 +52,11 @@ final class Lookahead implements Consumer<LogRecord> {
 
     @Override
     public void accept(LogRecord record) {
-        int hash = hashOf(record.key());
+        int hash = record.keyHash();
         seenThrough = record.offset();
         if (isHeld.test(hash)) {
             offsets[count] = seenThrough;
             keyHashes[count++] = hash;
         }
-    }
-
-    static int hashOf(Slice key) {
-        return KeyHash.of(key.array(), key.offset(), Math.max(key.length(), 0));
     }
 }

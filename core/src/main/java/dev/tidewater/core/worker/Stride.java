@@ -1,59 +1,68 @@
 package dev.tidewater.core.worker;
 
+import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Stage;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /// How long a lane keeps the thread. Usually that is one slice, so that no event waits for long.
 ///
-/// While all of a writer's input is old, a few milliseconds more are nothing, and cost is what counts. Each lane then
-/// takes many slices in a row. Everything that happens once in a duty cycle becomes that much rarer: appends and
-/// their requests, frontier reports, and the coordinator's work on those.
+/// While all of a writer's input is behind, cost is what counts, and each lane takes many slices in a row. All that
+/// happens once in a duty cycle becomes that much rarer, and appends that much larger, which spares the brokers too.
 final class Stride {
-    static final long BEHIND_MS = 1_000;
-
     /// A duty cycle stays far shorter than a heartbeat, however slow the job's code is.
     static final long CYCLE_NS = 30_000_000;
 
-    /// About as much output as one batch takes.
+    /// They give about as much output as one batch takes.
     static final int MOST_SLICES = 24;
 
-    private final Host host;
-    private long laneNs;
+    /// Each frontier report costs the leader an append to every lane of an exchange.
+    static final long REPORT_MS = 200;
 
-    Stride(Host host) {
-        this.host = host;
+    private final Clock clock;
+    private long laneNs;
+    private long reportedMs = Long.MIN_VALUE / 2;
+
+    Stride(Clock clock) {
+        this.clock = clock;
     }
 
-    /// Begins a duty cycle. One cursor whose output anyone may be waiting for keeps all strides short.
-    void plan(List<LaneWorker> lanes) {
-        laneNs = 0;
-        int behind = 0;
+    /// How many cursors send output from a backlog, or 0 if any sends fresh output, which somebody may be waiting for.
+    static int backlogs(List<LaneWorker> lanes) {
+        int count = 0;
         for (LaneWorker lane : lanes) {
             for (Cursor cursor : lane.cursors.all()) {
                 if (lane.stage.kind() != Stage.Kind.EXCHANGE
                         && !cursor.sending().isEmpty()) {
-                    if (cursor.isAtEnd() || host.clock().wallMs() - cursor.timeMs() < BEHIND_MS) {
-                        return;
+                    if (!cursor.isBehind()) {
+                        return 0;
                     }
-                    behind++;
+                    count++;
                 }
             }
         }
-        laneNs = behind == 0 ? 0 : CYCLE_NS / behind;
+        return count;
     }
 
-    /// Gives a lane its turn, and returns whether it did anything.
-    boolean run(LaneWorker lane, long nowMs) {
-        boolean worked = lane.doWork(nowMs);
-        if (worked && laneNs > 0 && !lane.isEvicted()) {
-            long untilNs = host.clock().nowNs() + laneNs;
-            for (int slices = 1; slices < MOST_SLICES && host.clock().nowNs() < untilNs; slices++) {
-                host.state().doWork();
-                if (!lane.cursors.advance()) {
-                    break;
-                }
+    void beginCycle(int backlogs) {
+        laneNs = backlogs == 0 ? 0 : CYCLE_NS / backlogs;
+    }
+
+    /// Gives a lane any further slices that it is due after its first, for as long as they find work.
+    void extend(BooleanSupplier slice) {
+        if (laneNs > 0) {
+            long untilNs = clock.nowNs() + laneNs;
+            int slices = 1;
+            while (slices < MOST_SLICES && clock.nowNs() < untilNs && slice.getAsBoolean()) {
+                slices++;
             }
         }
-        return worked;
+    }
+
+    /// Whether this cycle is to report frontiers.
+    boolean reports(long nowMs) {
+        boolean isDue = laneNs == 0 || nowMs - reportedMs >= REPORT_MS;
+        reportedMs = isDue ? nowMs : reportedMs;
+        return isDue;
     }
 }

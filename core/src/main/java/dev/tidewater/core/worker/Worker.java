@@ -75,7 +75,7 @@ public final class Worker implements AutoCloseable {
         this.link = link;
         this.frontiers = new FrontierReporter(link);
         this.meter = new LoadMeter(host);
-        this.stride = new Stride(host);
+        this.stride = new Stride(clock);
         log.confirmConnectionsWith(() -> lanes.stream().allMatch(LaneWorker::isConfirmed));
     }
 
@@ -102,10 +102,10 @@ public final class Worker implements AutoCloseable {
                             .toList());
         }
         boolean worked = host.state().doWork();
-        stride.plan(lanes);
+        stride.beginCycle(Stride.backlogs(lanes));
         favourFreshEvents();
         for (int i = 0; i < lanes.size() && retirement == null; i++) {
-            worked |= stride.run(lanes.get(i), nowMs);
+            worked |= giveTurn(lanes.get(i), nowMs);
             if (lanes.get(i).isEvicted()) {
                 retire("evicted in the ledger of lane " + lanes.get(i).id, List.of());
             }
@@ -116,7 +116,9 @@ public final class Worker implements AutoCloseable {
         while (host.held().isOverdrawn()) {
             lanes.forEach(lane -> lane.holdings().forEach(holding -> holding.held.dropOlderHalf()));
         }
-        frontiers.report(nowMs);
+        if (stride.reports(nowMs)) {
+            frontiers.report(nowMs);
+        }
         meter.sample(lanes, nowMs);
         inspections.removeIf(this::answer);
         if (nowMs - tendedMs >= TEND_MS) {
@@ -138,6 +140,17 @@ public final class Worker implements AutoCloseable {
         for (LaneWorker lane : lanes) {
             lane.cursors.giveWay(areWaiting && lane.stage.kind() == Stage.Kind.EXCHANGE);
         }
+    }
+
+    private boolean giveTurn(LaneWorker lane, long nowMs) {
+        boolean worked = lane.doWork(nowMs);
+        if (worked && !lane.isEvicted()) {
+            stride.extend(() -> {
+                host.state().doWork();
+                return lane.cursors.advance();
+            });
+        }
+        return worked;
     }
 
     private void follow(CoordinatorMessage.Directions directions) {
