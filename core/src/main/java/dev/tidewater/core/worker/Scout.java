@@ -58,7 +58,7 @@ final class Scout implements AutoCloseable {
         for (LogRecord record;
                 allowance.remains() && ahead.size() < MOST_AHEAD && (record = records.peek()) != null;
                 records.advance()) {
-            Holding holding = members.get(runner.binOf(record.key()));
+            Holding holding = members.get(runner.binOf(record));
             if (holding != null) {
                 runner.rehearse(Members.binOf(holding), record, timeMs);
                 allowance.spend(holding, 1);
