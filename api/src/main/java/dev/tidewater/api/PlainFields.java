@@ -1,5 +1,7 @@
 package dev.tidewater.api;
 
+import com.google.protobuf.WireFormat;
+
 /// Reads a Protobuf message's fields in the order of their numbers, as any usual writer leaves them. A field that is
 /// not next reads as absent. It never throws: input that is malformed, or just unusual, is not read to its end.
 final class PlainFields {
@@ -16,8 +18,41 @@ final class PlainFields {
         this.end = offset + length;
     }
 
-    boolean isAtEnd() {
+    /// Whether all that is left is fields that a newer version of the message has added after `lastNumber`.
+    boolean passesToEnd(int lastNumber) {
+        while (at < end) {
+            long tag = shortVarint();
+            int wireType = WireFormat.getTagWireType((int) tag);
+            if (tag >> 3 <= lastNumber || !pass(wireType)) {
+                return false;
+            }
+        }
         return at == end;
+    }
+
+    private boolean pass(int wireType) {
+        long size = switch (wireType) {
+            case WireFormat.WIRETYPE_VARINT -> {
+                varint();
+                yield 0;
+            }
+            case WireFormat.WIRETYPE_FIXED32 -> Integer.BYTES;
+            case WireFormat.WIRETYPE_FIXED64 -> Long.BYTES;
+            case WireFormat.WIRETYPE_LENGTH_DELIMITED -> shortVarint();
+            default -> -1;
+        };
+        if (size < 0 || size > (long) end - at) {
+            return false;
+        }
+        at += (int) size;
+        return true;
+    }
+
+    /// A tag or a size, or -1 if it has over four bytes, on which parsers differ.
+    private long shortVarint() {
+        int from = at;
+        long value = varint();
+        return at <= end && at - from <= Integer.BYTES ? value : -1;
     }
 
     long number(int tag, NumberField.Kind kind) {
@@ -28,7 +63,7 @@ final class PlainFields {
         if (!takes(tag)) {
             return EMPTY;
         }
-        long size = varint();
+        long size = shortVarint();
         if (size < 0 || size > (long) end - at) {
             at = LOST;
             return EMPTY;

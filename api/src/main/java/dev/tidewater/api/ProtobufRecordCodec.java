@@ -3,6 +3,7 @@ package dev.tidewater.api;
 import static java.lang.invoke.MethodType.methodType;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -31,6 +32,9 @@ final class ProtobufRecordCodec<R> implements Codec<R> {
     private final MethodHandle write;
 
     ProtobufRecordCodec(Message prototype, Class<R> type) {
+        if (!prototype.getDefaultInstanceForType().isInitialized()) {
+            throw new IllegalArgumentException("a message with required fields cannot be read into " + type);
+        }
         standard = new ProtobufCodec<>(prototype);
         List<NumberField> declared = Arrays.stream(type.getRecordComponents())
                 .map(component -> NumberField.of(prototype.getDescriptorForType(), component))
@@ -38,15 +42,20 @@ final class ProtobufRecordCodec<R> implements Codec<R> {
         fields = declared.stream()
                 .sorted(Comparator.comparingInt(field -> field.descriptor().getNumber()))
                 .toList();
+        int lastNumber = prototype.getDescriptorForType().getFields().stream()
+                .mapToInt(FieldDescriptor::getNumber)
+                .max()
+                .orElse(0);
         try {
-            read = reader(type, declared);
+            read = reader(type, declared, lastNumber);
             write = writer(type);
         } catch (ReflectiveOperationException e) {
             throw new IllegalArgumentException("cannot use " + type, e);
         }
     }
 
-    private MethodHandle reader(Class<R> type, List<NumberField> declared) throws ReflectiveOperationException {
+    private MethodHandle reader(Class<R> type, List<NumberField> declared, int lastNumber)
+            throws ReflectiveOperationException {
         MethodHandles.Lookup lookup = MethodHandles.lookup();
         Constructor<R> constructor = type.getDeclaredConstructor(typesOf(declared));
         constructor.setAccessible(true);
@@ -55,9 +64,12 @@ final class ProtobufRecordCodec<R> implements Codec<R> {
                 lookup.unreflectConstructor(constructor),
                 methodType(type, values).appendParameterTypes(PlainFields.class),
                 declared.stream().mapToInt(fields::indexOf).toArray());
-        MethodHandle isAtEnd = lookup.findVirtual(PlainFields.class, "isAtEnd", methodType(boolean.class));
+        MethodHandle isPlain = MethodHandles.insertArguments(
+                lookup.findVirtual(PlainFields.class, "passesToEnd", methodType(boolean.class, int.class)),
+                1,
+                lastNumber);
         MethodHandle handle = MethodHandles.guardWithTest(
-                MethodHandles.dropArguments(isAtEnd, 0, values), create, MethodHandles.empty(create.type()));
+                MethodHandles.dropArguments(isPlain, 0, values), create, MethodHandles.empty(create.type()));
         for (int i = values.length - 1; i >= 0; i--) {
             handle = MethodHandles.foldArguments(handle, i, fields.get(i).reader());
         }

@@ -50,7 +50,7 @@ class ProtobufRecordCodecTest {
     @Test
     void itAcceptsExactlyWhatTheMessagesParserDoesAndReadsTheSame() {
         int refused = 0;
-        for (int i = 0; i < 40_000; i++) {
+        for (int i = 0; i < 100_000; i++) {
             byte[] input = damaged(Codecs.encode(CODEC, numbers()));
             byte[] around = new byte[3 + input.length + random.nextInt(12)];
             random.nextBytes(around);
@@ -61,7 +61,7 @@ class ProtobufRecordCodecTest {
                     .isEqualTo(expected);
             refused += expected.startsWith("not a") ? 1 : 0;
         }
-        assertThat(refused).isBetween(4_000, 36_000);
+        assertThat(refused).isBetween(10_000, 90_000);
     }
 
     @Test
@@ -109,8 +109,9 @@ class ProtobufRecordCodecTest {
                 case 2 -> out.array()[at] ^= Byte.MIN_VALUE;
                 case 3 -> CODEC.encode(numbers(), out);
                 default -> {
-                    out.putByte(random.nextInt(100));
-                    out.putVarint(number());
+                    out.putVarint(random.nextInt(random.nextBoolean() ? 100 : 5_000));
+                    out.putVarint(random.nextBoolean() ? number() : random.nextInt(8));
+                    out.putBytes(new byte[random.nextInt(2) * random.nextInt(8)]);
                 }
             }
         }
