@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,7 +59,7 @@ public final class Coordinator implements AutoCloseable {
             Outbox outbox,
             ExchangeBoard board,
             Clock clock,
-            Executor background) {
+            Background background) {
         this.name = name;
         log.confirmConnectionsWith(() -> true); // A coordinator writes to no sink, so no fence concerns it.
         Clock awake = new AwakeClock(clock);

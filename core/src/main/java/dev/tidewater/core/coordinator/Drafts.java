@@ -3,7 +3,6 @@ package dev.tidewater.core.coordinator;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -34,10 +33,10 @@ final class Drafts {
     }
 
     private final ClusterLedger ledger;
-    private final Executor background;
+    private final Background background;
     private final Deque<Draft<?, ?>> queue = new ArrayDeque<>();
 
-    Drafts(ClusterLedger ledger, Executor background) {
+    Drafts(ClusterLedger ledger, Background background) {
         this.ledger = ledger;
         this.background = background;
     }
@@ -83,7 +82,9 @@ final class Drafts {
         CompletableFuture<R> result = draft.result;
         if (result == null) {
             Picture picture = draft.survey.get();
-            draft.result = CompletableFuture.supplyAsync(() -> draft.work.apply(picture), background);
+            CompletableFuture<Picture> start = new CompletableFuture<>();
+            draft.result = start.thenApply(draft.work);
+            background.run(() -> start.complete(picture));
             return true;
         }
         if (!result.isDone()) {

@@ -21,7 +21,6 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -43,7 +42,7 @@ final class Leader {
             Outbox outbox,
             ExchangeBoard board,
             Clock clock,
-            Executor background,
+            Background background,
             ClusterLedger ledger,
             SortedMap<LaneId, LedgerReader> readers,
             Roster roster,

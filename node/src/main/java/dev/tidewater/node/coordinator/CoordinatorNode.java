@@ -54,7 +54,14 @@ public final class CoordinatorNode {
                 .start(() -> loop.run(
                         cluster.kafka(),
                         log -> new Coordinator(
-                                name, cluster.layout(), settings, log, link::send, board, new SystemClock(), planner)));
+                                name,
+                                cluster.layout(),
+                                settings,
+                                log,
+                                link::send,
+                                board,
+                                new SystemClock(),
+                                planner::execute)));
     }
 
     private void deliver(WorkerMessage message) {
