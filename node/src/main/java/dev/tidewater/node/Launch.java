@@ -134,6 +134,8 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                         : List.of(
                                 "-XX:+UseG1GC",
                                 "-XX:MaxGCPauseMillis=5",
+                                // In smaller regions each fetch is a huge object, and starts a marking of the heap.
+                                "-XX:G1HeapRegionSize=4m",
                                 "-XX:ParallelGCThreads=2",
                                 "-XX:CICompilerCount=2"));
         return flags;

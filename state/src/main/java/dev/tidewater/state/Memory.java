@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /// A process's native memory, handed out in pages and counted against one budget. Thread-safe.
 ///
 /// It comes straight from the C library: an `Arena` zeroes what it hands out, and closing a shared one stops every
-/// thread. Free pages are kept for reuse, so the process's size levels off at the most that it has needed.
+/// thread. Free pages are kept for reuse, as far as the budget allows.
 final class Memory {
     static final int PAGE_BYTES = 64 << 10;
     /// Being a constant, this lets the compiler drop the checks on each access.
@@ -24,7 +24,9 @@ final class Memory {
     private static final long SMALL_PAGE_BYTES = 4 << 10;
     private static final long HUGE_PAGE_BYTES = 2 << 20;
     private static final long CHUNK_BYTES = 4 * HUGE_PAGE_BYTES;
+    private static final int MADV_DONTNEED = 4;
     private static final int MADV_HUGEPAGE = 14;
+    private static final int MADV_NOHUGEPAGE = 15;
     private static final boolean LINUX = System.getProperty("os.name", "").equals("Linux");
     private static final ValueLayout WORD = ValueLayout.JAVA_LONG;
     private static final MethodHandle ALLOCATE = function("aligned_alloc", FunctionDescriptor.of(WORD, WORD, WORD));
@@ -32,11 +34,15 @@ final class Memory {
     private static final MethodHandle ADVISE =
             function("madvise", FunctionDescriptor.ofVoid(WORD, WORD, ValueLayout.JAVA_INT));
 
-    private final long budget;
+    private volatile long budget;
     private final AtomicLong used = new AtomicLong();
     private final AtomicInteger writers = new AtomicInteger();
     private final List<Long> chunks = new ArrayList<>();
     private final Deque<Long> freePages = new ArrayDeque<>();
+    /// Free pages that the system has taken back.
+    private final Deque<Long> returnedPages = new ArrayDeque<>();
+
+    private final AtomicLong largeBytes = new AtomicLong();
 
     Memory(long budget) {
         this.budget = budget;
@@ -44,6 +50,27 @@ final class Memory {
 
     long used() {
         return used.get();
+    }
+
+    synchronized long residentBytes() {
+        return chunks.size() * CHUNK_BYTES - (long) returnedPages.size() * PAGE_BYTES + largeBytes.get();
+    }
+
+    /// Only one thread may call it.
+    void resize(long newBudget) {
+        budget = newBudget;
+        for (long page; LINUX && (page = takeSurplus()) != 0; ) {
+            // The system would otherwise fill the hole again, to make a huge page.
+            advise(page & -HUGE_PAGE_BYTES, HUGE_PAGE_BYTES, MADV_NOHUGEPAGE);
+            advise(page, PAGE_BYTES, MADV_DONTNEED);
+            synchronized (this) {
+                returnedPages.add(page);
+            }
+        }
+    }
+
+    private synchronized long takeSurplus() {
+        return residentBytes() > budget && !freePages.isEmpty() ? freePages.removeLast() : 0;
     }
 
     /// Opens one writer's share of the budget.
@@ -58,11 +85,15 @@ final class Memory {
             chunks.forEach(Memory::free);
             chunks.clear();
             freePages.clear();
+            returnedPages.clear();
         }
     }
 
     private synchronized long takePage() {
         if (freePages.isEmpty()) {
+            if (!returnedPages.isEmpty()) {
+                return returnedPages.removeLast();
+            }
             addChunk(allocate(HUGE_PAGE_BYTES, CHUNK_BYTES));
         }
         return freePages.removeFirst();
@@ -76,7 +107,9 @@ final class Memory {
     }
 
     private synchronized boolean isShortOfPages() {
-        return freePages.size() < HUGE_PAGE_BYTES / PAGE_BYTES && used.get() + CHUNK_BYTES < budget;
+        return returnedPages.isEmpty()
+                && freePages.size() < HUGE_PAGE_BYTES / PAGE_BYTES
+                && used.get() + CHUNK_BYTES < budget;
     }
 
     private synchronized void givePage(long address) {
@@ -87,16 +120,24 @@ final class Memory {
         long address;
         try {
             address = (long) ALLOCATE.invokeExact(alignment, bytes);
-            if (LINUX && address != 0 && alignment == HUGE_PAGE_BYTES) {
-                ADVISE.invokeExact(address, bytes, MADV_HUGEPAGE);
-            }
         } catch (Throwable e) {
             throw new LinkageError("cannot call the C library", e);
         }
         if (address == 0) {
             throw new OutOfMemoryError("the system refused " + bytes + " more bytes of memory for state");
         }
+        if (LINUX && alignment == HUGE_PAGE_BYTES) {
+            advise(address, bytes, MADV_HUGEPAGE);
+        }
         return address;
+    }
+
+    private static void advise(long address, long bytes, int advice) {
+        try {
+            ADVISE.invokeExact(address, bytes, advice);
+        } catch (Throwable e) {
+            throw new LinkageError("cannot call the C library", e);
+        }
     }
 
     static void free(long address) {
@@ -156,6 +197,9 @@ final class Memory {
         }
 
         private void charge(long bytes) {
+            if (Math.abs(bytes) != PAGE_BYTES) {
+                largeBytes.addAndGet(bytes);
+            }
             own.addAndGet(bytes);
             used.addAndGet(bytes);
         }

@@ -81,6 +81,16 @@ public final class StateHost implements AutoCloseable {
         return memory.used();
     }
 
+    /// What the system has had to give for it, free pages included.
+    public long residentBytes() {
+        return memory.residentBytes();
+    }
+
+    /// Changes the budget. Writers evict down to it, and each call returns what they have freed to the system.
+    public void resize(long memoryBytes) {
+        memory.resize(Math.max(memoryBytes, MIN_MEMORY_BYTES));
+    }
+
     /// Close every backend first, or the memory is not returned.
     @Override
     public void close() throws IOException {

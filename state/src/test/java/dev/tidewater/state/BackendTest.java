@@ -26,6 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -120,6 +122,20 @@ class BackendTest {
             assertThat(value.toArray()).isEqualTo(Driver.value(key < 50 ? -1 : -2, 1_000));
         }
         assertThat(b.get(taken, 2_999)).isEqualTo(Driver.value(2_999, 1_000));
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aSmallerBudgetGivesMemoryBackAndLosesNoCell() throws IOException {
+        Driver a = boot(disk, 16 * MIB);
+        BinState bin = a.filled(0, 12_000, 1_000);
+        assertThat(a.host.residentBytes()).isGreaterThan(12 * MIB);
+        a.host.resize(4 * MIB);
+        a.pass(1_000);
+        a.host.resize(4 * MIB);
+        assertThat(a.host.residentBytes()).isLessThanOrEqualTo(4 * MIB);
+        a.host.resize(16 * MIB);
+        a.assertFilled(bin, 12_000, 1_000);
     }
 
     @Test

@@ -16,8 +16,6 @@ public record MemoryPlan(int threads, long totalBytes, long heapBytes, long cach
     /// The kernel's page tables and files count against a container too.
     private static final long KERNEL_SHARE = 128;
 
-    private static final long LEAST_ZGC_HEAP = 256 * MIB;
-
     private static final long LEAST_HEAP_PER_THREAD = 48 * MIB;
     private static final long MOST_HEAP_PER_THREAD = 512 * MIB;
 
@@ -32,18 +30,29 @@ public record MemoryPlan(int threads, long totalBytes, long heapBytes, long cach
                     .formatted(threads, threads * 3L * LEAST_HEAP_PER_THREAD / MIB, most));
         }
         long heap = Math.min(total / 3, (threads + 1) * MOST_HEAP_PER_THREAD);
-        long overhead = JVM_BYTES + threads * BUFFER_BYTES_PER_THREAD + total / KERNEL_SHARE + collectorBytes(heap);
+        long overhead =
+                JVM_BYTES + threads * BUFFER_BYTES_PER_THREAD + total / KERNEL_SHARE + collectorBytes(heap, threads);
         return new MemoryPlan(threads, total, heap, total - heap - overhead);
     }
 
     /// The collector's tables. A worker with ZGC also has more threads that compile.
-    private static long collectorBytes(long heap) {
-        return heap >= LEAST_ZGC_HEAP ? 40 * MIB + heap / 10 : heap / 16;
+    private static long collectorBytes(long heap, int threads) {
+        return usesZgc(heap, threads) ? 40 * MIB + heap / 10 : heap / 16;
     }
 
     /// ZGC needs more spare heap than a small worker has.
     public boolean usesZgc() {
-        return heapBytes >= LEAST_ZGC_HEAP;
+        return usesZgc(heapBytes, threads);
+    }
+
+    private static boolean usesZgc(long heap, int threads) {
+        return heap >= Math.min(threads + 1, 4) * (128 * MIB);
+    }
+
+    /// What the cache may take while the rest of the process takes this much. The margin is for the kernel's share,
+    /// and for what comes faster than the cache can give way.
+    long cacheBytesBeside(long otherBytes) {
+        return Math.clamp(totalBytes - otherBytes - 4 * MIB - totalBytes / 24, cacheBytes / 2, cacheBytes);
     }
 
     /// The machine's memory, or its container's.

@@ -40,6 +40,7 @@ public final class WorkerNode {
                         Tls.client(config),
                         Token.of(config),
                         cluster.job().id()));
+        MemoryWatch.start(memory, shared.state());
         loops = IntStream.range(0, memory.threads())
                 .mapToObj(thread -> new EventLoop(shared, thread))
                 .toList();

@@ -1,0 +1,59 @@
+package dev.tidewater.node.worker;
+
+import dev.tidewater.state.StateHost;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/// Shrinks the state cache when the rest of the process takes more than [MemoryPlan] allowed it. What the compiler,
+/// the collector and a job's own libraries take cannot be known in advance, and a container kills for it.
+final class MemoryWatch implements Runnable {
+    private static final Path STATUS = Path.of("/proc/self/status");
+    private static final String ANONYMOUS = "RssAnon:";
+    private static final Duration INTERVAL = Duration.ofMillis(100);
+
+    private final MemoryPlan plan;
+    private final StateHost state;
+
+    private MemoryWatch(MemoryPlan plan, StateHost state) {
+        this.plan = plan;
+        this.state = state;
+    }
+
+    /// Only Linux says what a process holds.
+    static void start(MemoryPlan plan, StateHost state) {
+        if (Files.exists(STATUS)) {
+            Thread.ofPlatform().daemon().name("memory-watch").start(new MemoryWatch(plan, state));
+        }
+    }
+
+    @Override
+    public void run() {
+        long cacheBytes = plan.cacheBytes();
+        try {
+            while (true) {
+                // ZGC's heap is shared memory, and is all taken from the start.
+                long others = anonymousBytes() - state.residentBytes() + (plan.usesZgc() ? plan.heapBytes() : 0);
+                // What was needed once will be again, so the cache takes a minute to grow back.
+                cacheBytes = Math.min(plan.cacheBytesBeside(others), cacheBytes + plan.cacheBytes() / 1024);
+                state.resize(cacheBytes);
+                Thread.sleep(INTERVAL);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static long anonymousBytes() throws IOException {
+        return Files.readAllLines(STATUS).stream()
+                .filter(line -> line.startsWith(ANONYMOUS))
+                .mapToLong(line -> Long.parseLong(line.substring(ANONYMOUS.length(), line.length() - 2)
+                                .strip())
+                        << 10)
+                .sum();
+    }
+}
