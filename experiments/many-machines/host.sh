@@ -2,7 +2,7 @@
 # host.sh STEP [UNIX_TIME]   does this machine's part of a step. Run each step on all machines at once, in this order:
 #   start, prefill, floor TIME, run TIME, verify, stop
 # The environment names this machine (HOST), the machines of each role (BROKERS, STORES, COORDINATORS, CLIENTS and
-# WORKERS), the programs (TIDEWATER, WEED), and folders for data (DIR) and for logs and results (RESULTS).
+# WORKERS), the programs (TIDEWATER, GARAGE), and folders for data (DIR) and for logs and results (RESULTS).
 set -u
 read -ra brokers <<<"$BROKERS"
 read -ra stores <<<"$STORES"
@@ -11,7 +11,8 @@ read -ra clients <<<"$CLIENTS"
 read -ra machines <<<"$WORKERS"
 per_machine=${PER_MACHINE:-1}
 workers=${COUNT:-$((${#machines[@]} * per_machine))}
-export AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=testsecret TIDEWATER_TOKEN=0123456789abcdef0123456789abcdef
+export TIDEWATER_TOKEN=0123456789abcdef0123456789abcdef
+export AWS_ACCESS_KEY_ID=GK${TIDEWATER_TOKEN:0:24} AWS_SECRET_ACCESS_KEY=$TIDEWATER_TOKEN$TIDEWATER_TOKEN
 # shellcheck source=servers.sh
 . "$(dirname "$0")/servers.sh"
 # shellcheck source=trial.sh

@@ -21,8 +21,6 @@ api = $(addresses http://%s:7001 "${coordinators[@]}")
 expected-workers = $workers
 ${SETTINGS:-}
 CONF
-    echo '{"identities": [{"name": "test", "credentials": [{"accessKey": "test", "secretKey": "testsecret"}],
-        "actions": ["Admin", "Read", "Write", "List"]}]}' >"$DIR/s3.json"
 }
 
 # launch NAME COMMAND...
@@ -33,22 +31,40 @@ launch() {
 
 node() { launch "$2" "$TIDEWATER" "$1" --config "$DIR/fleet.conf" --name "$2" --set "data=$DIR/$2" "${@:3}"; }
 
-# The first machine keeps the metadata. Each holds an equal part of the data, and has a gateway.
+garage() { "$GARAGE" -c "$DIR/garage.toml" "$@"; }
+members() { curl -s -H "Authorization: Bearer $TIDEWATER_TOKEN" "http://${stores[0]}:3903/v2/GetClusterStatus" | jq -r '.nodes[].id'; }
+
+# One copy of each block, spread over all the store's machines. Each has a gateway, and the first brings them together.
 start_store() {
-    local first=${stores[0]} weed=(env GOMEMLIMIT=2500MiB GOGC=400 "$WEED" -logtostderr -v=-1)
-    mkdir -p "$DIR/master" "$DIR/volumes"
-    if [ "$HOST" = "$first" ]; then
-        launch master "${weed[@]}" master -mdir="$DIR/master" -ip="$HOST" -port=5333 -peers=none -telemetry=false
-        launch filer "${weed[@]}" filer -ip="$HOST" -port=5888 -master="$first:5333" -defaultStoreDir="$DIR/master"
+    local first
+    cat >"$DIR/garage.toml" <<CONF
+metadata_dir = "$DIR/meta"
+data_dir = "$DIR/blocks"
+replication_factor = 1
+compression_level = "none"
+block_size = "512KiB"
+rpc_bind_addr = "0.0.0.0:3901"
+rpc_public_addr = "$HOST:3901"
+rpc_secret = "$AWS_SECRET_ACCESS_KEY"
+[s3_api]
+s3_region = "us-east-1"
+api_bind_addr = "0.0.0.0:5334"
+[admin]
+api_bind_addr = "0.0.0.0:3903"
+admin_token = "$TIDEWATER_TOKEN"
+CONF
+    launch store env RUST_LOG=warn "$GARAGE" -c "$DIR/garage.toml" server
+    if [ "$HOST" != "${stores[0]}" ]; then
+        until members | sed "s/$/@${stores[0]}:3901/" | while read -r first; do garage node connect "$first" && echo joined; done | grep -q joined; do sleep 1; done
+        return
     fi
-    launch volume "${weed[@]}" volume -dir="$DIR/volumes" -max=8 -ip="$HOST" -port=5080 -master="$first:5333"
-    until curl -s "http://$first:5333/vol/grow?collection=tidewater&count=3&dataNode=$HOST:5080" | grep -q '"count":3'; do sleep 1; done
-    until curl -s -o /dev/null "http://$first:5888"; do sleep 1; done
-    launch gateway "${weed[@]}" s3 -filer="$first:5888" -ip.bind=0.0.0.0 -port=5334 -port.iceberg=0 \
-        -config="$DIR/s3.json" -concurrentUploadLimitMB=256
-    [ "$HOST" != "$first" ] ||
-        until "$WEED" shell -master="$first:5333" <<<"s3.bucket.create -name tidewater" 2>&1 | grep -q created; do sleep 1; done
-}
+    until [ "$(members | wc -l)" = ${#stores[@]} ]; do sleep 1; done
+    # shellcheck disable=SC2046
+    garage layout assign -z one -c 20G $(members) && garage layout apply --version 1
+    until garage key import --yes -n test "$AWS_ACCESS_KEY_ID" "$AWS_SECRET_ACCESS_KEY"; do sleep 1; done
+    until garage bucket create tidewater; do sleep 1; done
+    until garage bucket allow --read --write tidewater --key test; do sleep 1; done
+} >>"$RESULTS/store-setup.txt" 2>&1
 
 start() {
     local index began=$SECONDS

@@ -34,7 +34,7 @@ count() {
     for ((second = 0; second <= END; second += 5)); do
         at $second
         echo $second "$(awk '/^cpu / {busy = $2 + $3 + $4 + $7 + $8; print busy, busy + $5 + $6 + $9}' /proc/stat)" \
-            "$(awk '/eth0:/ {print $2, $10}' /proc/net/dev)" "${pid:+$(coordinator_counts "$pid")}"
+            "$(awk 'NR > 2 && !/lo:/ {got = $2 > got ? $2 : got; sent = $10 > sent ? $10 : sent} END {printf "%.0f %.0f", got, sent}' /proc/net/dev)" "${pid:+$(coordinator_counts "$pid")}"
     done >"$RESULTS/counts.txt"
 }
 

@@ -7,9 +7,9 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /// Decides which bins move where. It moves bins only off hosts that are well above their fair share or onto ones well
 /// below it, takes those that carry the most load for their bytes, and favours hosts that read the lane already.
@@ -18,6 +18,8 @@ public final class Planner {
     public static final double TOLERANCE = 0.1;
     /// What reading one more lane is worth, in fair shares.
     private static final double NEW_LANE = 0.15;
+    /// The least that a host takes of a drained one, or hundreds would each read its lane for one bin.
+    private static final double LEAST_RUN = 0.8 * TOLERANCE;
     /// How many partners a host tries in each pass.
     private static final int PARTNERS = 4;
 
@@ -37,11 +39,9 @@ public final class Planner {
     private final Scales scales;
     private final int[] takers;
     private final int[] hostOf;
-    /// Each bin's lane, numbered across stages.
-    private final int[] laneOf;
+    private final Readers readers;
 
     private final List<List<Integer>> binsOn = new ArrayList<>();
-    private final BitSet[] lanesOn;
 
     /// @param bins ordered by lane and bin
     public Planner(List<Host> hosts, List<BinLoad> bins) {
@@ -53,16 +53,10 @@ public final class Planner {
                 .filter(host -> hosts.get(host).accepts())
                 .toArray();
         this.hostOf = bins.stream().mapToInt(BinLoad::host).toArray();
-        this.laneOf = new int[bins.size()];
-        this.lanesOn = Stream.generate(BitSet::new).limit(hosts.size()).toArray(BitSet[]::new);
+        this.readers = new Readers(hosts.size(), bins, scales);
         hosts.forEach(_ -> binsOn.add(new ArrayList<>()));
         for (int bin = 0; bin < bins.size(); bin++) {
-            if (bin > 0) {
-                laneOf[bin] = laneOf[bin - 1]
-                        + (bins.get(bin).lane().equals(bins.get(bin - 1).lane()) ? 0 : 1);
-            }
             binsOn.get(hostOf[bin]).add(bin);
-            lanesOn[hostOf[bin]].set(laneOf[bin]);
         }
     }
 
@@ -83,6 +77,7 @@ public final class Planner {
     /// Moves the bins that must move, and then evens out the load.
     public Result rebalance() {
         placeEvacuees();
+        fillEmptyOf(Arrays.stream(takers).boxed().toList());
         boolean moved = true;
         for (int pass = 0; moved && pass < MAX_PASSES; pass++) {
             moved = false;
@@ -99,8 +94,13 @@ public final class Planner {
 
     /// Gives those of the hosts that have under half of their share the rest of it, and changes nothing else.
     public Result refill(List<Integer> targets) {
-        targets.stream().filter(host -> scales.peak(host) < 0.5).toList().forEach(this::fill);
+        fillEmptyOf(targets);
         return result();
+    }
+
+    /// This comes before any shedding, which would give each of them a little of every lane.
+    private void fillEmptyOf(List<Integer> targets) {
+        targets.stream().filter(host -> scales.peak(host) < 0.5).toList().forEach(this::fill);
     }
 
     /// Moves the bins that must move to the given hosts, in equal ranges.
@@ -146,12 +146,16 @@ public final class Planner {
                 .sorted(Comparator.comparingDouble(bin -> isHeavy(bin) ? -scales.weight(Scales.CPU, bin) : 0))
                 .toList();
         int to = -1;
+        double fullAt = 1;
         for (int bin : evacuees) {
-            if (to < 0 || isHeavy(bin) || scales.blend(to) >= 1 || !lanesOn[to].get(laneOf[bin]) || !fits(bin, to)) {
-                int lane = laneOf[bin];
+            int lane = readers.laneOf(bin);
+            if (to < 0 || isHeavy(bin) || scales.blend(to) >= fullAt || !readers.reads(to, lane) || !fits(bin, to)) {
                 to = ranked(
-                        host -> fits(bin, host) ? rank(scales.blend(host), lanesOn[host].get(lane)) : Double.MAX_VALUE,
+                        host -> fits(bin, host)
+                                ? rank(scales.blend(host), readers.reads(host, lane))
+                                : Double.MAX_VALUE,
                         1)[0];
+                fullAt = Math.max(1, scales.blend(to) + LEAST_RUN);
             }
             if (fits(bin, to)) {
                 move(bin, to);
@@ -179,46 +183,68 @@ public final class Planner {
         boolean moved = false;
         for (boolean progress = true; progress && scales.level(dimension, from) > 1 + TOLERANCE / 2; ) {
             progress = false;
-            for (int to : ranked(host -> rank(scales.level(dimension, host), sharesLane(from, host)), PARTNERS)) {
-                progress |= transfer(
-                        from,
-                        to,
-                        dimension,
-                        () -> scales.level(dimension, from) > 1 && scales.level(dimension, to) < 1);
+            for (int to :
+                    ranked(host -> rank(scales.level(dimension, host), readers.shareALane(from, host)), PARTNERS)) {
+                BooleanSupplier wanted = () -> scales.level(dimension, from) > 1 && scales.level(dimension, to) < 1;
+                progress |= transfer(from, to, dimension, lane -> readers.reads(to, lane), wanted)
+                        || transferOneLane(from, to, dimension, wanted);
             }
             moved |= progress;
         }
         return moved;
     }
 
+    /// Tries the lanes in turn, the donor's heaviest first.
+    private boolean transferOneLane(int from, int to, int dimension, BooleanSupplier wanted) {
+        return readers
+                .lanesOn(from)
+                .boxed()
+                .sorted(Comparator.comparingDouble(lane -> -readers.cpu(from, lane)))
+                .toList()
+                .stream()
+                .anyMatch(one -> transfer(from, to, dimension, lane -> lane == one, wanted));
+    }
+
+    /// Takes what all the holders of one lane can spare, and only then turns to another.
     private boolean fill(int to) {
         if (scales.peak(to) >= 1 - TOLERANCE) {
             return false;
         }
         boolean moved = false;
-        for (boolean progress = true; progress && scales.peak(to) < 1 - TOLERANCE / 2; ) {
-            progress = false;
-            for (int from : ranked(host -> donorRank(host, to), PARTNERS)) {
-                progress |= transfer(from, to, Scales.CPU, () -> scales.peak(to) < 1 && hasSpare(from));
+        BitSet tried = new BitSet();
+        for (int next; scales.peak(to) < 1 - TOLERANCE / 2 && (next = richestLane(to, tried)) >= 0; ) {
+            int one = next;
+            tried.set(one);
+            int[] donors = Arrays.stream(takers)
+                    .filter(from -> readers.reads(from, one))
+                    .toArray();
+            for (int from : donors) {
+                moved |= transfer(
+                        from, to, Scales.CPU, lane -> lane == one, () -> scales.peak(to) < 1 && spare(from) > 0);
             }
-            moved |= progress;
         }
         return moved;
     }
 
-    private double donorRank(int from, int to) {
-        if (!hasSpare(from) || binsOn.get(from).size() < 2) {
-            return Double.MAX_VALUE;
+    /// The untried lane whose holders can spare most, or -1. One that the host reads already comes first.
+    private int richestLane(int to, BitSet tried) {
+        double[] offers = new double[readers.lanes()];
+        for (int from : takers) {
+            double spare = spare(from);
+            if (spare > 0) {
+                readers.lanesOn(from).forEach(lane -> offers[lane] += Math.min(spare, readers.cpu(from, lane)));
+            }
         }
-        return (sharesLane(from, to) ? 0 : NEW_LANE) - scales.blend(from);
+        return IntStream.range(0, offers.length)
+                .filter(lane -> offers[lane] > 0 && !tried.get(lane))
+                .boxed()
+                .max(Comparator.<Integer, Boolean>comparing(lane -> readers.reads(to, lane))
+                        .thenComparingDouble(lane -> offers[lane]))
+                .orElse(-1);
     }
 
-    private boolean hasSpare(int host) {
-        return scales.level(Scales.CPU, host) > 1 - TOLERANCE / 4;
-    }
-
-    private boolean sharesLane(int a, int b) {
-        return lanesOn[a].intersects(lanesOn[b]);
+    private double spare(int host) {
+        return binsOn.get(host).size() < 2 ? 0 : scales.level(Scales.CPU, host) - (1 - TOLERANCE / 4);
     }
 
     /// The takers with the lowest ranks, best first.
@@ -242,8 +268,8 @@ public final class Planner {
         return best;
     }
 
-    /// Moves bins for as long as it is `wanted` and helps. Returns whether any moved.
-    private boolean transfer(int from, int to, int dimension, BooleanSupplier wanted) {
+    /// Moves bins of these lanes for as long as it is `wanted` and helps. Returns whether any moved.
+    private boolean transfer(int from, int to, int dimension, IntPredicate lanes, BooleanSupplier wanted) {
         if (from == to || !wanted.getAsBoolean()) {
             return false;
         }
@@ -252,10 +278,11 @@ public final class Planner {
         boolean keepHot = hosts.get(to).speed() <= hosts.get(from).speed()
                 && own.stream().filter(scales::isTooHot).count() == 1;
         long[] order = own.stream()
-                .filter(bin -> bins.get(bin).freedom() != Freedom.FIXED
+                .filter(bin -> lanes.test(readers.laneOf(bin))
+                        && bins.get(bin).freedom() != Freedom.FIXED
                         && !(keepHot && scales.isTooHot(bin))
                         && helps(bin, from, to))
-                .mapToLong(bin -> (long) cost(bin, to, dimension) << Integer.SIZE | bin)
+                .mapToLong(bin -> (long) cost(bin, dimension) << Integer.SIZE | bin)
                 .sorted()
                 .toArray();
         for (int i = 0; i < order.length && wanted.getAsBoolean(); i++) {
@@ -265,27 +292,22 @@ public final class Planner {
                 binsOn.get(to).add(bin);
             }
         }
-        boolean moved = own.removeIf(bin -> hostOf[bin] != from);
-        lanesOn[from].clear();
-        own.forEach(bin -> lanesOn[from].set(laneOf[bin]));
-        return moved;
+        return own.removeIf(bin -> hostOf[bin] != from);
     }
 
     /// What moving a bin costs for what it sheds, in powers of four. It is coarse so that bins of about the same cost
     /// go in runs, lane by lane. One that the plan moves anyway costs no more bytes.
-    private int cost(int bin, int to, int dimension) {
+    private int cost(int bin, int dimension) {
         double unwanted =
                 scales.weight(dimension == Scales.CPU ? Scales.BYTES : Scales.CPU, bin) + PER_BIN * scales.meanWeight();
         int cost = Math.clamp(Math.round(Math.log(unwanted / scales.weight(dimension, bin)) / Math.log(4)), -8, 8);
-        return cost
-                + (lanesOn[to].get(laneOf[bin]) ? 0 : 2)
-                - (hostOf[bin] == bins.get(bin).host() ? 0 : 2);
+        return cost - (hostOf[bin] == bins.get(bin).host() ? 0 : 2);
     }
 
     private void move(int bin, int to) {
         disks.move(bins.get(bin).bytes(), hostOf[bin], to);
         scales.move(bin, hostOf[bin], to);
+        readers.move(bin, hostOf[bin], to);
         hostOf[bin] = to;
-        lanesOn[to].set(laneOf[bin]);
     }
 }

@@ -1,5 +1,8 @@
 package dev.tidewater.core.plan;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.model.BinSet;
@@ -7,8 +10,10 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.BinLoad.Freedom;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToDoubleFunction;
@@ -133,6 +138,32 @@ class PlannerTest {
         assertThat(rebalance()).isEmpty();
     }
 
+    @Test
+    void drainingATenthAndGivingItBackLeavesEachHostFewLanes() {
+        Random random = new Random(1);
+        cluster(400, 400, 128, 32_768, _ -> uneven(random) / 1e3, _ -> (long) (uneven(random) * 1e6));
+        for (int host = 2; host < 400; host += 10) {
+            int drained = host;
+            hosts.set(host, new Host(hosts.get(host).slot(), 1, false));
+            bins.replaceAll(bin -> bin.host() == drained ? on(bin, drained, Freedom.MUST_MOVE) : bin);
+            carryOut(new Planner(hosts, bins).evacuate().steps());
+        }
+
+        assertThat(lanesPerHost().getMax()).isLessThanOrEqualTo(5);
+
+        hosts.replaceAll(host -> new Host(host.slot(), 1, true));
+        rebalance();
+        assertThat(peakOverMean(BinLoad::cpu)).isLessThan(1.12);
+        assertThat(lanesPerHost().getMax()).isLessThanOrEqualTo(7);
+        assertThat(lanesPerHost().getAverage()).isLessThan(2.3);
+    }
+
+    private IntSummaryStatistics lanesPerHost() {
+        return bins.stream().collect(groupingBy(BinLoad::host, mapping(BinLoad::lane, toSet()))).values().stream()
+                .mapToInt(Set::size)
+                .summaryStatistics();
+    }
+
     private static double uneven(Random random) {
         return Math.exp(random.nextGaussian());
     }
@@ -157,7 +188,10 @@ class PlannerTest {
 
     /// Plans, and carries the plan out.
     private List<Step> rebalance() {
-        List<Step> steps = new Planner(hosts, bins).rebalance().steps();
+        return carryOut(new Planner(hosts, bins).rebalance().steps());
+    }
+
+    private List<Step> carryOut(List<Step> steps) {
         int perLane = bins.getLast().bin() + 1;
         for (Step step : steps) {
             int to = Integer.parseInt(step.to().worker().substring(1));
