@@ -5,7 +5,7 @@ owner may be nearer, but a worker is often drained because it is overloaded.
 
 ## The rival
 
-`experiments/move-styles/3-copy-from-owner.patch`, against commit `12e9f32`, has each worker serve its local files over
+`experiments/move-styles/3-copy-from-owner.patch` has each worker serve its local files over
 TCP with `sendfile`. Pacing, checksums and the handoff are the product's, and manifests and timers still come from the
 store. The owner keeps files that it has merged away, since the follower's checkpoint may name them.
 

@@ -6,7 +6,7 @@ we built the other two into the same engine, and ran them on the same Kafka with
 
 ## The rivals
 
-They are patches in `experiments/move-styles/`, against commit `12e9f32`. In both, the owner stops its bins and
+They are patches in `experiments/move-styles/`, which fit the commit that last changed them. In both, the owner stops its bins and
 checkpoints them in one instant, and the new owner starts from exactly there, so it replays nothing.
 
 | | The original | Here | Favours |

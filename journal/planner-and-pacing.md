@@ -38,9 +38,44 @@ against 14. Planning took 48 to 151 ms, and 498 ms the first time in a fresh JVM
 - *An idle bin can count as a fixed bit of CPU.* With no traffic, that made the number of bins four times as important
   as their size, and one writer kept 1.26 times the mean state. Idle CPU is now in proportion to bytes, and bytes have
   a small floor for each bin: traffic decides, or else state, or else the count.
-- *The autopilot can look at every bin every 2 s.* At full size one look held the leader's thread for 34 to 78 ms,
-  which would be in the p99 of every exchange. It now looks less often the more bins there are, unless a worker lags.
-  Making a plan still holds that thread once, for as long as it takes.
+- *The autopilot can look at every bin every 2 s.* At full size one look took 34 to 78 ms. It now looks less often the
+  more bins there are, unless a worker lags.
+- *A bin costs its bytes and nothing else.* Adding a tenth to 100 workers once planned 27% of the bins for 14% of the
+  bytes. An empty bin has the least CPU for its bytes, so a writer with too much state shed all its empty bins first, to
+  no effect. Each bin now also costs a quarter of an average one. In the benchmark's sparse case, which has as many bins
+  as that run and fewer vehicles than bins, plans went from 15.5-18.1% of the bins and 13.4-15.4% of the bytes to
+  5.6-6.4% and 14.5-16.6%. The table above is from before; its bytes changed by 0.3 points at most.
+
+### Off the leader's thread
+
+A plan held the leader's thread for up to 355 ms, which [got leaders deposed](scaling.md). We had guessed that most of
+that was copying the cluster's state, which another thread would need too. It was making an object for each bin. A
+survey now copies two arrays for each lane and shares the immutable sets of bins, and the rest runs in the background.
+Plans are made one at a time, and each is surveyed only when the last has been read back, so two commands at once no
+longer plan the same bins.
+
+In the coordinator's test rig with 1,100 workers and 131,072 bins, the longest duty cycle around a dry run took 2.5 to
+6.6 ms of CPU for a rebalance of 905 steps (15 ms the first time), and 2.7 to 4.7 ms for a drain, against 1.2 to 2.5 ms
+with no command. That is twelve calls each, on four processors of a shared machine. Storing a plan was not timed.
+
+### Disks (reasoning, with tests)
+
+| Option | Verdict |
+|---|---|
+| Share out bytes in proportion to disks | A worker with a disk twice as large would get twice the state when all disks are nearly empty, and no more memory to hold it. |
+| Only refuse a move that does not fit | The full worker looks like the best partner for ever, and the others never even out among themselves. |
+| **A disk counts only where it binds** | Chosen. A writer whose fair share would not fit counts as that much smaller, like a slow one, and every move is checked against the room left. |
+
+State may take 70% of a disk, since merges need the rest. `PlannerTest` checks on 300 clusters with random disks that no
+plan passes that, and that a second plan is still empty. A drain that does not fit is refused whole: half a drain would
+leave the operator with a worker that cannot be stopped and others that are full.
+
+### A worker that comes back (reasoning)
+
+It used to stay empty, so a rolling restart ended with one idle worker, and each false eviction shrank the cluster.
+Filling every empty worker would be simplest, but an operator who adds a hundred wants to see one plan first. So only a
+worker that the coordinators knew before is filled, and only that worker: nothing else is rebalanced. It waits 15 s, and
+four times as long for each further return, or a sick machine would be given bins and lose them again and again.
 
 ### Unequal workers (reasoning)
 
@@ -62,6 +97,12 @@ usual value, and halves otherwise.
 - **A step counts only while it copies, and only against its destination.** The source does no work for a move, so a
   stuck source holds its own bins and nothing else.
 - **Usual latency is learned five times more slowly during moves**, or their harm would soon look usual.
+- **A step under 32 MiB counts as a quarter.** Its cost is its replay, and steps that run together share one.
+
+A plan's expected time was its bytes at the starting pace, and so two to three times too long: 5 to 7 s for drains that
+took 3 to 5, and 11 to 14 s for refills that took 3 or 4 (partly from files that were still on the disk).
+It now follows the pace as it would grow, unless moves are
+hurting that worker, and adds 1.3 s for the last replay.
 
 ## Steps keep no state of their own
 

@@ -20,6 +20,7 @@ public final class LedgerCodec {
     private static final String PLAIN = "1";
     private static final String GZIPPED = "1z";
     private static final int GZIP_FROM_BYTES = 64 << 10;
+    private static final String SUMMARY_START = "{\"type\":\"Summary\"";
 
     private LedgerCodec() {}
 
@@ -40,6 +41,14 @@ public final class LedgerCodec {
 
     public static <T> T decode(LogRecord record, Class<T> type) {
         return decode(record.key().toArray(), record.value().toArray(), type);
+    }
+
+    /// Spares a writer that joins a lane the decoding of a thousand records, which its events would wait for.
+    static boolean mayBeSummary(LogRecord record) {
+        Slice json = record.value();
+        return !PLAIN.equals(new String(record.key().toArray(), UTF_8))
+                || new String(json.array(), json.offset(), Math.min(json.length(), SUMMARY_START.length()), UTF_8)
+                        .equals(SUMMARY_START);
     }
 
     private static byte[] gzip(byte[] plain) {

@@ -103,8 +103,8 @@ public final class LedgerCursor<R> {
         }
         LogReader records = open(end - lookBack);
         for (LogRecord raw; (raw = records.peek()) != null; records.advance()) {
-            R record = LedgerCodec.decode(raw, type);
-            if (summaries.isSummary(record)) {
+            R record = LedgerCodec.mayBeSummary(raw) ? LedgerCodec.decode(raw, type) : null;
+            if (record != null && summaries.isSummary(record)) {
                 position = summaries.load(record);
                 lookBack = 0;
                 pause();
