@@ -36,7 +36,7 @@ public final class Backend implements StateBackend, AutoCloseable {
         table = new CellTable(storage.memory);
         cleaner = new Cleaner(table, jobs.clock);
         warmer = new Warmer(jobs, table, cleaner);
-        reads = new ColdReads(jobs, storage.cache.disk);
+        reads = new ColdReads(storage);
     }
 
     @Override

@@ -29,6 +29,7 @@ final class ColdReads {
 
     private final Jobs jobs;
     private final Disk disk;
+    private final AtomicInteger storeReads;
     private final Queue<Read> queue = new ConcurrentLinkedQueue<>();
     private final AtomicInteger waiting = new AtomicInteger();
     private final AtomicInteger readers = new AtomicInteger();
@@ -38,9 +39,10 @@ final class ColdReads {
     private int lastTicket;
     private boolean gathered;
 
-    ColdReads(Jobs jobs, Disk disk) {
-        this.disk = disk;
-        this.jobs = jobs;
+    ColdReads(Storage storage) {
+        this.disk = storage.cache.disk;
+        this.jobs = storage.jobs;
+        this.storeReads = storage.storeReads;
     }
 
     /// Returns the ticket with which the answer comes to [Bin#onFetched].
@@ -152,7 +154,14 @@ final class ColdReads {
             served = false;
         }
         if (!served) {
-            jobs.start(Pool.STORE_READ, () -> tryRead(read, true) ? Jobs.DONE : 0);
+            storeReads.incrementAndGet();
+            jobs.start(Pool.STORE_READ, () -> {
+                if (!tryRead(read, true)) {
+                    return 0;
+                }
+                storeReads.decrementAndGet();
+                return Jobs.DONE;
+            });
         }
     }
 

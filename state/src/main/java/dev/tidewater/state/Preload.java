@@ -15,12 +15,15 @@ import java.util.List;
 ///
 /// Unlike the [Warmer] it pushes other cells out, and does not wait for the copy. It is right for the same reason:
 /// a run is loaded only after all newer ones of its shard. So whatever goes wrong ends it for good.
-final class Preload implements Jobs.Job {
+final class Preload {
     private static final int LEVELS = 3;
     /// A much larger run is a merge of cells that have mostly gone cold.
     private static final int MOST_TIMES_NEWEST = 5;
 
-    private static final int READ_BYTES = 2 << 20;
+    private static final int READ_BYTES = 1 << 20;
+    /// Output waits for all of them, and a store may take hundreds of milliseconds over each.
+    private static final int READS_AT_ONCE = 16;
+
     private static final int CELLS_PER_SLICE = 256;
 
     private record Piece(Bin bin, Run run, StorePlace place) {
@@ -33,6 +36,8 @@ final class Preload implements Jobs.Job {
     private final CellTable table;
     private final Runnable then;
     private final Deque<List<Piece>> reads = new ArrayDeque<>();
+    /// In the order in which they have to be taken in. This and all else here is for the event thread.
+    private final Deque<Intake> started = new ArrayDeque<>();
 
     /// Takes no more than `maxBytes` of the bins' runs, which must be as they were restored. It runs `then` when it
     /// ends, however that is.
@@ -68,7 +73,7 @@ final class Preload implements Jobs.Job {
                                 (long) MOST_TIMES_NEWEST * runs.getFirst().info.length())
                 && runs.stream()
                         .allMatch(run -> !run.isLocal()
-                                && run.info.length() <= READ_BYTES
+                                && run.info.length() <= 2 * READ_BYTES
                                 && run.info.range().equals(shard.range()));
     }
 
@@ -87,24 +92,20 @@ final class Preload implements Jobs.Job {
     }
 
     void start() {
-        if (reads.isEmpty()) {
+        while (started.size() < READS_AT_ONCE && !reads.isEmpty()) {
+            started.add(new Intake(reads.removeFirst()));
+            storage.jobs.start(Pool.STORE_READ, started.getLast()::fetch);
+        }
+        if (started.isEmpty()) {
             then.run();
-        } else {
-            storage.jobs.start(Pool.DOWNLOAD, this);
+        } else if (started.getFirst().hasArrived) {
+            storage.jobs.post(started.getFirst());
         }
     }
 
-    @Override
-    public long step() {
-        List<Piece> pieces = reads.removeFirst();
-        int offset = pieces.getFirst().place().offset();
-        byte[] bytes = new byte[pieces.getLast().end() - offset];
-        if (read(pieces.getFirst(), bytes) && pieces.stream().allMatch(piece -> verify(piece, bytes, offset))) {
-            storage.jobs.post(new Intake(pieces, bytes, offset));
-        } else {
-            then.run();
-        }
-        return Jobs.DONE;
+    private void giveUp() {
+        started.clear();
+        then.run();
     }
 
     /// Faults of the store are left for the copy to report.
@@ -129,24 +130,39 @@ final class Preload implements Jobs.Job {
         return true;
     }
 
-    /// Takes one read's cells in on the event thread, a slice at a time, and then starts the next read.
+    /// One read, whose cells the event thread takes in a slice at a time.
     private final class Intake implements Runnable {
         private final Deque<Piece> left;
         private final byte[] bytes;
         private final int offset;
         private final CellReader cell = new CellReader();
+        private boolean hasArrived;
+        private boolean isSound;
 
-        Intake(List<Piece> pieces, byte[] bytes, int offset) {
+        Intake(List<Piece> pieces) {
             left = new ArrayDeque<>(pieces);
-            this.bytes = bytes;
-            this.offset = offset;
+            offset = pieces.getFirst().place().offset();
+            bytes = new byte[pieces.getLast().end() - offset];
             open(left.getFirst());
+        }
+
+        long fetch() {
+            boolean sound =
+                    read(left.getFirst(), bytes) && left.stream().allMatch(piece -> verify(piece, bytes, offset));
+            storage.jobs.post(() -> {
+                hasArrived = true;
+                isSound = sound;
+                if (equals(started.peekFirst())) {
+                    run();
+                }
+            });
+            return Jobs.DONE;
         }
 
         @Override
         public void run() {
-            if (table.memory.used() > table.limit()) {
-                then.run();
+            if (!isSound || table.memory.used() > table.limit()) {
+                giveUp();
                 return;
             }
             for (int cells = 0; cells < CELLS_PER_SLICE && !left.isEmpty(); cells++) {
@@ -160,6 +176,7 @@ final class Preload implements Jobs.Job {
                 }
             }
             if (left.isEmpty()) {
+                started.removeFirst();
                 start();
             } else {
                 storage.jobs.post(CELLS_PER_SLICE / 4, this);

@@ -11,7 +11,7 @@ import java.util.function.Function;
 /// Groups pieces of the store's files so that neighbours are read together.
 final class Spans {
     /// Reading this much more is cheaper than another request.
-    private static final int MAX_GAP_BYTES = 16 << 10;
+    private static final int MAX_GAP_BYTES = 64 << 10;
 
     /// A stretch of one file, and the pieces in it in order.
     record Span<T>(StoreFile file, int start, int end, List<T> items) {}
