@@ -1,8 +1,8 @@
 # How a codebook is laid out
 
 **Problem.** Every fleet event searches 64 prototypes of 8 signals, and the aim is about 1.3 microseconds of CPU for
-the whole event. The Vector API is still an incubator module, so the search has to be a loop that the JIT vectorises
-by itself.
+the whole event. The Vector API is still an incubator module, so the search began as a loop that the JIT vectorises by
+itself, and such a loop is still the fallback.
 
 **Options.** `experiments/codebook-search/CodebookSearch.java` times each search with the 1 KiB copy that decoding
 makes. These are thread CPU times, the median and range of nine rounds in one process, on a shared AMD EPYC with AVX-512
@@ -37,4 +37,5 @@ variants side by side on a heavily loaded machine, gave these medians:
 Single rounds ranged from 651 to 1776, so only the first gap is clear. In a quieter run, the first two took 1199 and 747.
 
 **Choice.** Pairs in an `int[]` at first. What remained, by a profile, was spread over the codebook's two copies, Protobuf
-and the search. The same pairs are now searched in their stored bytes; see [throughput](throughput.md).
+and the search. The same pairs are now searched in their stored bytes, with the Vector API where
+the JVM has it; see [throughput](throughput.md).

@@ -2,130 +2,151 @@
 
 ## The problem
 
-T1 asks for 740,000 events per engine CPU-second, which is 1.35 µs an event, and T2 for 275,000. The first system did
-158,000 to 193,000 in T1. **Neither target was reached in the runs below.**
+T1 asks for five times Flink's events per engine CPU-second. That was written down as 740,000, which is 1.35 µs an event,
+from an earlier run of Flink's. The first system did 158,000 to 193,000. After a first round of tuning it did 336,000
+beside Flink's 365,000 on one machine, and 153,000 beside 248,000 counting the brokers (one run each, c90adf5). We had
+been wrong to steer by a figure from another run. **Five times Flink was not reached.**
 
-Every figure here comes from a 32-processor AMD EPYC VM that other work kept at a load average of 70 to 400. There the
-first system did 117,000, so CPU time itself was inflated, by about half. Two runs of one build could differ by a third.
-So shares of a profile say more than totals, and a difference under a tenth says nothing.
+@RESULT@
 
-`experiments/event-cost` times one worker's share of the work with no broker, from a fetched batch to an outgoing one.
-"The harness" below is that, in thread CPU time per event, with the variants running side by side.
+## How the rest was measured
 
-## Whole runs
+On a shared 32-processor AMD EPYC VM with no performance counters. The first round ran at load averages of 70 to 400,
+which inflated CPU time by about half. The second was pinned to eight processors, at load averages of 4 to 26. Its whole
+runs read each thread's CPU time from `/proc`, and most left out the check of the outputs. Two of one build could differ
+by a fifth.
 
-All were verified. Those with shares had async-profiler on. The load is the average as the run ended, or its range.
+*The harness* is `experiments/event-cost`: one worker's share of T1 with no broker, from a fetched batch to an outgoing
+one, in thread CPU time per event. Builds that take turns in one JVM differ by up to 50 ns for no reason. Variants inside
+one build, *switched* every 25,000 events, agree to about 15 ns.
 
-| Build | Case | Load | Events per CPU-second | Compiler | Collector |
-|---|---|---|---|---|---|
-| The first system | T1 | 99 | 117,000 | 21% | 14% |
-| No leak, prefetching, borrowing | T1 | 149 | 109,000 | 33% | 3% |
-| Detours, cheaper compiling | T1-long, with 4 GiB | 74 | 216,000 | 5% | 9% |
-| The same | T2-long, 20M events | 82 | 118,000 | 7% | 18% |
-| A smaller table of habits, and G1 | T2-long, 20M events | 70 to 190 | 188,000 | 9% | 9% |
-| The same with ZGC, and no page cache | T2-long, 14M events | 80 to 230 | 142,000 | 6% | 14% |
-| The same, not profiled | T1-long | 96 | **333,000** | | |
-| The same | T1 | 400 | 149,000 | | |
+## First round: 3,280 to 2,160 ns in the harness, on the busy machine
 
-"No page cache" is `uncache.py`, which drops the worker's files from it five times a second. That run read 4,775 MiB from
-the disk in the measured span, and its readers took 15% of the CPU. The other T2-long runs read nothing. No run had a real
-memory limit, and the peers were not run beside these.
-
-## What was tried
-
-**A leak, found by the harness.** It ran out of heap at once. A reader's unused preview cursor pointed at its first
-fetch, and each fetch at the next, so no fetched byte was ever freed. That was most of the collector's 14%.
-
-**Prefetching (kept): 3,280 to 2,340 ns.** Half of the harness's time went on cache misses, one after another: an index
-slot and a header for each of three cells, and then a codebook's 17 lines. The engine cannot know a job's cell names in
-advance, so `Habits` remembers the hashes of the cells that each key read last. For the next 32 records it follows each
-link of the chain in a loop of its own, where the loads overlap.
-
-| Variant | Prefetching and reading, as a share |
+| Attempt | Result |
 |---|---|
-| **Load every line** | 31% |
-| Every second line, leaving the rest to the hardware | 34% |
-| Every fourth | 35% |
+| A leak: an unused preview cursor kept every fetch alive | Found when the harness ran out of heap. Most of the collector's 14% |
+| Prefetching each key's usual cells (`Habits`) | 3,280 to 2,340 ns. Loading every second or fourth line was worse |
+| `Codec.borrow` | To 2,160 ns, and from 2,260 to 1,230 bytes allocated |
+| The search in one pass, with no array | **A wrong guess.** A profile showed it falling from 7% to 5%, but alone it took 390 ns against 190: it is not vectorised |
+| Not inlining the Kafka client | It had taken half of a worker's later compiling |
+| Detours, with 3% of events cold | Rehearsal fell from 37% of the profile to 8%, and the thread's time from 6,480 to 5,430 ns |
 
-Groups of 12 records, and loading by a block copy, made no difference that could be seen. The table was first up to
-16 MiB for each thread, which took a sixth of T2-long's heap.
-
-**Borrowing (kept): 2,340 to 2,160 ns, and 2,260 to 1,230 bytes allocated.** `Codec.borrow` lets a value be a view of the
-input's private copy of a cell. Three copies remain, all within the cache. Changing the cell itself would need an undo
-log for inputs that throw (reasoning).
-
-**The codebook's search. A wrong guess.** Folding the distance and the prototype's number into one minimum needs no
-array, and a profile showed the search falling from 7% to 5%. It went in, and was slower: the compiler does not vectorise
-it. `experiments/codebook-search/InPlaceSearch.java` times the search alone:
-
-| Search | ns |
-|---|---|
-| Distances in a new array | 211 |
-| **In a reused array** | **190** |
-| One pass | 390 |
-| The Vector API | 52 |
-
-The Vector API would save some 5% of an event. It is an incubator module, which every JVM that loads the job would have
-to add, and warn about.
-
-**Fewer calls with unknown targets (kept, since it adds little code): 2,374 to 2,295 ns in one run, 3,130 to 3,179 in another.**
-**Sparing a write the lookup that its read had made (not kept):** 2,442 ns, against 2,524 and 2,694 for two builds without
-it. Inlining limits, `-UseJumpTables`, AVX2 and allocation prefetching showed nothing either. Compact object headers
-save 6% of the allocation, and are on.
-
-**Compiling.** In T1 the optimising compiler used 54 CPU-seconds, and the target allows the whole run 16. Four
-workers each compile the same code, where the peers run as one process. Half of a worker's later compiling went on
-`Producer.step` and `send`, chiefly in escape analysis of the inlined request. Those classes are no longer inlined. The cases
-T1-long and T2-long run as the peers do, in one process, and for 40 million events, for the peers too. T1 and T2 stay as
-they were at `baseline`. An ahead-of-time cache was not tried: it holds profiles, but the compiling would remain (reasoning).
-
-**Collectors.** In the harness, ZGC, G1 and Serial took 3,309, 3,221 and 3,144 ns in all at first, and 2,458, 2,566 and
-2,213 later. A young generation of 16 MiB, to stay in the cache, gained nothing. With T2-long's heap of 400 MiB, G1 costs half as
-much as ZGC. But asked for pauses of 5 ms it gave a median of 6 ms and a p99 of 20 ms, on the busy machine. ZGC at that
-heap size could not keep up either: in the run without a page cache, threads stalled 1,176 times, for a median of 7 ms. Tail
-latency below saturation comes first, and G1's was not measured, so ZGC stays.
-
-**Detours (kept).** With 3% of events cold, every event was run twice: once as a rehearsal, to start the cold reads, and
-once in earnest. Now bins that are not waiting apply their records at once, and only the rest rehearse. Rehearsal fell from
-37% of the harness's profile to 7 or 8%. The harness's thread time fell from 6,480 to 5,430 ns with 50 MiB for state, and was
-3,580 with 160 MiB.
+T2-long went from 118,000 to 142,000 with ZGC and no page cache (`uncache.py`), and to 188,000 with G1, all with no real
+limit on memory.
 
 The simulation catches the removal of three of a detour's four rules, by seed 75. It missed the fourth in 2,500 seeds, that
 no checkpoint is taken while a bin is ahead of its cursor, so `DetourTest` checks that.
 
-Cold reads now start once for each duty cycle, 16 to a reader. The readers' share did not clearly fall: 12% before, and
-9 to 13% after.
+## Second round: the event's path, 1,460 to 1,100 ns
+
+The plan was no allocation, no copy and few cache misses. **The first two were wrong guesses.** With a young generation of
+1 MiB, which stays in the cache, the harness took 1,064 ns against 1,076 with 100 MiB. And see "cells changed in place".
+
+### Kept
+
+Taking turns, the build before took 1,584 ns, with the first change 1,489, and with all three 1,281.
+
+**Habits hold places, not hashes.** A read compares its name with the cell that the same read found last time, and needs
+no hash and no index. A write to the cell just read needs no name. A place is stamped with how often its page has been
+freed, since a stale one could point into a value that merely looks like a cell. That gives most of what putting a key's
+cells side by side would, and changes no file.
+
+**The Vector API.** Alone the search takes 36 ns against 149, and in the harness 110 to 125 ns less. Workers get the module,
+for one line in their logs. Any other JVM runs the plain search, so `verify` checks one against the other.
+
+It has two traps. Until it is optimised a search takes 70 to 130 µs, which cost a new JVM 330 ms, and 145 ms with a lower
+threshold. But the first version, compiled that early, stayed at 470 or 3,600 ns a search, and with the compiler's speculation
+switched off it halved T1. It called methods on vectors that its loops carry, whose class is known only from a profile.
+With every call made on a fresh vector it takes 28 ns, however early it is compiled.
+
+**Protobuf into records.** Reading one `Telemetry`, in a loop over 8,192:
+
+| Reader | ns |
+|---|--:|
+| The generated parser | 133 |
+| `CodedInputStream` by hand | 94 |
+| QuickBuffers' reader by hand | 65 |
+| A record, by a table of tags, reading each varint with no branch | 106 |
+| The same, with a branch for varints of two bytes | 92 |
+| **A record, by method handles that expect the fields in order** | **80** |
+
+QuickBuffers' generator could not be had, and a second parser would have to refuse exactly what the first does. The record's
+codec hands all that is unusual to the generated parser instead. Writing takes 30 to 35 ns either way.
+
+### Not kept
+
+| Attempt | Gain, ns | |
+|---|--:|---|
+| Cells changed in place: at most, two of the three copies of 1 KiB left out | 24 to 36 | Switched. Too little for a new API and an undo log |
+| Applying a backlog bin by bin, 14,000 records at a time | 110 | Input sorted beforehand (`-Dgrouped`), so without the cost of sorting |
+| The same, 28,000 and 100,000 at a time | 130 and 210 | A reader holds about 28,000. It needs few keys in a lane, and timers that fire ahead of the cursor |
+| Short copies by words, entries compared as words, and states found with no loop, together | 18 | Switched |
+| No digest of the output; no decoded key; no position header | 15; 28; 33 | Switched. These are ceilings: each is needed |
+| Prefetching 8, 32 or 64 keys at a time, not 16 | -18 to 9 | Switched |
+| Prefetching headers ahead of values, line by line across cells, or half of each cell | None | |
+| More inlining, no strip mining of loops, AVX2, huge pages for code | None | |
+
+## Second round: the whole run
+
+At first the event's path was only half of T1. The compilers took 27%, Kafka's sockets 8%, and reports with the
+coordinators' work on them 6%.
+
+| Build, in T1 | Events per CPU-second | With the brokers | Compilers, ns an event |
+|---|--:|--:|--:|
+| Before | 300,000 | 151,000 | About 890 |
+| The path above, and strides | 387,000 | 232,000 | 640 |
+| Optimising later | 418,000 to 541,000 | 231,000 to 303,000 | 170 to 330 |
+| Rarer reports and checkpoints in a backlog | 529,000 and 654,000 | 314,000 and 386,000 | 160 to 230 |
+
+**Strides (kept).** While all of a writer's input is over a second old, a duty cycle lasts up to 30 ms, not 2. Sockets fell
+to 4%, and the brokers' CPU from 3.3 to 1.7 µs an event. Frontier reports then go every 200 ms. One fresh lane turns
+all of this off, so a takeover does not delay the keys that the writer had.
+
+**Checkpoints every 10 s in a backlog (kept),** as Flink's are in this case. In T1-long they fell from 153 to 52 ns an
+event, in one run each, though the state module changed in between. **This flatters T1:** its measured span is now only 3 or 4 s, and can lie between two checkpoints, as it
+did in the last row. T1-long is the fairer figure.
+
+**Optimising later (kept).** Four workers and two coordinators each optimised Jackson, Netty and Kafka's client, which run
+a few hundred times a second. The thresholds are now ten times the usual, but not for `core.bin`, whose timers must be fast
+in their first crowd. What remains is mostly recompiling: the first exchange record and the first timer each take branches
+that the compiler had left out.
+
+| Also tried, in T1 | Events per CPU-second | Beside |
+|---|--:|--:|
+| No branches left out (`PerMethodTrapLimit=0`) | 342,000 | 387,000 |
+| The same, optimising later and inlining less | 379,000 | 450,000 |
+| Seventeen seams that are never inlined | 502,000 | 489,000 |
+| An ahead-of-time cache, trained on the fleet job | 573,000; the optimising compiler's time was the same | 529,000 |
+| G1; Shenandoah; Parallel, all with huge pages | 394,000; 405,000; 534,000 | ZGC's 481,000 |
+
+Only Parallel may be cheaper than ZGC, and it stops the world. In the first round G1, asked for pauses of 5 ms, gave a p99
+of 20 ms on the busy machine. Tail latency comes first, so ZGC stays.
 
 ## The limit
 
-No large cost is left in T1-long. This is the profile of the run that gave 216,000:
+The last profile of T1-long, at 1,740 ns an event:
 
 | | Share |
-|---|---|
-| Prefetching: about 25 cache lines an event | 13% |
-| Reading and writing three cells | 17% |
-| The job's own code, the search included | 12% |
-| Protobuf | 8% |
-| Records in and out, timers, bins and cursors | 13% |
-| Kafka's sockets, and the rest of the duty cycle | 11% |
-| The collector | 9% |
-| Checkpoints and merges | 7% |
-| Compiling | 5% |
-| Coordinators and their links | 4% |
+|---|--:|
+| Reading and writing three cells, with the misses that no habit foresaw | 25% |
+| Prefetching: about 23 cache lines an event | 14% |
+| The job's code and the calls between operators; the search | 12%; 1% |
+| Cursors, and parsing Kafka's records | 9% |
+| Protobuf | 9% |
+| Numbering and batching the output | 8% |
+| Kafka's sockets | 4% |
+| Timers and the later stages | 4% |
+| The collector; the compilers; checkpoints | 4%; 4%; 3% |
+| The rest of the duty cycle | 3% |
 
-The processor runs at about 2.6 GHz, so the target is 3,500 cycles an event. Closing the gap would take several changes
-of 5% each (reasoning): the Vector API, a Protobuf parser that fills a reused object, timers kept off the heap, and
-checkpoints of changed bytes in place of whole cells.
+Five times Flink's 365,000 leaves 550 ns for everything. Two costs stand in the way.
 
-With four workers of 300 MiB, as in T2, each has 50 MiB for state, and its keys' current cells alone take 31 MiB.
-They are then written out again and again: flushing and merging took 22% of the harness's time, against 7% with 160 MiB.
-Spilling only cells that have gone cold should cure that, and was not built.
+- **Memory.** Each event must read a codebook that is in no cache. Without the codebook the harness takes 450 ns less, but
+  only 150 less when all codebooks fit in the cache. So the wait is 300 ns. Java has no prefetch instruction, and a load
+  that misses stops the processor, so that wait overlaps with other misses but not with work.
+- **Instructions.** With 24 vehicles, and so no misses, an event still took 830 ns, in thousands of instructions with no
+  hot spot. A job that returns at once takes 250 ns, for Kafka's record, the key and Protobuf. No one step that was left
+  out saved more than the 105 ns of the whole append.
 
-## Beside the peers
-
-The target of 740,000 was five times an earlier run of Flink's, 148,000. In turn on one machine, at load averages of 10
-to 28, Flink did 365,000 in T1 and 305,000 in T1-long with 24 million events, and Tidewater 336,000 and 301,000 (one run
-each, c90adf5). So the gap is wider than the fixed target suggests: we are level with Flink, not five times ahead. We
-were wrong to steer by a figure from another run. Flink's job there works on heap arrays in place, with hand-written
-serializers and a checkpoint every 10 s; ours goes through typed codecs and generated Protobuf classes, and checkpoints
-every 5 s. How much each of those costs was not separated.
+Going further would take code generated for each job, with no operators, codecs or buffers between its steps, and a native
+prefetch (reasoning). Memory and the empty job already add up to 550 ns, so even that would not give five times.

@@ -17,6 +17,7 @@ import java.util.*;
 
 /// Times one worker's share of T1 or T2 without brokers or checkpoints: fetched batch to outgoing batch.
 /// Arguments: an empty folder, cells for each vehicle, MiB for state, rounds.
+/// With -Dgrouped=N, each N records of a lane come sorted by bin, which shows what applying them so could gain.
 public final class EventCost {
     /// The result runs about so many events, and returns how many.
     public static java.util.function.LongUnaryOperator setUp(String[] args) throws Exception {
@@ -33,7 +34,14 @@ public final class EventCost {
             LaneTraffic.Records to = (_, key, value) -> lane.append(key, value);
             for (long i = 0, n = (long) prefills.invoke(traffic); i < n; i++) prefill.invoke(traffic, i, 1_800_000_000_000_000L, to);
             lane.repeatFrom = lane.seal();
-            for (int i = 0; i < 1_500_000; i++) traffic.sendNext(1_800_000_000_000_000L, to);
+            for (int sent = 0, grouped = Integer.getInteger("grouped", 1); sent < 1_500_000; sent += grouped) {
+                List<Slice[]> group = new ArrayList<>();
+                for (int i = 0; i < grouped; i++) {
+                    traffic.sendNext(1_800_000_000_000_000L, (_, key, value) -> group.add(new Slice[] {Slice.of(key.toArray()), Slice.of(value.toArray())}));
+                }
+                group.sort(Comparator.comparingInt(record -> layout.stage(0).binOf(KeyHash.of(record[0].array(), 0, record[0].length()))));
+                group.forEach(record -> lane.append(record[0], record[1]));
+            }
             lane.seal();
             input.add(lane);
         }

@@ -28,11 +28,18 @@ final class VectorSearch implements Search {
                         .reinterpretAsInts();
                 IntVector low = pairs.and(0xffff).sub(signals[2 * i]);
                 IntVector high = pairs.lanewise(LSHR, 16).sub(signals[2 * i + 1]);
-                sum = sum.add(low.mul(low)).add(high.mul(high));
+                sum = low.mul(low).add(high.mul(high)).add(sum);
             }
-            least = least.min(sum.lanewise(LSHL, BLOCK_BITS).add(block));
+            least = fresh(sum).lanewise(LSHL, BLOCK_BITS).add(block).min(least);
         }
-        int best = least.reduceLanes(MIN);
-        return (best & ((1 << BLOCK_BITS) - 1)) * INTS.length() + least.eq(best).firstTrue();
+        int best = fresh(least).reduceLanes(MIN);
+        return (best & ((1 << BLOCK_BITS) - 1)) * INTS.length()
+                + fresh(least).eq(best).firstTrue();
+    }
+
+    /// The compiler does not know the class of a vector that a loop carries, unless it has had time to profile it. A
+    /// call on one would then allocate, and make the search ten or a hundred times slower for good.
+    private static IntVector fresh(IntVector carried) {
+        return IntVector.zero(INTS).add(carried);
     }
 }

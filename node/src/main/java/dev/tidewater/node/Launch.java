@@ -99,6 +99,8 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                 "-XX:Tier4BackEdgeThreshold=400000",
                 // Timers come in rare crowds, and must be fast from the first.
                 "-XX:CompileCommand=CompileThresholdScaling,dev.tidewater.core.bin.*::*,0.1",
+                // Vector code is a thousand times slower until it is optimised, which a new worker would feel.
+                "-XX:CompileCommand=CompileThresholdScaling,dev.tidewater.fleet.VectorSearch::*,0.1",
                 "-XX:+UseCompactObjectHeaders",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
