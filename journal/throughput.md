@@ -7,8 +7,6 @@ from an earlier run of Flink's. The first system did 158,000 to 193,000. After a
 beside Flink's 365,000 on one machine, and 153,000 beside 248,000 counting the brokers (one run each, c90adf5). We had
 been wrong to steer by a figure from another run. **Five times Flink was not reached.**
 
-@RESULT@
-
 ## How the rest was measured
 
 On a shared 32-processor AMD EPYC VM with no performance counters. The first round ran at load averages of 70 to 400,
