@@ -43,7 +43,7 @@ for 568, so its cut fitted only one of its sinks. It takes a late handoff in the
 
 Such an owner now fires those timers first, for up to 3 s, and both seeds then passed. The simulator had checked outputs against the cut's time
 only in seeds without faults. `TenuresTile` now does so in all, but with the fix removed, none of 3,000 seeds
-reached this case. So far only long runs of `chaos` guard it.
+reached this case. `TimerBurstTest` now drives one bin into it by hand, and fails without the fix.
 
 ### A worker that cannot reach Kafka kept its bins too long
 

@@ -66,12 +66,9 @@ against a noisy 47 ms before. The two victims' keys, and so the alerts, were up 
 
 ## Still missed
 
-- **Windows take 114 to 135 ms at p99 in L1, and fleet windows 166 to 199 ms**, against 50. A closing is about 25,000
-  timers for each writer, which share its thread with events, and then one more hop. At half the event rate on a synchronous log, Tidewater's own consumer
-  saw 142 ms, so Kafka's consumer is unlikely to be the limit. In M1-add, fleet windows rose 2.15-fold, against 2.
+- **Windows** are still above 50 ms. See [forecasts](forecasts.md).
 - **M2-1g's worst second**, 70 ms against 50, came at the handoff. Its cause was not established.
-- **T3** (5ee5067) had not finished after 170 s and gave no latencies. All cores were busy: about 14 for the workers,
-  7 for the brokers, and 10 for the load and its checker.
+- **T3** does not hold. See [the whole fleet on one machine](whole-fleet.md).
 
 ## What a standby buys
 

@@ -31,4 +31,4 @@ that its processors waited for the host's, and it differed so much that the pair
   and its keys waited 1.07 s. We take this to be the cause. Moving bins' timers now fire first.
 - Each event searched every due millisecond for its key, and so slowed the closing further. See [latency](latency.md).
 
-The windows themselves are no faster for it: they still take over 100 ms.
+The windows themselves were no faster for it. See [forecasts](forecasts.md).

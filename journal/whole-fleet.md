@@ -1,0 +1,50 @@
+# The whole fleet on one machine
+
+## The problem
+
+T3 is 2M events/s from 4M vehicles on one 32-core machine, through a move. Its first runs gave no result. All cores
+were busy, ten of them with the load and the check that ran beside it.
+
+## Checking afterwards
+
+The reference needs several microseconds for an event, and should stay plain. Three replicas of a run's logs do not
+fit. The options, by reasoning:
+
+| Option | Verdict |
+|---|---|
+| Check a sample of the keys | Not every output. |
+| Keep a digest of each bin's output | The reference still needs the input, and a digest cannot name the wrong record. |
+| Copy the logs with a consumer | Takes processors, and adds fetches to the brokers. |
+| **Hard-link one broker's finished segments before trimming** | Chosen. It takes no processor time, and the same check reads them afterwards with Kafka's parser. |
+
+The generator also kept a vehicle's five fields in five arrays. Cache misses there were about 40% of its time in a
+profile, so they are now together. At 2M events/s, sending takes 1.6 cores and timing 0.8.
+
+A run had once outlived SIGTERM. That did not happen again: `bench` ended in 5 s and deleted its 9 GB. The script that
+wrapped it did not pass the signal on, which may have been the cause, and now it does.
+
+## Attempts on the engine
+
+At this size a thread has about 290,000 timers at a closing, and the exchange then brings it as many records or more.
+
+| Change | Why |
+|---|---|
+| Forecasts ([journal](forecasts.md)) | Their limit covers only a seventh of these timers. |
+| A key's due timers are found by hash | The binary search was about a tenth of the writers' time in a profile. |
+| Later stages take short slices while fresh events wait | Events had only half of the thread while the exchange's records were applied. |
+
+| Where | Commit | Events/s for each thread | Writers' processor time | Scores p50 | p99 | Checked |
+|---|---|--:|--:|--:|--:|---|
+| 3 workers pinned to 12 processors of a shared machine, 267,000 vehicles each, profiled | before the last two | 133,000 | 88% | | 1,380 | Yes, after a drain of 180 s |
+| 2 workers there, 333,000 vehicles each, profiled | after | 83,500 | 68% | 5.3 | 34 | No, stopped early |
+| Quiet VM, `T3 --seconds 10 --rate 1000000` | 0a2a7ca | 83,000 | 92% | 166 | 1,212 | No, stopped after 170 s |
+| Quiet VM, `T3 --seconds 10` | 0a2a7ca | 167,000 | 96% | 999 | 2,196 | No, ended during the drain with 118 GB in memory files |
+
+The first two rows differ in rate too, so they do not show what the changes gained.
+
+## Where it stands
+
+**T3 is missed, and the highest rate that holds was not found.** It is below 1M events/s. The workers do keep up with 2M
+events/s, one to three seconds behind, because an event costs less in a backlog. In the steady phase they used 15 cores
+with their compilers and collectors, and the brokers 9. The same load for each thread took a third more processor time
+there than with most cores idle. A drain is paced by latency, so it crawls when the latency is bad before it starts.
