@@ -92,10 +92,11 @@ run() {
     wait
 }
 
+# The workers make way, and each of their first machines checks one lane. Wait until the last windows have closed.
 verify() {
-    local shard
-    shard=$(place "${clients[@]}") || return 0
-    JAVA_TOOL_OPTIONS=-XX:MaxRAMPercentage=85 tidewater verify --shard "$shard/${#clients[@]}" --run "${1:-last}" \
+    local shard checkers=("${machines[@]:0:LANES}")
+    cat "$DIR"/worker-*.pid 2>/dev/null | xargs -r kill -KILL 2>/dev/null
+    shard=$(place "${checkers[@]}") || return 0
+    JAVA_TOOL_OPTIONS=-XX:MaxRAMPercentage=80 tidewater verify --shard "$shard/${#checkers[@]}" --run last \
         --patience 3m >"$RESULTS/verify.txt" 2>&1
-    tail -n 1 "$RESULTS/verify.txt"
 }

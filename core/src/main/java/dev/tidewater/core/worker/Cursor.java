@@ -126,6 +126,7 @@ final class Cursor implements AutoCloseable {
         if (isWarm || wallMs - timeMs() < FRESH_MS) {
             scout.close();
         } else if (isPrompt && isMidRecord && allowance.remains()) {
+            scout.repeatIfOver(wallMs);
             scout.rehearseAgendas(wallMs + LONGEST_DEFERRAL_MS);
             if (stage.kind() == Stage.Kind.SOURCE) {
                 scout.rehearseEvents(position, timeMs());

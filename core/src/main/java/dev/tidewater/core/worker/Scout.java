@@ -17,6 +17,8 @@ final class Scout implements AutoCloseable {
     private static final int MOST_AHEAD = 16_384;
 
     private static final int LEAST_ENTRIES_PER_BIN = 16;
+    private static final long PASS_INTERVAL_MS = 500;
+    private static final long NEVER = Long.MAX_VALUE;
 
     private final LongFunction<LogReader> open;
     private final BinRunner runner;
@@ -27,6 +29,7 @@ final class Scout implements AutoCloseable {
 
     private @Nullable LogReader reader;
     private int nextBin;
+    private long passEndMs = NEVER;
 
     Scout(LongFunction<LogReader> open, BinRunner runner, Members members, Allowance allowance) {
         this.open = open;
@@ -35,7 +38,22 @@ final class Scout implements AutoCloseable {
         this.allowance = allowance;
     }
 
-    /// Goes on through the bins' agendas, each only once.
+    /// Starts again from the cursor, if the last pass is over and has had time to bring its cells. Which cells an input
+    /// needs can depend on what it finds in others, so one pass does not find them all.
+    void repeatIfOver(long nowMs) {
+        boolean isOver =
+                members.from(nextBin) == null && (reader == null || reader.atEnd() || ahead.size() >= MOST_AHEAD);
+        if (isOver && passEndMs == NEVER) {
+            passEndMs = nowMs;
+        } else if (nowMs - passEndMs >= PASS_INTERVAL_MS) {
+            passEndMs = NEVER;
+            close();
+            ahead.clear();
+            nextBin = 0;
+        }
+    }
+
+    /// Goes on through the bins' agendas.
     void rehearseAgendas(long throughMs) {
         int limit = Math.max(LEAST_ENTRIES_PER_BIN, MOST_AHEAD / members.all().size());
         for (Holding holding; allowance.remains() && (holding = members.from(nextBin)) != null; ) {
