@@ -36,7 +36,7 @@ public final class Backend implements StateBackend, AutoCloseable {
         table = new CellTable(storage.memory);
         cleaner = new Cleaner(table, jobs.clock);
         warmer = new Warmer(jobs, table, cleaner);
-        reads = new ColdReads(storage);
+        reads = new ColdReads(jobs, storage.cache.disk);
     }
 
     @Override

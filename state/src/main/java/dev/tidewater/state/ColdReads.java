@@ -29,27 +29,26 @@ final class ColdReads {
 
     private final Jobs jobs;
     private final Disk disk;
-    private final AtomicInteger storeReads;
+
     private final Queue<Read> queue = new ConcurrentLinkedQueue<>();
     private final AtomicInteger waiting = new AtomicInteger();
     private final AtomicInteger readers = new AtomicInteger();
-    /// A [Preload] answers most of these. Racing it would take thousands of requests to the store.
+    /// Reads that a [Preload] or a small copy is about to answer.
     private final Map<Copier.Copy, List<Read>> heldBack = new LinkedHashMap<>();
 
     private int lastTicket;
     private boolean gathered;
 
-    ColdReads(Storage storage) {
-        this.disk = storage.cache.disk;
-        this.jobs = storage.jobs;
-        this.storeReads = storage.storeReads;
+    ColdReads(Jobs jobs, Disk disk) {
+        this.disk = disk;
+        this.jobs = jobs;
     }
 
     /// Returns the ticket with which the answer comes to [Bin#onFetched].
     int start(Bin bin, int hash, byte[] key) {
         Read read = new Read(bin, hash, Slice.of(key), ++lastTicket);
         Copier.Copy copy = bin.files.copy;
-        if (copy != null && copy.awaitsPreload()) {
+        if (copy != null && copy.holdsReadsBack()) {
             heldBack.computeIfAbsent(copy, _ -> new ArrayList<>()).add(read);
         } else {
             enqueue(read);
@@ -66,7 +65,7 @@ final class ColdReads {
 
     private void releaseHeldBack() {
         for (Copier.Copy copy : List.copyOf(heldBack.keySet())) {
-            if (!copy.awaitsPreload()) {
+            if (!copy.holdsReadsBack()) {
                 requireNonNull(heldBack.remove(copy)).stream()
                         .filter(read -> read.bin().awaits(read.hash(), read.key(), read.ticket()))
                         .forEach(this::enqueue);
@@ -154,14 +153,7 @@ final class ColdReads {
             served = false;
         }
         if (!served) {
-            storeReads.incrementAndGet();
-            jobs.start(Pool.STORE_READ, () -> {
-                if (!tryRead(read, true)) {
-                    return 0;
-                }
-                storeReads.decrementAndGet();
-                return Jobs.DONE;
-            });
+            jobs.start(Pool.STORE_READ, () -> tryRead(read, true) ? Jobs.DONE : 0);
         }
     }
 

@@ -12,26 +12,38 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /// Decides which of one writer's runs to fetch from the store next. Urgent copies have their own slots, so they
 /// never wait behind paced ones.
 final class Copier {
-    private static final int SLOTS = 4;
+    private static final int PACED_SLOTS = 4;
+    private static final int URGENT_SLOTS = 12;
+    /// An urgent copy goes in parts of about this size, so that the slots can share one file.
+    private static final int PART_BYTES = 2 << 20;
+    /// A store takes about as long over a cell as over a chunk, and a replay asks for thousands of cells. So up to
+    /// this size, the quickest way to them is to copy everything.
+    private static final long SMALL_BYTES = 64 << 20;
 
     /// The runs that one restore needs, grouped by file, newest first.
     final class Copy {
         private final Deque<List<Download.Wanted>> left;
         private final Runnable then;
+        private final boolean goesFirst;
 
         private volatile boolean urgent;
         private volatile boolean started;
+        private volatile boolean ended;
         private int running;
 
         private Copy(Collection<Run> runs, boolean urgent, Runnable then) {
             List<Download.Wanted> wanted = runs.stream()
                     .map(run -> new Download.Wanted(run, requireNonNull(run.stored)))
                     .toList();
-            left = new ArrayDeque<>(Spans.byFile(wanted, Download.Wanted::place));
+            Stream<List<Download.Wanted>> files = Spans.byFile(wanted, Download.Wanted::place).stream();
+            left = (urgent ? files.flatMap(Copier::inParts) : files).collect(Collectors.toCollection(ArrayDeque::new));
+            goesFirst =
+                    urgent && runs.stream().mapToLong(run -> run.info.length()).sum() <= SMALL_BYTES;
             this.urgent = urgent;
             this.then = then;
         }
@@ -42,9 +54,9 @@ final class Copier {
             enqueue(this);
         }
 
-        /// Whether the [Preload] that comes before it is still under way.
-        boolean awaitsPreload() {
-            return !started;
+        /// Whether single reads should leave the store to it, or to the [Preload] that comes before it.
+        boolean holdsReadsBack() {
+            return goesFirst ? !ended : !started;
         }
 
         void hurry() {
@@ -80,6 +92,15 @@ final class Copier {
         return new Copy(newestFirst, urgent, then);
     }
 
+    private static Stream<List<Download.Wanted>> inParts(List<Download.Wanted> inOneFile) {
+        return Spans.join(
+                        inOneFile,
+                        Download.Wanted::place,
+                        each -> each.run().info.length())
+                .stream()
+                .flatMap(span -> span.split(PART_BYTES, Download.Wanted::place, Download.Wanted::end));
+    }
+
     /// Replaces a local copy that turned out bad.
     void refetch(Run run) {
         new Copy(List.of(run), true, () -> storage.merger.consider(run.bin)).start();
@@ -97,7 +118,7 @@ final class Copier {
                     && running.stream()
                                     .filter(other -> other.urgent == copy.urgent)
                                     .count()
-                            < SLOTS) {
+                            < (copy.urgent ? URGENT_SLOTS : PACED_SLOTS)) {
                 copy.running++;
                 running.add(copy);
                 storage.jobs.start(
@@ -118,6 +139,7 @@ final class Copier {
             dispatch();
         }
         if (over) {
+            copy.ended = true;
             copy.then.run();
         }
     }

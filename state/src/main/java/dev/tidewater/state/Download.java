@@ -13,13 +13,6 @@ import org.jspecify.annotations.Nullable;
 /// Copies the wanted runs of one file in the store to one local file, a chunk a step. Runs that the disk already
 /// has are only verified.
 final class Download implements Jobs.Job {
-    /// With this many single reads outstanding a replay is under way. Chunks would queue ahead of them in the store.
-    private static final int CROWD_OF_READS = 16;
-
-    private static final long YIELD_NS = 50_000_000;
-    /// Only the copy ends such reads for good, so it never stops.
-    private static final int MOST_YIELDS = 20;
-
     record Wanted(Run run, StorePlace place) {
         int end() {
             return place.offset() + run.info.length();
@@ -38,7 +31,6 @@ final class Download implements Jobs.Job {
     /// The next byte of the file to read, and the first of the current span's runs that is not complete.
     private int offset;
     private int item;
-    private int yields;
 
     Download(Storage storage, List<Wanted> wanted, BooleanSupplier urgent, Runnable then) {
         this.storage = storage;
@@ -106,9 +98,7 @@ final class Download implements Jobs.Job {
             beginSpan();
             return 0;
         }
-        if (storage.storeReads.get() > CROWD_OF_READS && ++yields % MOST_YIELDS != 0) {
-            return YIELD_NS;
-        }
+
         CopyRate rate = storage.copier.rate;
         boolean paced = !urgent.getAsBoolean();
         int length = Math.min(span.end() - offset, paced ? rate.chunkBytes() : CopyRate.MAX_CHUNK_BYTES);

@@ -78,17 +78,9 @@ final class Preload {
     }
 
     private void plan(List<Piece> inOneFile) {
-        for (Spans.Span<Piece> span :
-                Spans.join(inOneFile, Piece::place, piece -> piece.run().info.length())) {
-            reads.add(new ArrayList<>());
-            for (Piece piece : span.items()) {
-                List<Piece> last = reads.getLast();
-                if (!last.isEmpty() && piece.end() - last.getFirst().place().offset() > READ_BYTES) {
-                    reads.add(new ArrayList<>());
-                }
-                reads.getLast().add(piece);
-            }
-        }
+        Spans.join(inOneFile, Piece::place, piece -> piece.run().info.length())
+                .forEach(
+                        span -> span.split(READ_BYTES, Piece::place, Piece::end).forEach(reads::add));
     }
 
     void start() {

@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /// Groups pieces of the store's files so that neighbours are read together.
 final class Spans {
@@ -14,7 +16,23 @@ final class Spans {
     private static final int MAX_GAP_BYTES = 64 << 10;
 
     /// A stretch of one file, and the pieces in it in order.
-    record Span<T>(StoreFile file, int start, int end, List<T> items) {}
+    record Span<T>(StoreFile file, int start, int end, List<T> items) {
+        /// Its pieces, in groups that each span at most `bytes` or are a single piece.
+        Stream<List<T>> split(int bytes, Function<T, StorePlace> placeOf, ToIntFunction<T> endOf) {
+            List<List<T>> groups = new ArrayList<>();
+            for (T item : items) {
+                if (groups.isEmpty()
+                        || endOf.applyAsInt(item)
+                                        - placeOf.apply(groups.getLast().getFirst())
+                                                .offset()
+                                > bytes) {
+                    groups.add(new ArrayList<>());
+                }
+                groups.getLast().add(item);
+            }
+            return groups.stream();
+        }
+    }
 
     private Spans() {}
 

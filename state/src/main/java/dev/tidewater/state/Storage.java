@@ -3,7 +3,6 @@ package dev.tidewater.state;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 
 /// One writer's files, and the background jobs that look after them.
@@ -16,8 +15,6 @@ final class Storage {
     final Flusher flusher;
     final Merger merger;
     final Copier copier;
-    /// How many cold reads are waiting for the store.
-    final AtomicInteger storeReads = new AtomicInteger();
 
     private final RandomGenerator random;
     private final Set<Run> runs = new LinkedHashSet<>();

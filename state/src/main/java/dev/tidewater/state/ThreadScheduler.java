@@ -30,7 +30,8 @@ final class ThreadScheduler implements Scheduler {
                 case STORE_READ -> 64;
                 case FLUSH -> Math.max(2, cores / 2);
                 case UPKEEP -> Math.max(2, cores / 4);
-                case UPLOAD, DOWNLOAD -> 8;
+                case UPLOAD -> 8;
+                case DOWNLOAD -> 16;
             };
             // Events wait for reads, and for nothing else here.
             int priority =
