@@ -12,10 +12,11 @@ store. The owner keeps files that it has merged away, since the follower's check
 ## Measurements
 
 ```
-experiments/move-styles/run OUT follow+loaded from-owner+loaded -- --scale 0.25 --seconds 10
+experiments/move-styles/run OUT follow+loaded --scale 0.25 --seconds 10
+experiments/move-styles/run OUT from-owner+loaded --scale 0.25 --seconds 10
 ```
 
-One of four workers is drained, with 1 GiB in all at 12,500 events/s, on a 32-core AMD EPYC VM with a directory store.
+At commit `12e9f32`, one of four workers is drained, with 1 GiB in all at 12,500 events/s, on a 32-core AMD EPYC VM with a directory store.
 The source is confined to one processor, so that serving takes time from its events. Both runs passed `verify`.
 
 | Copying from | Load average | Duration | p99 of the source's keys: steady | in the move | Other workers' keys: steady | in the move |

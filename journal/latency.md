@@ -45,29 +45,11 @@ crowded one, so slow events meant more moments, and slower events. This was foun
 profile. `DueIndex` makes the search independent of their number. Timers also get an eighth of a slice, not half,
 while events are waiting.
 
-## Moves
-
-| Commit | Case | Done, s | Steady p99 | p99 with the move | Moved keys | Worst second | Max | Wait |
-|---|---|---|---|---|---|---|---|---|
-| 5ee5067 | M2-1g | 11.9 | 23.0 | 844 | 16.9 | 1,008 | 1,020 | 1 |
-| 3719c4b | M2-1g | 13.4 | 22.3 | 22.3 | 24.1 | 69.6 | 79 | 1 |
-| 5ee5067 | M1-add | 6.4 | 12.5 | 15.4 | 16.9 | 21.8 | 63 | 3 |
-| 5ee5067 | M1 `--rate 500000 --consumer batch` | 15.3 | 64.5 | 163 | 33.3 | 257 | 276 | 3 |
-| 3719c4b | M1 `--rate 350000 --consumer batch` | 8.4 | 20.6 | 19.3 | 18.4 | 32.0 | 55 | 1 |
-| 3719c4b | M1 `--state 1g --shape mostly-cold` | 2.0 | 10.9 | 12.2 | 10.6 | 18.9 | 27 | 1 |
-
-At 500,000 events/s, the seconds above 50 ms came with the closings. The highest rate that holds was not searched for
-after the fix. The other shapes ran only on an overloaded machine, where all finished runs had right outputs and no
-handoff fell back.
-
-M4 ran once, on a shared machine with a load average of about 20 (3719c4b). A third of a worker's bins moved in 2.05 s
-beside a paused and a slowed worker, and in 2.46 s without them. Other keys' p99 was 40 ms and moved keys' 23 ms,
-against a noisy 47 ms before. The two victims' keys, and so the alerts, were up to 7.9 s late until both were healed.
+Moves have [an entry of their own](move-latency.md).
 
 ## Still missed
 
 - **Windows** are still above 50 ms. See [forecasts](forecasts.md).
-- **M2-1g's worst second**, 70 ms against 50, came at the handoff. Its cause was not established.
 - **T3** does not hold. See [the whole fleet on one machine](whole-fleet.md).
 
 ## What a standby buys

@@ -27,12 +27,12 @@ and follow first and all at once use three, which shows in the durations.
 ## Measurements
 
 ```
-experiments/move-styles/run OUT follow+link all-at-once+link batched+link fluid+link switch-first+link \
-    -- --scale 0.5 --seconds 10
-experiments/move-styles/report OUT
+experiments/move-styles/build
+experiments/move-styles/run OUT follow+link --scale 0.5 --seconds 10   # and so on for each variant
+experiments/move-styles/report OUT csv
 ```
 
-One of four workers is drained: 256 bins of 2 MiB and 32 of later stages, at 25,000 events/s. The machine was a 32-core
+These runs are of commit `12e9f32`. One of four workers is drained: 256 bins of 2 MiB and 32 of later stages, at 25,000 events/s. The machine was a 32-core
 AMD EPYC VM, **shared with heavy other work** in all but the two runs with a steady p99 near 7 ms. Elsewhere, compare
 the moved keys with the other workers' keys *in the same row*. These are single runs. Latencies are of scores, in ms.
 

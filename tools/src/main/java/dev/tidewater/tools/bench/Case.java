@@ -39,6 +39,8 @@ final class Case {
     int vehicles = 100_000;
     long stateBytes = GIB;
     int rate = 50_000;
+    /// Lengthens the usual warm-up.
+    int extraWarmUpSeconds;
 
     /// If positive, so many events wait in the log before the engine starts, and throughput is measured.
     long backlog;

@@ -71,7 +71,8 @@ final class LatencyTrial {
     }
 
     private void drive(Load.Run run) throws InterruptedException {
-        long start = Instant.now().getEpochSecond() + 1 + Math.min(WARM_UP_SECONDS, rig.seconds());
+        long start =
+                Instant.now().getEpochSecond() + 1 + Math.min(WARM_UP_SECONDS, rig.seconds()) + spec.extraWarmUpSeconds;
         Rig.progress("sending " + spec.rate + " events/s");
         continueUntil(run, start);
         double cpuBefore = Processors.cpuSeconds(engine.pids());

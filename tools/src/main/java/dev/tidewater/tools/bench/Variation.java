@@ -51,6 +51,13 @@ final class Variation {
     @Option(names = "--bins", paramLabel = "N", converter = Converters.ToCount.class)
     private @Nullable Integer bins;
 
+    @Option(
+            names = "--extra-warm-up",
+            paramLabel = "N",
+            converter = Converters.ToCount.class,
+            description = "More seconds before the steady phase, for a machine on which compiling takes longer.")
+    private int extraWarmUpSeconds;
+
     Case applyTo(Case spec) {
         if (!(scale > 0 && scale <= 100)) {
             throw new IllegalArgumentException("--scale must be above 0 and at most 100.");
@@ -65,6 +72,7 @@ final class Variation {
         spec.limited = requireNonNullElse(limited, spec.limited);
         spec.lanes = requireNonNullElse(lanes, spec.lanes);
         spec.bins = requireNonNullElse(bins, spec.bins);
+        spec.extraWarmUpSeconds = extraWarmUpSeconds;
         return spec;
     }
 }

@@ -1,0 +1,101 @@
+# What a move adds to latency
+
+**Problem.** M1 was met, but p99 in the move alone was 18 to 19 ms against 12. M1 at 20,000 events/s, the worst second
+of M2-1g, the fleet windows of M1-add and all of M3 were missed, for unknown reasons.
+
+Two tools in `experiments/move-latency/` gave the evidence. `trace` runs a case and shows each second's latency and each
+worker's CPU, and with `RECORD=1` samples the writers with JFR. `shuttle` drains and refills a worker several times in one
+run. Unless it says otherwise, the machine was a 32-core AMD EPYC VM that ran nothing else. *Wait* is the seconds that its
+processors waited for the host's, which shows in the figures above about 10. **Every figure is from one run.** `trace`
+checks every output and `shuttle` checks none. Latencies are of scores, in ms.
+
+## What the suspects turned out to be
+
+| Suspect | Evidence (5567d6d, unless named) | Done about it |
+|---|---|---|
+| Replaying and warming on the event thread | Destinations went from 30% busy to 68-76%, in unbroken stretches of up to 70 ms. The median rose by 1 to 2 ms in the same seconds. | A replay slice is 32 events, not 128, and runs at about four times the lane's own speed. Warming takes 48 KiB a turn, not 256. |
+| Each step reading the lane again | From the code. | Only the rearmost follower reads, and takes the others along. |
+| The old owner freeing cells | `Cleaner` ran for 127 ms on end after a handoff. | Slices are an eighth as large while memory is not short. |
+| First use of the code | Compilers took 56 to 131% of a core in the first second, and each destination's writer met 65 to 84 traps, most often in `Holding.accept`. In `shuttle` (7b50f21), a worker's first move gave 14.1 and 12.8, and later ones 9.6 to 10.4, against rests of 8.7 to 10.9. | That method is not inlined, so its traps spare the event's path. |
+| Held output at the handoff | From the code: the new owner parsed all that it held, up to the whole budget, to find the few records after the cut. | Chunks know their last ordinals, and nearly all are dropped unread. |
+| A new worker's first append | Traps in the request classes in the second of M2-1g's handoff. | A follower opens its connections, and appends one tick, beforehand. |
+| Page faults | At most 1,000 a second on M1's writers, since cells are in huge pages. | The warming thread touches new memory first. Not shown to matter. |
+| Joining an old lane | From the code: up to a thousand ledger records decoded in one turn. Benchmarks' ledgers are too young to show it. | The summary is found by its first bytes. Not measured. |
+| The pinning checkpoint | There is none: `Follow` pins the one that exists. | |
+| Two trips through the log at T | Moved keys' maximum was about 10 ms above the others' in the handoffs' second: 40 against 31, and 42 against 32. | Nothing. See below. |
+
+The changes went in together, so their shares are unknown. `shuttle 3 50000 3g` ran the old and the new code at the same
+time, each on 16 processors (wait 117). Each cell is p99 in the rest before, p99 in the move, and the move's length.
+
+| | First drain | Refill | Second drain | Second refill |
+|---|---|---|---|---|
+| Before (7b50f21) | 16.8, 27.4, 6 s | 14.2, 21.8, 3 s | 13.0, 17.4, 3 s | 12.2, 18.0, 3 s |
+| After (7724708) | 16.6, 22.1, 9 s | 14.2, 16.6, 5 s | 12.7, 13.8, 4 s | 11.4, 14.6, 4 s |
+
+So a move adds half as much or less, and takes about half as long again. The later commit also has unrelated work on
+events and timers, though the rests are alike. A worker's first move is still its worst.
+
+### What did not work
+
+- **Turning off the compiler's traps** (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`). M1's p99 in the move was
+  20.1 against 18.4 without, for 15% more CPU, and the compilers were as busy.
+- **Rehearsing a move at start-up** was not built. In a profile on four processors of a shared machine, loading classes,
+  linking and deoptimising came to 27 and 51 ms on two writers, in pieces of at most 3 ms. A rehearsal would remove only
+  some of that.
+- **The first comparison showed no gain**: 10.4 to 12.3 in moves after the changes, against 9.6 to 14.1 before. Its
+  windows closed every 10 s, and the old code's cycle of move and rest took about as long. Closings may so have fallen
+  mostly into one run's rests and the other's moves, which we did not confirm. `shuttle` now closes no window.
+- **Pacing the replay made M3 slower**: 68 s at 20,000 events/s (9c68ec4, wait 277), against 12.6 s in an earlier run.
+  Each of 440 steps now took over a second, eight at a time. Small steps now count as a quarter.
+
+### Why the handoff keeps its two trips (reasoning)
+
+`Released` says that all output before the cut is acknowledged. Written beside that output, it could land without it,
+and the successor would have to scan the sinks as after a crash, which takes longer. Only the events of one step's bins
+in those 10 ms wait: a hundredth of one second's events even when a single bin has them all.
+
+## The cases
+
+`trace CASE --seconds 10`, so the move is a larger part of the timed span than the targets ask.
+
+| Commit | Case | Done, s | Steady p99 | With the move | Move alone | Moved keys | Worst second | Max | Wait |
+|---|---|---|---|---|---|---|---|---|---|
+| 5567d6d | M1, recorded | 4.2 | 14.3 | 14.7 | 18.4 | 12.4 | 23.2 | 40 | 11 |
+| 5567d6d | M1 | 13.3 | 26.0 | 74.8 | 90.6 | 23.9 | 131 | 161 | 84 |
+| 3719c4b | M1 `--rate 350000 --consumer batch` | 8.4 | 20.6 | 19.3 | | 18.4 | 32.0 | 55 | 1 |
+| 5ee5067 | M1 `--rate 500000 --consumer batch` | 15.3 | 64.5 | 163 | | 33.3 | 257 | 276 | 3 |
+| 3719c4b | M1 `--state 1g --shape mostly-cold` | 2.0 | 10.9 | 12.2 | | 10.6 | 18.9 | 27 | 1 |
+| 5567d6d | M1 `--rate 20000 --state 2g` | 6.1 | 32.3 | 36.6 | 54.5 | 25.1 | 78.3 | 90 | 255 |
+| **7724708** | M1 `--rate 20000 --state 2g` | 4.8 | 11.9 | 12.7 | 16.1 | 12.4 | 19.5 | 29 | 2 |
+| 5ee5067 | M1-add | 6.4 | 12.5 | 15.4 | | 16.9 | 21.8 | 63 | 3 |
+| **7724708** | M1-add | 8.2 | 13.9 | 14.9 | 17.2 | 15.9 | 27.6 | 51 | 2 |
+| 5ee5067 | M2-1g | 11.9 | 23.0 | 844 | | 16.9 | 1,008 | 1,020 | 1 |
+| 3719c4b | M2-1g | 13.4 | 22.3 | 22.3 | | 24.1 | 69.6 | 79 | 1 |
+| 5567d6d | M2-1g, recorded | 12.4 | 22.7 | 45.8 | 24.3 | 50.2 | 63.0 | 66 | 13 |
+| **9c68ec4** | M2-1g, recorded | 14.7 | 18.7 | 16.6 | 17.2 | 16.3 | 24.6 | 34 | 0 |
+| 9c68ec4 | M3 `--rate 20000 --vehicles 300000`, recorded | 68.2 | 43.3 | 99.8 | 70.1 | 106 | 157 | 176 | 277 |
+
+In M2-1g the handoff's second went from 44 to 16. Its later worst second, 63, was the new owner's first closing, which
+[other work](timer-bursts.md) cured. M1-add's fleet windows went from 2.15 times their steady p99 to 0.96. At 20,000
+events/s the ratio is met partly because the steady p99 is higher than the 7.2 of the run that missed.
+
+M4 ran once, on a shared machine with a load average of about 20 (3719c4b). A third of a worker's bins moved in 2.05 s
+beside a paused and a slowed worker, and in 2.46 s without them. Other keys' p99 was 40 and moved keys' 23, against a
+noisy 47 before.
+
+## M3: 100,000 bins on one thread
+
+That writer was 60% busy at 20,000 events/s before any move. Profiles showed work that grew with its bins:
+
+| Found | Changed |
+|---|---|
+| Each checkpoint sorted the lane's 25,000 bins to choose 2,048. | It takes those that follow the neediest. |
+| Checkpoints of every bin every 5 s made 200 MB of garbage a second at 10,000 events/s, beside 360 MB live in a heap of 1 GiB. The collector took more CPU than the destination's writer. | Above 8,192 bins of a lane the interval stretches, here to 16 s. A takeover then replays that much more. |
+| Each turn asked every waiting follower's bins whether they were assigned, and every 20 ms what they had left to copy: 8% and 7% of the destination's samples. | A flag on the cursor, and a count at each heartbeat. |
+| Merging two cursors could move the 25,000 bins to the 256 (from the code). | The smaller moves. |
+| Every bin's figures went in one message (from the code). | About 2,048 go each second. |
+
+At full size the drain had not finished after 168 s (9c68ec4). At 7724708 the drain and the 15 to 24 s after it took
+101 s, but the run was cut off while its outputs were checked, and gave no latencies. M2-10g ended the same way, with
+130 s for its move and the time after. Scaled down to 1.5 GiB and 700 MiB of memory, on four saturated processors of a
+shared machine, it gave right outputs, and stalls of about 1 s every 10 s during the copy, as often as windows close.
