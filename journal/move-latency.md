@@ -16,10 +16,10 @@ checks every output and `shuttle` checks none. Latencies are of scores, in ms.
 | Replaying and warming on the event thread | Destinations went from 30% busy to 68-76%, in unbroken stretches of up to 70 ms. The median rose by 1 to 2 ms in the same seconds. | A replay slice is 32 events, not 128, and runs at about four times the lane's own speed. Warming takes 48 KiB a turn, not 256. |
 | Each step reading the lane again | From the code. | Only the rearmost follower reads, and takes the others along. |
 | The old owner freeing cells | `Cleaner` ran for 127 ms on end after a handoff. | Slices are an eighth as large while memory is not short. |
-| First use of the code | Compilers took 56 to 131% of a core in the first second, and each destination's writer met 65 to 84 traps, most often in `Holding.accept`. In `shuttle` (7b50f21), a worker's first move gave 14.1 and 12.8, and later ones 9.6 to 10.4, against rests of 8.7 to 10.9. | That method is not inlined, so its traps spare the event's path. |
+| First use of the code | Compilers took 56 to 131% of a core in the first second, and each destination's writer met 65 to 84 traps, often in `Holding.accept`. In `shuttle` (7b50f21), a worker's first move gave 14.1 and 12.8, and later ones 9.6 to 10.4, against rests of 8.7 to 10.9. | That method is not inlined, so its traps spare the event's path. |
 | Held output at the handoff | From the code: the new owner parsed all that it held, up to the whole budget, to find the few records after the cut. | Chunks know their last ordinals, and nearly all are dropped unread. |
 | A new worker's first append | Traps in the request classes in the second of M2-1g's handoff. | A follower opens its connections, and appends one tick, beforehand. |
-| Page faults | At most 1,000 a second on M1's writers, since cells are in huge pages. | The warming thread touches new memory first. Not shown to matter. |
+| Page faults | Under 500 a second on the recorded M1's writers, since cells are in huge pages. | The warming thread touches new memory first. Not shown to matter. |
 | Joining an old lane | From the code: up to a thousand ledger records decoded in one turn. Benchmarks' ledgers are too young to show it. | The summary is found by its first bytes. Not measured. |
 | The pinning checkpoint | There is none: `Follow` pins the one that exists. | |
 | Two trips through the log at T | Moved keys' maximum was about 10 ms above the others' in the handoffs' second: 40 against 31, and 42 against 32. | Nothing. See below. |
@@ -40,7 +40,7 @@ events and timers, though the rests are alike. A worker's first move is still it
 - **Turning off the compiler's traps** (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`). M1's p99 in the move was
   20.1 against 18.4 without, for 15% more CPU, and the compilers were as busy.
 - **Rehearsing a move at start-up** was not built. In a profile on four processors of a shared machine, loading classes,
-  linking and deoptimising came to 27 and 51 ms on two writers, in pieces of at most 3 ms. A rehearsal would remove only
+  linking and deoptimising came to 27 and 51 ms on two writers, with no place above 3 ms. A rehearsal would remove only
   some of that.
 - **The first comparison showed no gain**: 10.4 to 12.3 in moves after the changes, against 9.6 to 14.1 before. Its
   windows closed every 10 s, and the old code's cycle of move and rest took about as long. Closings may so have fallen
@@ -75,8 +75,8 @@ in those 10 ms wait: a hundredth of one second's events even when a single bin h
 | **9c68ec4** | M2-1g, recorded | 14.7 | 18.7 | 16.6 | 17.2 | 16.3 | 24.6 | 34 | 0 |
 | 9c68ec4 | M3 `--rate 20000 --vehicles 300000`, recorded | 68.2 | 43.3 | 99.8 | 70.1 | 106 | 157 | 176 | 277 |
 
-In M2-1g the handoff's second went from 44 to 16. Its later worst second, 63, was the new owner's first closing, which
-[other work](timer-bursts.md) cured. M1-add's fleet windows went from 2.15 times their steady p99 to 0.96. At 20,000
+In M2-1g the handoff's second went from 44 to 16. Its later worst second, 63, was the new owner's first closing, and did
+not recur once timers were [forecast](forecasts.md). M1-add's fleet windows went from 2.15 times their steady p99 to 0.96. At 20,000
 events/s the ratio is met partly because the steady p99 is higher than the 7.2 of the run that missed.
 
 M4 ran once, on a shared machine with a load average of about 20 (3719c4b). A third of a worker's bins moved in 2.05 s
@@ -95,7 +95,7 @@ That writer was 60% busy at 20,000 events/s before any move. Profiles showed wor
 | Merging two cursors could move the 25,000 bins to the 256 (from the code). | The smaller moves. |
 | Every bin's figures went in one message (from the code). | About 2,048 go each second. |
 
-At full size the drain had not finished after 168 s (9c68ec4). At 7724708 the drain and the 15 to 24 s after it took
+At full size the drain and the time after it had not ended in 168 s (9c68ec4). At 7724708 the drain and the 15 to 24 s after it took
 101 s, but the run was cut off while its outputs were checked, and gave no latencies. M2-10g ended the same way, with
 130 s for its move and the time after. Scaled down to 1.5 GiB and 700 MiB of memory, on four saturated processors of a
 shared machine, it gave right outputs, and stalls of about 1 s every 10 s during the copy, as often as windows close.
