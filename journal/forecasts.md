@@ -49,8 +49,17 @@ On the quiet VM, `trial L1 --seconds 20` at 0a2a7ca:
 | 1 | 13.2 | 48 and 92; 70 and 105 | 104 | 106 |
 | 2 | 12.5 | 38 and 68; 44 and 75 | 75 | 84 |
 
-**Both are still missed.** Why the full case is slower than the half was not traced. It has twice the records for
-the same three brokers, and for the one thread of Kafka's consumer that times them.
+**Both are still missed.** Three more runs of the full case, pinned on the shared machine at c82bdf3, narrow it down:
+
+| Run | Vehicles' p99 at each timed closing | Fleets' p99 at each |
+|---|---|---|
+| 20 s | 91, 68 | 102, 78 |
+| 20 s, with Tidewater's own consumer | 111, 51 | 152, 65 |
+| 50 s | 158, 67, 62, 55, 64 | 189, 93, 90, 78, 73 |
+
+So Kafka's consumer is not the main cause. The first timed closing is the slowest. Our guess is code that is still
+being compiled, and a burst window that has yet to open. Later closings are still slower than at half, which has half
+the records for the same brokers.
 
 ## What makes it safe
 

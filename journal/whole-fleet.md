@@ -42,6 +42,14 @@ At this size a thread has about 290,000 timers at a closing, and the exchange th
 
 The first two rows differ in rate too, so they do not show what the changes gained.
 
+A quarter of T3's vehicles and state (1M, 2 GiB) on four workers, pinned to 12 processors of the shared machine, holds
+through a drain. These are single runs at c82bdf3 with a steady phase of 10 s, and every output was checked.
+
+| Events/s | Drain, s | Steady p99 | p99 with the move | Worst second | Vehicle windows' p99 |
+|--:|--:|--:|--:|--:|--:|
+| 125,000 | 9.2 | 19.8 | 15.1 | 51.5 | 827 |
+| 250,000 | 11.9 | 19.6 | 22.8 | 33.5 | 1,970 |
+
 ## Where it stands
 
 **T3 is missed, and the highest rate that holds was not found.** It is below 1M events/s. The workers do keep up with 2M
