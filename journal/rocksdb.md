@@ -2,8 +2,8 @@
 
 ## The problem
 
-Our state module is about 5,600 lines that RocksDB might make needless. So RocksDB 11.8.1 was put behind the same
-interface and run in the real engine. It is `experiments/rocksdb`, about 1,000 lines on commit 12e9f32:
+Our state module is some 6,000 lines that RocksDB might make needless. So RocksDB 11.8.1 was put behind the same
+interface and run in the real engine. It is `experiments/rocksdb`, about 1,000 lines on commit 384eaf1:
 
 ```
 experiments/variant rocksdb T1
@@ -14,14 +14,15 @@ experiments/variant rocksdb --plain T1
 
 - One database for each writer and lane, with keys prefixed by bin. No WAL, no compression, bloom filters in files and
   memtables, hashed data blocks, and direct buffers for reads.
-- A clock cache, the memtables and a write-back cache on the heap share the memory budget that our files get.
+- A clock cache and the memtables get three quarters of our cache's memory, and a write-back cache up to a third of
+  the heap. Under a memory limit it uses direct I/O.
 - A checkpoint is a flush, hard links and an upload of the new SST files, all in the background. Writes stay on the
   heap meanwhile, so the event thread never waits for a flush or a write stall.
 - A move or takeover fetches the files that can hold the bins, copies their ranges into new SST files on four threads,
   and ingests those. RocksDB cannot open a file in the store, so the bins wait until all of that is done.
 
-It is excused two things that our files do. A read that misses the cache blocks the event thread, which is cheap here
-because every file stayed in the page cache. And it handles no damage, full disk or absent store.
+It is excused two things that our files do. A read that misses the cache blocks the event thread, which is cheap
+while the files are in the page cache. And it handles no damage, full disk or absent store.
 
 ## Tuning
 
@@ -39,30 +40,28 @@ the write-back cache 30%, mostly in `HashMap` lookups. A better cache would help
 
 ## Measurements
 
-Four workers and three brokers, every output verified. Each figure is one run, on a 32-core machine that was badly
-overloaded by other work. Load averages at a run's start and end are in brackets.
+Three alternating runs of `T1-long,M1,F1 --scale 0.2 --seconds 5`, every output verified. Brokers, load and workers shared
+six processors of a busy machine, so latencies are several times their usual size, and only large differences count.
 
-| Case | Per-bin files | RocksDB |
+| | Per-bin files | RocksDB |
 |---|---|---|
-| T1, events per CPU-second | 178,000 (92, 72) | 82,100 (93, 86) |
-| T2 at `--scale 0.2`, events per CPU-second | 93,400 (41, 28) | 85,900 (244, 110) |
-| F1 at `--scale 0.25`, the victim's longest wait | 7.2 s (62, 150) | 2.0 s (24, 33) |
-| The same runs' steady scores p99 | 406 ms | 21 ms |
-| F1 at `--scale 0.5`, the victim's longest wait | 2.0 s (232, 104) | not run |
+| T1-long, events per CPU-second | **551,000, 562,000, 634,000** | 419,000, 362,000, 374,000 |
+| M1, steady scores p99, ms | 29, 77, 34 | 43, 43, 26 |
+| M1, p99 with the move, ms | **34, 36, 37** | 41, 44, 45 |
+| M1, max, ms | 104, 85, 66 | 113, 132, 107 |
+| M1, the drain, s | 4.7, 3.4, 3.9 | 4.8, 3.6, 4.4 |
+| F1, the victim's longest wait, s | 1.9, 2.3, 2.1 | 2.2, 2.4, 2.2 |
+| F1, other keys' p99, ms | **61, 63, 60** | 120, 79, 105 |
 
-- **With state in memory, our files cost under half as much.**
-- **With state beyond the cache, this is a tie**, and RocksDB had the busier machine. The state was six times the
-  cache, not the full case's thirty, and so short a run includes much compiling. RocksDB may win the full case while
-  its files are in the page cache. Our cold reads pay for a hand-over between threads that its blocking reads do not.
-- **The F1 runs cannot be compared**, since only RocksDB's had a fairly calm machine. They do show that RocksDB meets the
-  target with 288 MiB on the victim. Each of three successors fetched all 288 MiB to get its 96 MiB, because unmerged
-  files span every bin, and served no key for the 0.25 to 0.28 s of fetching and rewriting. In proportion, that would
-  be 10 s for 10 GiB from a local store, and less where compaction has split the files by bin.
-- **A drain** gave correct output in a trial at `--scale 0.05`, whose times are worthless.
-- **Not measured:** L1 and M1 for RocksDB at a useful size, and any case with files beyond the page cache.
+- **With state in memory, ours does half as much again.** The rival's write-back cache holds all of this small
+  working set, so RocksDB itself is hardly asked.
+- **The steady tail, the drain's time and recovery are ties** at 200 MiB a worker. RocksDB must fetch and rewrite a bin
+  before its first output, which took 0.25 to 0.28 s for 288 MiB in an earlier run, and grows with the state (reasoning).
+- **Under a real memory limit the rival gave no result.** In three tries of T2-long, at 600 and 1,200 MiB, it stopped in
+  the prefill: once its process ended, and twice it made no more progress. In the one that was watched, it had filled its
+  limit. That is our fitting of it, not a verdict on RocksDB: Flink's [ran there](beyond-memory.md), at a quarter of our
+  rate. Ours did 172,000 at 600 MiB and 217,000 at 1,200.
 
 ## Choice
 
-The per-bin files stay. They win where the measurement is clear. By reasoning, they also suit a takeover of 15 GB, where
-RocksDB has to fetch and rewrite everything before the first output, while ours serve reads from the store at once.
-The open question is T2, which should be run at full size on a quiet machine under a real memory limit.
+The per-bin files stay. RocksDB won none of these clearly, and lost on cost and on the tail during moves and takeovers.

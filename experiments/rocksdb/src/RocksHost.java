@@ -20,7 +20,8 @@ import org.rocksdb.WriteBufferManager;
 
 /// What the writers of one process share: RocksDB's settings, its memory and the threads that copy files.
 public final class RocksHost {
-    /// Whether each write goes to RocksDB at once. Otherwise writes gather on the heap, and only a cell's last one does.
+    /// Whether each write goes to RocksDB at once. Otherwise writes gather on the heap, and only a cell's last one
+    /// does.
     static final boolean WRITE_THROUGH = Boolean.getBoolean("rocks.through");
 
     private static final long MIB = 1 << 20;
@@ -30,7 +31,7 @@ public final class RocksHost {
     final Options options;
     /// For reading part of a checkpoint, whose other files have not been fetched.
     final Options partialOptions;
-    /// What a writer's changed cells may take of the heap. It is taken from the same budget as the caches.
+    /// What a writer's changed cells may take of the heap.
     final long changedBytes;
 
     final ExecutorService copiers =
@@ -39,20 +40,28 @@ public final class RocksHost {
             Executors.newFixedThreadPool(4, Thread.ofPlatform().name("rocks-upload-", 0).daemon().factory());
     final Downloads downloads;
 
-    public RocksHost(Path cache, CheckpointStore store, long memoryBytes, int threads) throws IOException {
+    public RocksHost(Path cache, CheckpointStore store, long memoryBytes, long pageCacheBytes, int threads)
+            throws IOException {
         RocksDB.loadLibrary();
         this.store = store;
+        boolean direct = pageCacheBytes == 0;
+        if (direct) {
+            store.avoidPageCache();
+        }
         directory = Files.createTempDirectory(Files.createDirectories(cache), "rocks");
         downloads = new Downloads(store, Files.createDirectory(directory.resolve("downloads")));
         long heapBytes = Math.min(memoryBytes / 2, Runtime.getRuntime().maxMemory() / 3);
         changedBytes = (WRITE_THROUGH ? heapBytes / 4 : heapBytes) / threads;
-        long nativeBytes = memoryBytes - changedBytes * threads;
+        // The changed cells are within the heap, but the library and its buffers need room too.
+        long nativeBytes = memoryBytes * 3 / 4;
         Cache blocks = new HyperClockCache(nativeBytes, 0, -1, false);
         options = tuned(new BlockBasedTableConfig()
                         .setBlockCache(blocks)
                         .setCacheIndexAndFilterBlocks(true)
                         .setPinL0FilterAndIndexBlocksInCache(true))
                 .setCreateIfMissing(true)
+                .setUseDirectReads(direct)
+                .setUseDirectIoForFlushAndCompaction(direct)
                 .setWriteBufferManager(new WriteBufferManager(nativeBytes / 2, blocks))
                 .setWriteBufferSize(Math.min(128 * MIB, nativeBytes / 4))
                 .setArenaBlockSize(256 << 10)

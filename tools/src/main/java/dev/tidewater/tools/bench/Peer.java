@@ -26,7 +26,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class Peer implements Engine {
     /// Which one.
     enum Kind {
-        FLINK(0.2, 0.4),
+        FLINK(0.2, 0.32),
         STREAMS(0.45, 0.2);
 
         /// Of a limited memory. The JVM itself and the page cache get the rest.
