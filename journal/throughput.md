@@ -7,6 +7,21 @@ from an earlier run of Flink's. The first system did 158,000 to 193,000. After a
 beside Flink's 365,000 on one machine, and 153,000 beside 248,000 counting the brokers (one run each, c90adf5). We had
 been wrong to steer by a figure from another run. **Five times Flink was not reached.**
 
+After the second round, on a quiet 32-core AMD EPYC VM, with `./tidewater bench T1 --peers` at cb99759 and the data in
+memory. All runs were verified. Figures are thousands of events per CPU-second.
+
+| | Engine | With the brokers | Engine, from its launch |
+|---|---|---|---|
+| Tidewater before (df4e324) | 229 | 112 | 109 |
+| **Tidewater** | **405, 447, 359** | 211, 219, 183 | 154, 168, 151 |
+| Flink, heap | 258, 247, 266 | 177, 175, 181 | 186, 173, 185 |
+| Kafka Streams, memory | 108, 110, 103 | 41, 42, 37 | 93, 94, 88 |
+| Tidewater, T1-long | 437 | 249 | 352 |
+
+By the medians that is 1.8 times what it was, 1.6 times Flink, and 1.2 times with the brokers. Counted from launch, Flink
+is still ahead, with one JVM to start against our six. This machine is slower than the one below, for Flink too, so
+compare figures only within a table.
+
 ## How the rest was measured
 
 On a shared 32-processor AMD EPYC VM with no performance counters. The first round ran at load averages of 70 to 400,
@@ -137,7 +152,7 @@ The last profile of T1-long, at 1,740 ns an event:
 | The collector; the compilers; checkpoints | 4%; 4%; 3% |
 | The rest of the duty cycle | 3% |
 
-Five times Flink's 365,000 leaves 550 ns for everything. Two costs stand in the way.
+Five times Flink's 365,000 on the shared machine leaves 550 ns for everything. Two costs stand in the way.
 
 - **Memory.** Each event must read a codebook that is in no cache. Without the codebook the harness takes 450 ns less, but
   only 150 less when all codebooks fit in the cache. So the wait is 300 ns. Java has no prefetch instruction, and a load
