@@ -46,6 +46,7 @@ six processors of a busy machine, so latencies are several times their usual siz
 | | Per-bin files | RocksDB |
 |---|---|---|
 | T1-long, events per CPU-second | **551,000, 562,000, 634,000** | 419,000, 362,000, 374,000 |
+| T2-long with no limit on the page cache (below), the same | **220,000, 220,000, 226,000** | 58,000, 56,000, 59,000 |
 | M1, steady scores p99, ms | 29, 77, 34 | 43, 43, 26 |
 | M1, p99 with the move, ms | **34, 36, 37** | 41, 44, 45 |
 | M1, max, ms | 104, 85, 66 | 113, 132, 107 |
@@ -55,6 +56,9 @@ six processors of a busy machine, so latencies are several times their usual siz
 
 - **With state in memory, ours does half as much again.** The rival's write-back cache holds all of this small
   working set, so RocksDB itself is hardly asked.
+- **With state beyond the cache, ours does nearly four times as much.** That is `T2-long --scale 0.125 --state 3g
+  --vehicles 50000 --worker-memory 600m --limit-memory false`, where no read reaches the disk. An earlier single run, with
+  the rival on a far busier machine, had suggested a tie.
 - **The steady tail, the drain's time and recovery are ties** at 200 MiB a worker. RocksDB must fetch and rewrite a bin
   before its first output, which took 0.25 to 0.28 s for 288 MiB in an earlier run, and grows with the state (reasoning).
 - **Under a real memory limit the rival gave no result.** In three tries of T2-long, at 600 and 1,200 MiB, it stopped in

@@ -38,7 +38,9 @@ time comes with the size of the state, and a profile puts half of it in the inde
 for each cell, one after another. The next thing to try is overlapping them, by touching the index slots and cells
 of the next few events ahead of time. That needs the engine to guess their cell keys.
 
-The longest upkeep steps are wall time on a busy machine. Their cause was not established.
+The longest upkeep steps are wall time on a busy machine. Their cause was not established. With ZGC, batched direct reads
+and [spills of cold cells only](beyond-memory.md), the last row's set-up at 100,000 events/s had a p99.9 of 0.5 ms, and
+longest steps of 0.9 and 1.1 ms, in two runs of 8 s.
 
 ## A wrong guess: cold reads in bursts
 

@@ -45,7 +45,7 @@ one build, *switched* every 25,000 events, agree to about 15 ns.
 | Detours, with 3% of events cold | Rehearsal fell from 37% of the profile to 8%, and the thread's time from 6,480 to 5,430 ns |
 
 T2-long went from 118,000 to 142,000 with ZGC and no page cache (`uncache.py`), and to 188,000 with G1, all with no real
-limit on memory.
+limit on memory. [State beyond memory](beyond-memory.md) has the work under one.
 
 The simulation catches the removal of three of a detour's four rules, by seed 75. It missed the fourth in 2,500 seeds, that
 no checkpoint is taken while a bin is ahead of its cursor, so `DetourTest` checks that.
@@ -133,7 +133,8 @@ that the compiler had left out.
 | G1; Shenandoah; Parallel, all with huge pages | 394,000; 405,000; 534,000 | ZGC's 481,000 |
 
 Only Parallel may be cheaper than ZGC, and it stops the world. In the first round G1, asked for pauses of 5 ms, gave a p99
-of 20 ms on the busy machine. Tail latency comes first, so ZGC stays.
+of 20 ms on the busy machine. Tail latency comes first, so ZGC stays, except on
+[small heaps](beyond-memory.md).
 
 ## The limit
 
