@@ -92,11 +92,32 @@ run() {
     wait
 }
 
-# The workers make way, and each of their first machines checks one lane. Wait until the last windows have closed.
+# The workers make way, and each of their first machines, or of CHECKERS, checks one lane.
+# Wait until the last windows have closed.
 verify() {
-    local shard checkers=("${machines[@]:0:LANES}")
+    local shard checkers
+    read -ra checkers <<<"${CHECKERS:-${machines[*]:0:LANES}}"
     cat "$DIR"/worker-*.pid 2>/dev/null | xargs -r kill -KILL 2>/dev/null
     shard=$(place "${checkers[@]}") || return 0
     JAVA_TOOL_OPTIONS=-XX:MaxRAMPercentage=80 tidewater verify --shard "$shard/${#checkers[@]}" --run last \
         --patience 3m >"$RESULTS/verify.txt" 2>&1
+}
+
+# For workers whose disks are too full for the faults above. The last worker is kept empty until it takes a tenth of the
+# first one's bins, and then the second is killed.
+reserve() { ! directs || call POST "drain?worker=$(worker $((workers - 1)))" >/dev/null; }
+
+run_dense() {
+    zero=$1 killed=1 paused=1
+    echo "$zero" >"$RESULTS/zero"
+    count &
+    if [ "$(own_workers)" = $killed ]; then at $KILL && kill -KILL "$(cat "$DIR/$(worker $killed).pid")" & fi
+    if directs; then
+        at $((MOVE - 5)) && call GET status >"$RESULTS/status.json"
+        call POST "undrain?worker=$(worker $((workers - 1)))" >/dev/null
+        at $MOVE && call POST "move?bins=1-$((BINS / workers / 10))&worker=$(worker $((workers - 1)))" | jq -c '{bins, bytes}'
+        await moved $((KILL - 1))
+    fi | tee "$RESULTS/moves.txt"
+    at 0 && load --duration "${END}s" --watch "$(worker $killed)" --patience 3m --log "$RESULTS/run.hlog"
+    wait
 }
