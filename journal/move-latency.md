@@ -95,7 +95,21 @@ That writer was 60% busy at 20,000 events/s before any move. Profiles showed wor
 | Merging two cursors could move the 25,000 bins to the 256 (from the code). | The smaller moves. |
 | Every bin's figures went in one message (from the code). | About 2,048 go each second. |
 
-At full size the drain and the time after it had not ended in 168 s (9c68ec4). At 7724708 the drain and the 15 to 24 s after it took
-101 s, but the run was cut off while its outputs were checked, and gave no latencies. M2-10g ended the same way, with
-130 s for its move and the time after. Scaled down to 1.5 GiB and 700 MiB of memory, on four saturated processors of a
-shared machine, it gave right outputs, and stalls of about 1 s every 10 s during the copy, as often as windows close.
+At full size the drain and the time after it had not ended in 168 s (9c68ec4). Now it ends.
+
+## Still missed
+
+M3 and M2-10g ran at the same time, on 16 processors each, with M3's data in memory (4b2b527, wait 8).
+
+| Case | Done, s | Steady p99 | With the move | Moved keys | Worst second | Max | Outputs |
+|---|---|---|---|---|---|---|---|
+| M3 | 104 | 65 | 277 | 516 | 954 | 987 | Right, and no handoff fell back |
+| M2-10g | About 102 | 537 | 1,835 | 232 | 2,032 | 2,048 | Unchecked: the run was cut off |
+
+Both break the promise of 2x, and neither holds 50 ms before the move.
+
+- **M3's one thread is overloaded without any move**: its fleet windows were 12 s late. Two seconds just before the
+  drain's end made the p99, and all others were under 240. Their cause was not found.
+- **M2-10g stalls with no move too**, for over half a second, while its median is 7 to 9 ms. During the copy the stalls
+  reach 2 s. Scaled down, on four processors of a shared machine, they came every 10 s, as windows close. Our guess is that
+  a closing's cold reads wait for the disk, which here also serves the store, the copy and the brokers. No cure was tried.
