@@ -2,6 +2,7 @@ package dev.tidewater.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.message.WorkerMessage.Frontiers;
 import dev.tidewater.core.model.BinSet;

@@ -9,6 +9,7 @@ import dev.tidewater.core.ledger.LedgerRecord.Assign;
 import dev.tidewater.core.ledger.LedgerRecord.Evicted;
 import dev.tidewater.core.ledger.LedgerRecord.Follow;
 import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
+import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.message.CoordinatorMessage.Directions;
 import dev.tidewater.core.message.WorkerMessage.Heartbeat;
 import dev.tidewater.core.model.Layout;

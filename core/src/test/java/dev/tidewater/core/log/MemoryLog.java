@@ -1,13 +1,7 @@
-package dev.tidewater.core.coordinator;
+package dev.tidewater.core.log;
 
-import dev.tidewater.core.log.Appender;
-import dev.tidewater.core.log.Header;
-import dev.tidewater.core.log.Log;
-import dev.tidewater.core.log.LogReader;
-import dev.tidewater.core.log.LogRecord;
-import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Clock;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,20 +11,21 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /// One producer's view of a log that acknowledges at once, unless that producer is cut off.
-final class MemoryLog implements Log {
-    record Stored(long offset, long timestampMs, Slice key, Slice value) implements LogRecord {
+public final class MemoryLog implements Log {
+    public record Stored(long offset, long timestampMs, Slice key, Slice value, Map<ByteBuffer, Slice> headers)
+            implements LogRecord {
         @Override
         public Slice header(byte[] name) {
-            return null;
+            return headers.get(ByteBuffer.wrap(name));
         }
     }
 
     /// What all producers share.
-    static final class Topics {
-        final Map<Partition, List<Stored>> partitions = new HashMap<>();
-        final List<Long> fenced = new ArrayList<>();
+    public static final class Topics {
+        public final Map<Partition, List<Stored>> partitions = new HashMap<>();
+        public final List<Long> fenced = new ArrayList<>();
 
-        List<Stored> of(Partition partition) {
+        public List<Stored> of(Partition partition) {
             return partitions.computeIfAbsent(partition, _ -> new ArrayList<>());
         }
     }
@@ -41,19 +36,19 @@ final class MemoryLog implements Log {
     private final List<Runnable> held = new ArrayList<>();
     private final Map<Partition, Appender> appenders = new HashMap<>();
     private long cutOffMs = -1;
-    boolean fencesHang;
+    public boolean fencesHang;
 
-    MemoryLog(Topics topics, long producerId, Clock clock) {
+    public MemoryLog(Topics topics, long producerId, Clock clock) {
         this.topics = topics;
         this.producerId = producerId;
         this.clock = clock;
     }
 
-    void cutOff() {
+    public void cutOff() {
         cutOffMs = clock.nowMs();
     }
 
-    void heal() {
+    public void heal() {
         cutOffMs = -1;
         held.forEach(Runnable::run);
         held.clear();
@@ -108,12 +103,16 @@ final class MemoryLog implements Log {
 
             @Override
             public void append(Slice key, Slice value, Header... headers) {
-                Slice keyCopy = Slice.of(key.toArray());
-                Slice valueCopy = value.isNull() ? new Slice() : Slice.of(value.toArray());
+                Slice keyCopy = copy(key);
+                Slice valueCopy = copy(value);
+                Map<ByteBuffer, Slice> headerCopies = new HashMap<>();
+                for (Header header : headers) {
+                    headerCopies.put(ByteBuffer.wrap(header.name()), copy(header.value()));
+                }
                 appended++;
                 held.add(() -> {
                     List<Stored> records = topics.of(partition);
-                    records.add(new Stored(records.size(), clock.wallMs(), keyCopy, valueCopy));
+                    records.add(new Stored(records.size(), clock.wallMs(), keyCopy, valueCopy, headerCopies));
                     acknowledged++;
                 });
                 if (cutOffMs < 0) {
@@ -136,6 +135,10 @@ final class MemoryLog implements Log {
                 return 0;
             }
         });
+    }
+
+    private static Slice copy(Slice bytes) {
+        return bytes.isNull() ? new Slice() : Slice.of(bytes.toArray());
     }
 
     @Override
