@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -70,7 +71,7 @@ final class Copier {
     final CopyRate rate;
 
     private final Storage storage;
-    private final Set<Copy> waiting = new LinkedHashSet<>();
+    private final SequencedSet<Copy> waiting = new LinkedHashSet<>();
     private final List<Copy> running = new ArrayList<>();
 
     Copier(Storage storage) {
@@ -106,8 +107,13 @@ final class Copier {
         new Copy(List.of(run), true, () -> storage.merger.consider(run.bin)).start();
     }
 
+    /// Reads wait for a small copy, so it must not queue behind a large one.
     private synchronized void enqueue(Copy copy) {
-        waiting.add(copy);
+        if (copy.goesFirst) {
+            waiting.addFirst(copy);
+        } else {
+            waiting.addLast(copy);
+        }
         dispatch();
     }
 

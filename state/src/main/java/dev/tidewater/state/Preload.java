@@ -83,7 +83,16 @@ final class Preload {
                         span -> span.split(READ_BYTES, Piece::place, Piece::end).forEach(reads::add));
     }
 
+    /// Any thread may call it. If that thread went on itself, a read could be taken in twice and the next one skipped.
     void start() {
+        if (reads.isEmpty()) {
+            then.run();
+        } else {
+            storage.jobs.post(this::advance);
+        }
+    }
+
+    private void advance() {
         while (started.size() < READS_AT_ONCE && !reads.isEmpty()) {
             started.add(new Intake(reads.removeFirst()));
             storage.jobs.start(Pool.STORE_READ, started.getLast()::fetch);
@@ -169,7 +178,7 @@ final class Preload {
             }
             if (left.isEmpty()) {
                 started.removeFirst();
-                start();
+                advance();
             } else {
                 storage.jobs.post(CELLS_PER_SLICE / 4, this);
             }

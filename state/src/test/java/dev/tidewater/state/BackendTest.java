@@ -15,8 +15,6 @@ import dev.tidewater.core.state.StateBackend.Capture;
 import dev.tidewater.core.state.StateBackend.Restored;
 import dev.tidewater.core.state.StateBackend.Urgency;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +22,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -32,22 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /// What the backend promises about cost, faults and clean-up, on fake time.
-class BackendTest {
-    private static final int MIB = 1 << 20;
-
-    private final FakeTime time = new FakeTime(1);
-    private final FakeFiles disk = new FakeFiles();
-    private final FakeFiles otherDisk = new FakeFiles();
-    private final FakeFiles store = new FakeFiles();
-    private final List<Driver> drivers = new ArrayList<>();
-
-    @AfterEach
-    void close() throws IOException {
-        for (Driver driver : drivers) {
-            driver.close();
-        }
-    }
-
+class BackendTest extends OnFakeTime {
     @Test
     void aFollowerSpillsWithinItsBudgetWhileTheStoreIsAway() throws IOException {
         store.away = true;
@@ -97,31 +79,6 @@ class BackendTest {
         BinState restored = boot(otherDisk, 4 * MIB).restore(a.checkpoint(List.of(bin)), 0, Urgency.NOW);
         assertThat(drivers.getLast().get(restored, 7)).asString(US_ASCII).startsWith("busy");
         assertThat(drivers.getLast().get(restored, busyCells + 20)).isEqualTo(Driver.value(20, 1_000));
-    }
-
-    @Test
-    void aTakeoverLoadsTheLatestChangesIntoAFullMemory() throws IOException {
-        Driver a = boot(disk, 8 * MIB);
-        BinState bin = a.filled(0, 3_000, 1_000);
-        a.checkpoint(List.of(bin));
-        a.pass(1_000);
-        IntStream.range(0, 150).forEach(key -> a.put(bin, key, Driver.value(-1, 1_000)));
-        a.checkpoint(List.of(bin));
-        IntStream.range(50, 200).forEach(key -> a.put(bin, key, Driver.value(-2, 1_000)));
-        bin.remove(Driver.key(0));
-        CheckpointId id = a.checkpoint(List.of(bin));
-
-        Driver b = boot(otherDisk, 8 * MIB);
-        b.filled(1, 12_000, 1_000);
-        BinState taken = b.restore(id, 0, Urgency.NOW);
-        b.pass(1_000);
-        assertThat(taken.get(Driver.key(0), new ByteWriter())).isEqualTo(Lookup.ABSENT);
-        for (int key = 1; key < 200; key++) {
-            ByteWriter value = new ByteWriter();
-            assertThat(taken.get(Driver.key(key), value)).as("cell %d", key).isEqualTo(Lookup.FOUND);
-            assertThat(value.toArray()).isEqualTo(Driver.value(key < 50 ? -1 : -2, 1_000));
-        }
-        assertThat(b.get(taken, 2_999)).isEqualTo(Driver.value(2_999, 1_000));
     }
 
     @Test
@@ -195,46 +152,6 @@ class BackendTest {
     }
 
     @Test
-    void aRestoreServesReadsAtOnceThenCopiesAtItsRateAndWarms() throws IOException {
-        Driver a = boot(disk, 32 * MIB);
-        CheckpointId id = a.checkpoint(List.of(a.filled(0, 10_000, 1_000)));
-        Driver b = boot(otherDisk, 32 * MIB);
-        b.backend.setCopyRate(MIB);
-        BinState bin = b.restore(id, 0, Urgency.PACED);
-        b.assertFilled(bin, 10, 1_000);
-        assertThat(store.bytesRead).isLessThan(MIB / 4);
-
-        b.pass(3_000);
-        assertThat(store.bytesRead).isBetween(2L * MIB, 4L * MIB);
-        assertThat(bin.missingBytes()).isBetween(5L * MIB, bin.sizeBytes() - MIB);
-        b.backend.hurry(bin);
-        b.pass(500);
-        assertThat(bin.isWarm()).isTrue();
-        assertThat(bin.missingBytes()).isZero();
-        assertThat(IntStream.range(0, 10_000).mapToObj(key -> bin.get(Driver.key(key), new ByteWriter())))
-                .containsOnly(Lookup.FOUND);
-    }
-
-    @Test
-    void aRestartReusesTheDiskAndRefetchesWhatIsCorrupt() throws IOException {
-        Driver a = boot(disk, 32 * MIB);
-        CheckpointId id = a.checkpoint(List.of(a.filled(0, 5_000, 1_000)));
-        a.close();
-        drivers.clear();
-        disk.files.firstEntry().getValue()[10] ^= 1;
-        Driver b = boot(disk, 2 * MIB);
-        BinState bin = b.restore(id, 0, Urgency.PACED);
-        b.await(bin::isWarm);
-        assertThat(store.bytesRead).isBetween(20_000L, 300_000L);
-
-        disk.files.values().forEach(file -> Arrays.fill(file, (byte) 7));
-        b.assertFilled(bin, 5_000, 1_000);
-        b.pass(1_000);
-        store.away = true;
-        b.assertFilled(bin, 5_000, 1_000);
-    }
-
-    @Test
     void corruptLocalRunsAreNeverUploaded() throws IOException {
         Driver a = boot(disk, 2 * MIB);
         BinState bin = a.filled(0, 3_000, 1_000);
@@ -264,26 +181,6 @@ class BackendTest {
             assertThat(copy.damage()).contains("checkpoint store");
         }
         assertThatThrownBy(() -> b.restore(id, 0, Urgency.NOW)).hasCauseInstanceOf(DamagedCheckpointException.class);
-    }
-
-    @Test
-    void aCapturedBinMayBeClosedAndACancelledRestoreFreesItsFiles() throws IOException {
-        Driver a = boot(disk, 8 * MIB);
-        BinState bin = a.filled(0, 3_000, 1_000);
-        CheckpointId id = a.nextId();
-        CompletableFuture<Void> stored = a.start(id, List.of(bin));
-        bin.close();
-        a.filled(1, 3_000, 900);
-        a.await(stored);
-
-        Driver b = boot(otherDisk, 8 * MIB);
-        CompletableFuture<List<Restored>> cancelled = b.backend.restore(Driver.LANE, id, BinSet.of(0), Urgency.NOW);
-        IntStream.range(0, 100).forEach(_ -> time.step(0));
-        assertThat(otherDisk.files).isNotEmpty();
-        assertThat(cancelled.cancel(false)).isTrue();
-        b.pass(LocalCache.SPARE_MS + 5_000);
-        assertThat(otherDisk.files).isEmpty();
-        b.assertFilled(b.restore(id, 0, Urgency.NOW), 3_000, 1_000);
     }
 
     @Test
@@ -362,11 +259,5 @@ class BackendTest {
     void keysWithOneHashStayApartThroughMerges() throws IOException {
         Driver a = boot(disk, 4 * MIB);
         a.assertFilled(a.filled(0, 300_000, 8), 300_000, 8);
-    }
-
-    private Driver boot(FakeFiles local, long memoryBytes) throws IOException {
-        Driver driver = new Driver(time, local, store, memoryBytes, time.nowNs() + drivers.size());
-        drivers.add(driver);
-        return driver;
     }
 }

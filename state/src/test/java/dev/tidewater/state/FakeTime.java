@@ -11,7 +11,11 @@ final class FakeTime implements Scheduler, Clock {
 
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::dueNs).thenComparingLong(Task::order));
+    /// What goes on while a background task is held up, just after it has scheduled another.
+    Runnable meanwhile = () -> {};
+
     private final Random random;
+    private int runningTasks;
     private long nowNs;
     private long scheduled;
 
@@ -22,6 +26,11 @@ final class FakeTime implements Scheduler, Clock {
     @Override
     public void schedule(Pool pool, long delayNs, Runnable task) {
         tasks.add(new Task(nowNs + delayNs + random.nextInt(200_000), scheduled++, task));
+        if (runningTasks == 1) {
+            runningTasks++;
+            meanwhile.run();
+            runningTasks--;
+        }
     }
 
     /// Lets 50 microseconds pass, or up to `idleNs` if nothing is due sooner.
@@ -29,7 +38,9 @@ final class FakeTime implements Scheduler, Clock {
         long untilDueNs = tasks.isEmpty() ? idleNs : tasks.peek().dueNs() - nowNs;
         nowNs += Math.max(50_000, Math.min(idleNs, untilDueNs));
         while (!tasks.isEmpty() && tasks.peek().dueNs() <= nowNs) {
+            runningTasks++;
             tasks.remove().action().run();
+            runningTasks--;
         }
     }
 
