@@ -1,0 +1,275 @@
+import module java.base;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.CodedInputStream;
+import org.apache.kafka.common.utils.Utils;
+
+/// `Check FOLDER` holds a recorded run against the promises, and exits with 1 if one is broken.
+final class Check {
+    enum Claim { SAVED_ONCE, EQUALS_REFERENCE, LIVE_EQUALS_LOG, ONE_OWNER, MOVES_END, MOVE_LATENCY }
+
+    /// `calm` has the spans without faults: `fromMs`, `toMs`, and whether bins were `moving`.
+    record Run(List<Row> sent, List<Row> live, List<Row> log, List<JsonNode> owners, List<JsonNode> moves,
+            List<JsonNode> calm) {
+        static Run read(Path folder) throws IOException {
+            return new Run(Row.read(folder.resolve("sent")), Row.read(folder.resolve("live")),
+                    Row.read(folder.resolve("log")), json(folder.resolve("owners")), json(folder.resolve("moves")),
+                    json(folder.resolve("calm")));
+        }
+    }
+
+    record Bin(long stage, long bin) {}
+
+    record Channel(String topic, Bin bin) {}
+
+    record Position(Bin bin, long generation, long ordinal, long timeMs) {
+        static Position of(Row output) {
+            long[] n = numbers(output.header(), 5);
+            return new Position(new Bin(n[0], n[1]), n[2], n[3], n[4]);
+        }
+    }
+
+    final Map<Claim, List<String>> broken = new TreeMap<>();
+    final Map<String, Long> counts = new TreeMap<>();
+    final List<String> latencies = new ArrayList<>();
+    private final Map<Bin, TreeMap<Long, JsonNode>> tenures = new HashMap<>();
+
+    static void main(String[] args) throws IOException {
+        var check = new Check(Run.read(Path.of(args[0])));
+        check.counts.forEach((what, count) -> System.out.printf("%,12d %s%n", count, what));
+        check.latencies.forEach(IO::println);
+        for (Claim claim : Claim.values()) {
+            var faults = check.broken.getOrDefault(claim, List.of());
+            IO.println(claim + (faults.isEmpty() ? ": no fault" : ": BROKEN " + faults.size() + " times"));
+            faults.stream().limit(5).forEach(fault -> IO.println("    " + fault));
+        }
+        System.exit(check.broken.isEmpty() ? 0 : 1);
+    }
+
+    Check(Run run) {
+        var input = run.log.stream().filter(row -> row.topic().equals(Row.INPUT)).toList();
+        var output = run.log.stream().filter(row -> !row.topic().equals(Row.INPUT)).toList();
+        int lanes = input.stream().mapToInt(Row::partition).max().orElseThrow() + 1;
+        var repeats = inputs(run.sent, input, lanes);
+        results(new Model(input, lanes, row -> misplaced(row, lanes) || repeats.contains(row.place())), output);
+        live(run.live, output);
+        tenures(run.owners);
+        positions(output);
+        run.moves.forEach(this::move);
+        latency(run.live, run.calm);
+    }
+
+    /// The log holds what was acknowledged, once, and otherwise only sends in doubt, copies and control records.
+    /// Returns the places of repeated copies.
+    private Set<Row.Place> inputs(List<Row> sent, List<Row> input, int lanes) {
+        var originals = new HashMap<Row.Place, Row>();
+        input.stream().filter(row -> !row.control() && row.header() == null).forEach(r -> originals.put(r.place(), r));
+        var unexplained = new HashMap<>(originals);
+        var inDoubt = new HashSet<String>();
+        for (Row ack : sent) {
+            count(ack.offset() < 0 ? "inputs in doubt" : "inputs acknowledged");
+            Row kept = unexplained.remove(ack.place());
+            if (ack.offset() < 0) inDoubt.add(ack.content());
+            else if (kept == null || !kept.sameContent(ack) || kept.timestampMs() != ack.timestampMs()) {
+                fail(Claim.SAVED_ONCE, "acknowledged " + ack + ", but the log has " + kept);
+            }
+        }
+        for (Row row : unexplained.values()) {
+            if (!inDoubt.remove(row.content())) fail(Claim.SAVED_ONCE, "nobody sent " + row);
+        }
+        var forwarded = new HashSet<Row.Place>();
+        var repeats = new HashSet<Row.Place>();
+        for (Row copy : input) {
+            if (copy.header() == null) continue;
+            long[] origin = numbers(copy.header(), 3);
+            Row original = originals.get(new Row.Place((int) origin[1], origin[2]));
+            if (original == null || !original.sameContent(copy) || !misplaced(original, lanes)
+                    || misplaced(copy, lanes)) fail(Claim.SAVED_ONCE, copy + " is no copy of " + original);
+            else if (!forwarded.add(original.place())) repeats.add(copy.place());
+        }
+        for (Row row : originals.values()) {
+            if (misplaced(row, lanes) && !forwarded.contains(row.place())) {
+                fail(Claim.SAVED_ONCE, "never forwarded: " + row);
+            }
+        }
+        counts.put("inputs forwarded", (long) forwarded.size());
+        counts.put("inputs forwarded again", (long) repeats.size());
+        return repeats;
+    }
+
+    private void results(Model model, List<Row> output) {
+        var actual = new HashMap<Model.Output, List<String>>();
+        var partitions = new HashMap<Model.Output, Integer>();
+        var rejects = new ArrayList<String>();
+        for (Row row : output) {
+            count("outputs");
+            count("outputs in " + row.topic());
+            if (row.topic().equals(Row.REJECTS)) {
+                rejects.add(row.content());
+                continue;
+            }
+            var key = new Model.Output(row.topic(), row.name());
+            actual.computeIfAbsent(key, _ -> new ArrayList<>()).add(Model.text(Model.fields(row)));
+            if (partitions.computeIfAbsent(key, _ -> row.partition()) != row.partition()) {
+                fail(Claim.EQUALS_REFERENCE, key + " is in two partitions");
+            }
+        }
+        Stream.concat(actual.keySet().stream(), model.outputs.keySet().stream()).distinct().forEach(key ->
+                compare(key, model.outputs.getOrDefault(key, List.of()), actual.getOrDefault(key, List.of())));
+        compare("the sorted rejects", model.rejects.stream().sorted().toList(), rejects.stream().sorted().toList());
+    }
+
+    private void compare(Object what, List<String> expected, List<String> actual) {
+        int at = Arrays.mismatch(expected.toArray(), actual.toArray());
+        if (at < 0) return;
+        fail(Claim.EQUALS_REFERENCE, "%s, record %d: expected %s, got %s".formatted(what, at,
+                at < expected.size() ? expected.get(at) : "none", at < actual.size() ? actual.get(at) : "none"));
+    }
+
+    private void live(List<Row> live, List<Row> output) {
+        var byPartition = Comparator.comparing(Row::topic).thenComparingInt(Row::partition);
+        int at = Arrays.mismatch(
+                live.stream().sorted(byPartition).toArray(Row[]::new),
+                output.stream().sorted(byPartition).toArray(Row[]::new),
+                (a, b) -> a.place().equals(b.place()) && a.sameContent(b) ? Arrays.compare(a.header(), b.header()) : 1);
+        if (at >= 0) fail(Claim.LIVE_EQUALS_LOG, "%d seen, %d kept, unlike from %d".formatted(live.size(), output.size(), at));
+    }
+
+    private void tenures(List<JsonNode> owners) {
+        for (JsonNode tenure : owners) {
+            count("tenures");
+            count("tenures " + tenure.get("ending").asText("lasting").toLowerCase(Locale.ROOT));
+            var bin = new Bin(number(tenure, "stage"), number(tenure, "bin"));
+            if (tenures.computeIfAbsent(bin, _ -> new TreeMap<>()).put(number(tenure, "generation"), tenure) != null) {
+                fail(Claim.ONE_OWNER, "a generation has two tenures: " + tenure);
+            }
+        }
+        tenures.forEach((bin, history) -> {
+            long endMs = 0;
+            for (JsonNode tenure : history.values()) {
+                if (number(tenure, "fromMs") != endMs || toMs(tenure) < endMs) {
+                    fail(Claim.ONE_OWNER, "after a tenure that ends at " + endMs + " comes " + tenure);
+                }
+                endMs = toMs(tenure);
+            }
+            if (endMs != Long.MAX_VALUE) fail(Claim.ONE_OWNER, bin + " has no owner");
+        });
+    }
+
+    private void positions(List<Row> output) {
+        var latest = new HashMap<Channel, Position>();
+        var bins = new HashMap<Model.Output, Bin>();
+        for (Row row : output) {
+            var at = Position.of(row);
+            var before = latest.put(new Channel(row.topic(), at.bin), at);
+            if (before == null ? at.ordinal != 0 : at.ordinal != before.ordinal + 1 || at.generation < before.generation) {
+                fail(Claim.ONE_OWNER, row.topic() + ": " + at + " follows " + before);
+            }
+            if (!row.topic().equals(Row.REJECTS) && (!Model.fields(row)[1].equals(at.timeMs)
+                    || !bins.computeIfAbsent(new Model.Output(row.topic(), row.name()), _ -> at.bin).equals(at.bin))) {
+                fail(Claim.ONE_OWNER, at + " does not fit " + row);
+            }
+            var history = tenures.getOrDefault(at.bin, new TreeMap<>());
+            JsonNode tenure = history.get(at.generation);
+            if (tenure == null || at.timeMs > toMs(tenure) || at.timeMs == toMs(tenure) && !fenced(tenure)) {
+                fail(Claim.ONE_OWNER, row.topic() + ": " + at + " is past " + tenure);
+            } else if (at.timeMs < number(tenure, "fromMs")) {
+                // The manual's two exceptions: filling in after a fence, and timers that a late owner left.
+                var since = history.headMap(at.generation).values().stream().filter(t -> toMs(t) >= at.timeMs).toList();
+                if (since.stream().anyMatch(Check::fenced)) count("outputs filled in after a fence");
+                else if (row.topic().endsWith("windows") && since.stream().anyMatch(t -> t.get("fellBack").asBoolean())) {
+                    count("outputs of timers left to a successor");
+                } else fail(Claim.ONE_OWNER, row.topic() + ": " + at + " is before " + tenure);
+            }
+        }
+    }
+
+    /// A completed step gave its bins to its destination, and at its cut unless it fell back.
+    private void move(JsonNode step) {
+        String state = step.get("state").asText();
+        boolean fellBack = step.get("fellBack").asBoolean();
+        count("steps " + state.toLowerCase(Locale.ROOT) + (fellBack ? ", fallen back" : ""));
+        if (state.equals("ROLLED_BACK")) return;
+        if (!state.equals("COMPLETED")) {
+            fail(Claim.MOVES_END, "never ended: " + step);
+            return;
+        }
+        for (String range : step.get("bins").asText().split(",")) {
+            String[] ends = range.split("-");
+            for (long bin = Long.parseLong(ends[0]); bin <= Long.parseLong(ends[ends.length - 1]); bin++) {
+                if (tenures.get(new Bin(number(step, "stage"), bin)).values().stream().noneMatch(tenure ->
+                        tenure.get("worker").equals(step.get("to"))
+                                && (fellBack || number(tenure, "fromMs") == number(step, "cutMs")))) {
+                    fail(Claim.MOVES_END, "bin " + bin + " has no tenure for " + step);
+                }
+            }
+        }
+    }
+
+    private void latency(List<Row> live, List<JsonNode> calm) {
+        var steady = LongStream.builder();
+        var moving = LongStream.builder();
+        for (Row row : live) {
+            if (!row.topic().equals(Row.SCORES)) continue;
+            long dueUs = (long) Model.fields(row)[5];
+            counts.merge("ms, the longest wait for a score", (row.seenUs() - dueUs) / 1000, Math::max);
+            for (JsonNode span : calm) {
+                if (dueUs / 1000 < number(span, "fromMs") || dueUs / 1000 >= number(span, "toMs")) continue;
+                (span.get("moving").asBoolean() ? moving : steady).add(row.seenUs() - dueUs);
+            }
+        }
+        if (calm.isEmpty()) latencies.add("No calm span was recorded, so latency is not judged.");
+        else if (p99("moving", moving) > 2 * p99("steady", steady)) fail(Claim.MOVE_LATENCY, "p99 more than doubled");
+    }
+
+    private long p99(String phase, LongStream.Builder waits) {
+        long[] us = waits.build().sorted().toArray();
+        long p99 = us[(int) (us.length * 0.99)];
+        latencies.add("%s: %,d scores, p50 %.1f ms, p99 %.1f ms, max %.1f ms"
+                .formatted(phase, us.length, us[us.length / 2] / 1e3, p99 / 1e3, us[us.length - 1] / 1e3));
+        return p99;
+    }
+
+    private void fail(Claim claim, String why) {
+        broken.computeIfAbsent(claim, _ -> new ArrayList<>()).add(why);
+    }
+
+    private void count(String what) {
+        counts.merge(what, 1L, Long::sum);
+    }
+
+    /// A record with a bad key has no home, and is rejected where it lies.
+    static boolean misplaced(Row row, int lanes) {
+        return row.hasGoodKey() && Utils.toPositive(Utils.murmur2(row.key())) % lanes != row.partition();
+    }
+
+    private static boolean fenced(JsonNode tenure) {
+        return tenure.get("ending").asText().equals("FENCED");
+    }
+
+    private static long toMs(JsonNode tenure) {
+        return tenure.get("toMs").asLong(Long.MAX_VALUE);
+    }
+
+    private static long number(JsonNode json, String field) {
+        return json.get(field).asLong();
+    }
+
+    /// The varints after a header's version.
+    static long[] numbers(byte[] header, int count) {
+        try {
+            var in = CodedInputStream.newInstance(header);
+            if (in.readRawByte() != 1) throw new IOException("a header's version is not 1");
+            long[] numbers = new long[count];
+            for (int i = 0; i < count; i++) numbers[i] = in.readUInt64();
+            return numbers;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static List<JsonNode> json(Path lines) throws IOException {
+        return new ObjectMapper().readerFor(JsonNode.class).<JsonNode>readValues(lines.toFile()).readAll();
+    }
+}

@@ -1,0 +1,136 @@
+import module java.base;
+
+import com.google.protobuf.CodedOutputStream;
+import java.time.Duration;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/// `Clients KAFKA FOLDER RATE SEED` sends with Kafka's own producer until `FOLDER/stop` exists. It writes `sent`
+/// (acknowledgements), `live` (what a consumer got at the time) and `log` (every topic, read again at the end).
+class Clients {
+    static final int VEHICLES = 20_000;
+    /// Longer than a window and its grace, so that every window has closed.
+    static final long QUIET_US = 16_000_000;
+    static final long PATIENCE_US = 120_000_000;
+
+    String kafka;
+    Path folder;
+    Random random;
+    long wellFormed;
+    volatile long stoppedUs = Long.MAX_VALUE;
+
+    void main(String[] args) throws Exception {
+        kafka = args[0];
+        folder = Path.of(args[1]);
+        random = new Random(Long.parseLong(args[3]));
+        var watching = new FutureTask<>(this::watch);
+        Thread.ofPlatform().daemon().start(watching);
+        send(Integer.parseInt(args[2]));
+        stoppedUs = nowUs();
+        watching.get();
+        try (var consumer = consumer(Row.TOPICS); var out = create("log")) {
+            var ends = consumer.endOffsets(consumer.assignment());
+            while (ends.keySet().stream().anyMatch(partition -> consumer.position(partition) < ends.get(partition))) {
+                consumer.poll(Duration.ofMillis(100)).forEach(record -> row(record).write(out));
+            }
+        }
+    }
+
+    void send(int rate) throws IOException {
+        var serializer = new ByteArraySerializer();
+        try (var out = create("sent");
+                var producer = new KafkaProducer<>(Map.of("bootstrap.servers", kafka), serializer, serializer)) {
+            int lanes = producer.partitionsFor(Row.INPUT).size();
+            long startUs = nowUs();
+            for (long seq = 1; seq % 256 != 0 || !Files.exists(folder.resolve("stop")); seq++) {
+                long dueUs = startUs + seq * 1_000_000 / rate;
+                LockSupport.parkNanos((dueUs - nowUs()) * 1000);
+                var record = record(seq, dueUs, lanes);
+                producer.send(record, (ack, failure) -> {
+                    synchronized (out) {
+                        new Row(Row.INPUT, ack.partition(), failure == null ? ack.offset() : -1, ack.timestamp(),
+                                nowUs(), record.key(), record.value(), null, false).write(out);
+                    }
+                });
+            }
+        }
+    }
+
+    /// Uneven vehicles. 3% go to a random lane, 0.5% are bad, and 0.5% have a header that must mean nothing.
+    ProducerRecord<byte[], byte[]> record(long seq, long dueUs, int lanes) throws IOException {
+        int vehicle = (int) (VEHICLES * Math.pow(random.nextDouble(), 3));
+        int oddity = random.nextInt(1000);
+        byte[] key = switch (oddity) {
+            case 0 -> null;
+            case 1 -> new byte[0];
+            case 2 -> new byte[] {(byte) 0xff, (byte) vehicle};
+            default -> ("bil-å" + vehicle).getBytes(StandardCharsets.UTF_8);
+        };
+        var bytes = new ByteArrayOutputStream();
+        var out = CodedOutputStream.newInstance(bytes, 128);
+        out.writeUInt64(1, seq);
+        out.writeInt64(2, dueUs / 1000 + (random.nextInt(10) == 0 ? random.nextInt(-30_000, 30_000) : 0));
+        out.writeUInt32(3, (random.nextInt(50) == 0 ? random.nextInt(200) : vehicle % 200) - 3);
+        out.writeSInt32(4, random.nextInt(4) == 0 ? random.nextInt(-90_000_000, 90_000_000) : vehicle * 1000);
+        out.writeSInt32(5, -vehicle);
+        boolean wild = random.nextInt(30) == 0;
+        for (int i = 0; i < 8; i++) out.writeSInt32(6, wild ? random.nextInt(4096) : 500 * i + random.nextInt(40));
+        if (oddity == 3) out.writeSInt32(6, 1);
+        out.writeInt64(7, dueUs);
+        if (oddity == 4) out.writeRawByte((byte) 0x80);
+        out.flush();
+        if (oddity > 4) wellFormed++;
+        Integer lane = random.nextInt(100) < 3 ? random.nextInt(lanes) : null;
+        var record = new ProducerRecord<>(Row.INPUT, lane, key, bytes.toByteArray());
+        if (oddity >= 995) record.headers().add("tidewater.control", new byte[0]);
+        return record;
+    }
+
+    Void watch() throws IOException {
+        try (var consumer = consumer(Row.TOPICS.subList(1, Row.TOPICS.size())); var out = create("live")) {
+            long scores = 0;
+            long lastUs = nowUs();
+            while (nowUs() - Math.max(lastUs, stoppedUs) < (scores < wellFormed ? PATIENCE_US : QUIET_US)) {
+                for (var record : consumer.poll(Duration.ofMillis(100))) {
+                    row(record).write(out);
+                    if (record.topic().equals(Row.SCORES)) scores++;
+                    lastUs = nowUs();
+                }
+            }
+        }
+        return null;
+    }
+
+    /// It has no offset to fall back on, so a log that loses what it has read ends the run.
+    KafkaConsumer<byte[], byte[]> consumer(List<String> topics) {
+        var consumer = new KafkaConsumer<>(
+                Map.of("bootstrap.servers", kafka, "isolation.level", "read_committed", "auto.offset.reset", "none"),
+                new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        consumer.assign(topics.stream()
+                .flatMap(topic -> consumer.partitionsFor(topic).stream())
+                .map(info -> new TopicPartition(info.topic(), info.partition()))
+                .toList());
+        consumer.assignment().forEach(partition -> consumer.seek(partition, 0));
+        return consumer;
+    }
+
+    static Row row(ConsumerRecord<byte[], byte[]> record) {
+        var header = record.headers().lastHeader(record.topic().equals(Row.INPUT) ? "tidewater.origin" : "tw");
+        return new Row(record.topic(), record.partition(), record.offset(), record.timestamp(), nowUs(),
+                record.key(), record.value(), header == null ? null : header.value(),
+                record.key() == null && record.headers().lastHeader("tidewater.control") != null);
+    }
+
+    DataOutputStream create(String name) throws IOException {
+        return new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(folder.resolve(name)), 1 << 16));
+    }
+
+    static long nowUs() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    }
+}

@@ -1,0 +1,92 @@
+import module java.base;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+
+/// `Doctor FOLDER GOLDEN` tests the checker. The model must give the golden outputs, and each corruption of the
+/// recorded run in FOLDER must add faults under the claim that it breaks.
+class Doctor {
+    Path folder;
+    Check clean;
+
+    void main(String[] args) throws IOException {
+        golden(Path.of(args[1]));
+        folder = Path.of(args[0]);
+        clean = new Check(Check.Run.read(folder));
+        expect(Check.Claim.SAVED_ONCE, "an input lost", run -> run.log().remove(event(run)));
+        expect(Check.Claim.SAVED_ONCE, "an input that nobody sent", run -> run.sent().removeLast());
+        for (String sink : Row.TOPICS.subList(1, Row.TOPICS.size())) {
+            expect(Check.Claim.EQUALS_REFERENCE, "a bit flipped in " + sink,
+                    run -> run.log().get(first(run.log(), sink)).value()[1] ^= 1);
+        }
+        expect(Check.Claim.EQUALS_REFERENCE, "an alert lost", run -> run.log().remove(first(run.log(), Row.ALERTS)));
+        expect(Check.Claim.EQUALS_REFERENCE, "a score repeated",
+                run -> run.log().add(run.log().get(first(run.log(), Row.SCORES))));
+        expect(Check.Claim.EQUALS_REFERENCE, "an alert out of order",
+                run -> run.log().add(run.log().remove(first(run.log(), Row.ALERTS))));
+        expect(Check.Claim.LIVE_EQUALS_LOG, "an output seen twice", run -> run.live().add(run.live().getLast()));
+        expect(Check.Claim.ONE_OWNER, "an output of another generation",
+                run -> run.log().get(first(run.log(), Row.ALERTS)).header()[3] ^= 64);
+        expect(Check.Claim.ONE_OWNER, "overlapping tenures", run -> {
+            var tenure = find(run.owners(), "ending", "RELEASED");
+            tenure.put("toMs", tenure.get("toMs").asLong() + 1);
+        });
+        expect(Check.Claim.MOVES_END, "a step left pending",
+                run -> find(run.moves(), "state", "COMPLETED").put("state", "PENDING"));
+        expect(Check.Claim.MOVES_END, "a step that moved nothing",
+                run -> find(run.moves(), "state", "COMPLETED").put("to", "nobody"));
+        expect(Check.Claim.MOVE_LATENCY, "slow scores in a move", run -> {
+            long fromUs = find(run.calm(), "moving", "true").get("fromMs").asLong() * 1000;
+            run.live().replaceAll(r -> r.seenUs() < fromUs || r.seenUs() > fromUs + 500_000 ? r
+                    : new Row(r.topic(), r.partition(), r.offset(), r.timestampMs(), r.seenUs() + 9_000_000,
+                            r.key(), r.value(), r.header(), false));
+        });
+    }
+
+    void expect(Check.Claim claim, String what, Consumer<Check.Run> corruption) throws IOException {
+        var run = Check.Run.read(folder);
+        corruption.accept(run);
+        int before = clean.broken.getOrDefault(claim, List.of()).size();
+        if (new Check(run).broken.getOrDefault(claim, List.of()).size() <= before) throw new AssertionError(what);
+        IO.println("Noticed under " + claim + ": " + what);
+    }
+
+    static int event(Check.Run run) {
+        return IntStream.range(0, run.log().size())
+                .filter(i -> run.log().get(i).topic().equals(Row.INPUT) && !run.log().get(i).control())
+                .findFirst().orElseThrow();
+    }
+
+    static int first(List<Row> rows, String topic) {
+        return IntStream.range(0, rows.size()).filter(i -> rows.get(i).topic().equals(topic)).findFirst().orElseThrow();
+    }
+
+    static ObjectNode find(List<JsonNode> lines, String field, String value) {
+        return (ObjectNode) lines.stream().filter(l -> l.get(field).asText().equals(value)).findFirst().orElseThrow();
+    }
+
+    static void golden(Path golden) throws IOException {
+        var input = Check.json(golden.resolve("telemetry.jsonl")).stream().map(Doctor::row).toList();
+        var model = new Model(input, 3, row -> Check.misplaced(row, 3));
+        var expected = new HashMap<Model.Output, List<String>>();
+        for (String sink : List.of("scores", "alerts", "vehicle-windows", "fleet-windows")) {
+            for (JsonNode line : Check.json(golden.resolve(sink + ".jsonl"))) {
+                var fields = line.get("value").valueStream().map(v -> v.isTextual() ? v.asText() : v.asLong());
+                expected.computeIfAbsent(new Model.Output("fleet." + sink, line.get("key").asText()),
+                        _ -> new ArrayList<>()).add(Model.text(fields.toArray()));
+            }
+        }
+        var rejects = Check.json(golden.resolve("rejects.jsonl")).stream().map(line -> row(line).content());
+        if (!expected.equals(model.outputs) || !rejects.sorted().toList().equals(model.rejects.stream().sorted().toList())) {
+            throw new AssertionError("The model differs from the golden outputs.");
+        }
+        IO.println("The model gives the golden outputs.");
+    }
+
+    static Row row(JsonNode line) {
+        Function<String, byte[]> bytes = f -> line.get(f).isNull() ? null : HexFormat.of().parseHex(line.get(f).asText());
+        return new Row(Row.INPUT, line.path("partition").asInt(), line.path("offset").asLong(),
+                line.path("timestamp_ms").asLong(), 0, bytes.apply("key_hex"), bytes.apply("value_hex"), null,
+                line.path("control").asBoolean() && line.get("key_hex").isNull());
+    }
+}

@@ -1,0 +1,199 @@
+import module java.base;
+
+import com.google.protobuf.CodedInputStream;
+
+/// The fleet job as docs/fleet-job.md defines it, with `window=10s`. It shares no code with the product.
+/// An output is the text of its fields, in the order of their numbers.
+final class Model {
+    static final long WINDOW_MS = 10_000;
+    static final long GRACE_MS = 2_000;
+
+    record Output(String topic, String key) {}
+
+    final Map<Output, List<String>> outputs = new HashMap<>();
+    final List<String> rejects = new ArrayList<>();
+
+    private record Event(long timeMs, Row row) {}
+
+    private record Cell(String vehicle, int row, int column) {}
+
+    private record Span(String key, long startMs) {}
+
+    private static final class Codebook {
+        final short[] prototypes = new short[512];
+        long hits, typical;
+    }
+
+    private static final class Window {
+        Span span;
+        long closesMs, fleet, reports, events, speedSum, speedMax, anomalies;
+
+        void add(long moreEvents, long moreSpeed, long topSpeed, long moreAnomalies) {
+            reports++;
+            events += moreEvents;
+            speedSum += moreSpeed;
+            speedMax = Math.max(speedMax, topSpeed);
+            anomalies += moreAnomalies;
+        }
+    }
+
+    private static final class Windows {
+        final Map<Span, Window> open = new HashMap<>();
+        final Queue<Window> due = new PriorityQueue<>(
+                Comparator.<Window>comparingLong(window -> window.closesMs).thenComparingLong(w -> w.span.startMs));
+
+        Window get(Span span, long closesMs, long fleet) {
+            return open.computeIfAbsent(span, _ -> {
+                var window = new Window();
+                window.span = span;
+                window.closesMs = closesMs;
+                window.fleet = fleet;
+                due.add(window);
+                return window;
+            });
+        }
+
+        void closeThrough(long timeMs, Consumer<Window> closed) {
+            while (!due.isEmpty() && due.peek().closesMs <= timeMs) closed.accept(open.remove(due.remove().span));
+        }
+    }
+
+    private final Map<Cell, Codebook> codebooks = new HashMap<>();
+    private final Windows vehicleWindows = new Windows();
+    private final Windows fleetWindows = new Windows();
+
+    /// `input` is the whole topic, each partition in order. Records that are `skipped` only move time on.
+    Model(List<Row> input, int lanes, Predicate<Row> skipped) {
+        long[] timesMs = new long[lanes];
+        var events = new ArrayList<Event>();
+        for (Row row : input) {
+            timesMs[row.partition()] = Math.max(timesMs[row.partition()], row.timestampMs());
+            if (!row.control() && !skipped.test(row)) events.add(new Event(timesMs[row.partition()], row));
+        }
+        events.sort(Comparator.comparingLong(Event::timeMs).thenComparingInt(event -> event.row.partition()));
+        events.forEach(event -> apply(event.timeMs, event.row));
+        vehicleWindows.closeThrough(Long.MAX_VALUE, this::closeVehicleWindow);
+        fleetWindows.closeThrough(Long.MAX_VALUE, this::closeFleetWindow);
+    }
+
+    private void apply(long timeMs, Row row) {
+        vehicleWindows.closeThrough(timeMs, this::closeVehicleWindow);
+        var in = Telemetry.of(row);
+        if (in == null) {
+            rejects.add(row.content());
+            return;
+        }
+        String vehicle = row.name();
+        var cell = new Cell(vehicle, Math.floorDiv(in.lat, 50_000), Math.floorDiv(in.lon, 50_000));
+        var book = codebooks.computeIfAbsent(cell, _ -> draw(row.key(), cell));
+        long score = Long.MAX_VALUE;
+        int winner = 0;
+        for (int at = 0; at < 512; at += 8) {
+            long distance = 0;
+            for (int i = 0; i < 8; i++) distance += Math.powExact(in.signals[i] - book.prototypes[at + i], 2);
+            if (distance < score) {
+                score = distance;
+                winner = at;
+            }
+        }
+        int anomalies = book.hits >= 16 && score > 8 * book.typical + 10_000 ? 1 : 0;
+        for (int i = 0; i < 8; i++) book.prototypes[winner + i] += (in.signals[i] - book.prototypes[winner + i]) >> 1;
+        book.typical = book.hits++ == 0 ? score : book.typical + ((score - book.typical) >> 2);
+
+        var scores = list(Row.SCORES, vehicle);
+        scores.add(text(in.seq, timeMs, scores.size() + 1, score, anomalies, in.sentUs));
+        if (anomalies > 0) {
+            var alerts = list(Row.ALERTS, Long.toString(in.fleet));
+            alerts.add(text(alerts.size() + 1, timeMs, vehicle, in.seq, score, in.sentUs));
+        }
+        long startMs = in.deviceMs / WINDOW_MS * WINDOW_MS;
+        long closesMs = Math.clamp(startMs + WINDOW_MS, timeMs, timeMs + WINDOW_MS) + GRACE_MS;
+        vehicleWindows.get(new Span(vehicle, startMs), closesMs, in.fleet)
+                .add(1, in.signals[0], in.signals[0], anomalies);
+    }
+
+    private void closeVehicleWindow(Window w) {
+        list(Row.VEHICLE_WINDOWS, w.span.key)
+                .add(text(w.span.startMs, w.closesMs, w.fleet, w.events, w.speedSum, w.speedMax, w.anomalies));
+        fleetWindows.closeThrough(w.closesMs, this::closeFleetWindow);
+        fleetWindows.get(new Span(Long.toString(w.fleet), w.span.startMs), (w.closesMs / 1000 + 1) * 1000, w.fleet)
+                .add(w.events, w.speedSum, w.speedMax, w.anomalies);
+    }
+
+    private void closeFleetWindow(Window w) {
+        list(Row.FLEET_WINDOWS, w.span.key)
+                .add(text(w.span.startMs, w.closesMs, w.reports, w.events, w.speedSum, w.speedMax, w.anomalies));
+    }
+
+    private static Codebook draw(byte[] key, Cell cell) {
+        long hash = 0xcbf29ce484222325L;
+        for (byte b : key) hash = (hash ^ (b & 0xff)) * 0x100000001b3L;
+        var random = new SplittableRandom(hash ^ ((long) cell.row << 32 | cell.column & 0xffffffffL));
+        var book = new Codebook();
+        for (int at = 0; at < 512; at += 4) {
+            long draw = random.nextLong();
+            for (int i = 0; i < 4; i++) book.prototypes[at + i] = (short) (draw >>> 16 * i & 0xfff);
+        }
+        return book;
+    }
+
+    private List<String> list(String topic, String key) {
+        return outputs.computeIfAbsent(new Output(topic, key), _ -> new ArrayList<>());
+    }
+
+    static String text(Object... fields) {
+        return Arrays.toString(fields);
+    }
+
+    /// The fields of a record from any sink but the rejects. The second is always `time_ms`.
+    static Object[] fields(Row output) {
+        var fields = new Object[output.topic().endsWith("windows") ? 7 : 6];
+        Arrays.fill(fields, 0L);
+        try {
+            var in = CodedInputStream.newInstance(output.value());
+            for (int tag; (tag = in.readTag()) != 0; ) {
+                fields[(tag >> 3) - 1] = (tag & 7) == 2 ? in.readString() : in.readInt64();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(output.toString(), e);
+        }
+        return fields;
+    }
+
+    private static final class Telemetry {
+        long seq, deviceMs, fleet, sentUs;
+        int lat, lon;
+        int[] signals;
+
+        /// Null if the record is to be rejected.
+        static Telemetry of(Row row) {
+            if (!row.hasGoodKey() || row.value() == null) return null;
+            var event = new Telemetry();
+            var signals = IntStream.builder();
+            try {
+                var in = CodedInputStream.newInstance(row.value());
+                for (int tag; (tag = in.readTag()) != 0; ) {
+                    switch (tag) {
+                        case 1 << 3 -> event.seq = in.readUInt64();
+                        case 2 << 3 -> event.deviceMs = in.readInt64();
+                        case 3 << 3 -> event.fleet = Integer.toUnsignedLong(in.readUInt32());
+                        case 4 << 3 -> event.lat = in.readSInt32();
+                        case 5 << 3 -> event.lon = in.readSInt32();
+                        case 6 << 3 -> signals.add(in.readSInt32());
+                        case 6 << 3 | 2 -> {
+                            var packed = in.readBytes().newCodedInput();
+                            while (!packed.isAtEnd()) signals.add(packed.readSInt32());
+                        }
+                        case 7 << 3 -> event.sentUs = in.readInt64();
+                        default -> in.skipField(tag);
+                    }
+                }
+            } catch (IOException _) {
+                return null;
+            }
+            event.signals = signals.build().toArray();
+            boolean inRange = Arrays.stream(event.signals).allMatch(signal -> signal >>> 12 == 0);
+            return inRange && event.signals.length == 8 && event.deviceMs >>> 48 == 0 ? event : null;
+        }
+    }
+}

@@ -1,0 +1,260 @@
+#!/usr/bin/env python3
+"""Records stock clients while bins move and nodes fail, and checks the record. JAVA_HOME must be a JDK 25.
+
+Without --config it starts a cluster in FOLDER/cluster and injects the faults. With it, it loads a new fleet job
+that has window=10s, and you cause the faults between the lines "faults begin" and "faults end".
+"""
+import argparse, json, os, random, subprocess, sys, threading, time, urllib.request
+from pathlib import Path
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
+
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("release", type=Path, help="an unpacked release")
+parser.add_argument("folder", type=Path, help="a new folder for the record")
+parser.add_argument("--config", type=Path, help="a running cluster's settings; the token is in TIDEWATER_TOKEN")
+parser.add_argument("--base-port", default="7000")
+parser.add_argument("--set", action="append", default=[], help="a setting of the local cluster")
+parser.add_argument("--seed", type=int, required=True)
+parser.add_argument("--rate", default="8000")
+parser.add_argument("--calm", type=int, default=3, help="rounds of steady state and moves before any fault")
+parser.add_argument("--seconds", type=int, default=240, help="how long the faults go on")
+args = parser.parse_args()
+cluster = args.folder.absolute() / "cluster"
+where = ["--config", args.config] if args.config else ["--dir", cluster]
+faults_over = threading.Event()
+problems = []
+
+
+def say(*words):
+    print(f"{time.time():.3f} " + " ".join(map(str, words)) + "\n", end="", flush=True)
+
+
+def now_ms():
+    return int(time.time() * 1000)
+
+
+def tidewater(*words):
+    command = [args.release / "bin/tidewater", *words, *where]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def java(*words):
+    return subprocess.Popen([Path(__file__).parent / "run-java", args.release, *map(str, words)])
+
+
+def api(method, path):
+    """The first answer of any coordinator, or None if it was refused or nobody answered."""
+    for address in settings["api"].split(","):
+        request = urllib.request.Request(f"{address}/api/{path}", method=method)
+        request.add_header("Authorization", f"Bearer {token}")
+        try:
+            return json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=2))
+        except urllib.error.HTTPError as error:
+            if error.code not in (400, 404, 503):
+                problems.append(f"{path} answered {error.code}")
+            if error.code != 503:
+                return None
+        except OSError:
+            pass
+
+
+def command(path):
+    answer = api("POST", path)
+    say("operator", path, "refused" if answer is None else answer.get("id", "done"))
+    return answer or {}
+
+
+def settle():
+    """Waits until every worker is alive and every step has ended."""
+    deadline = time.time() + 120
+    while time.time() < deadline:
+        status = api("GET", "status")
+        if status and status["running"] and not status["movesPending"] and all(w["alive"] for w in status["workers"]):
+            return
+        time.sleep(0.05)
+    problems.append(f"not settled after two minutes: {status}")
+
+
+def next_closing_ms():
+    return (now_ms() - 1500) // 10000 * 10000 + 12000
+
+
+def calm_spans():
+    """Warms up, then alternates 10 s of steady state with 10 s of moves. Each has one closing of the windows."""
+    for turn in range(-1, args.calm) if args.calm else []:
+        start = now_ms()
+        time.sleep(10)
+        spans = [{"moving": False, "fromMs": start, "toMs": now_ms()}]
+        while now_ms() < start + 20000:
+            worker = workers[(turn + len(spans) // 2) % len(workers)]
+            for path in f"drain?worker={worker}", "rebalance":
+                began = now_ms()
+                command(path)
+                settle()
+                spans.append({"moving": True, "fromMs": began, "toMs": now_ms()})
+                command(f"undrain?worker={worker}")
+        time.sleep(1)
+        yield from spans if turn >= 0 else []
+
+
+def operate(rng):
+    while not faults_over.wait(rng.uniform(0.2, 1.5)):
+        worker, stage = rng.choice(workers), rng.choice([0, 0, 1, 2])
+        bins = 64 if stage else 1024
+        first = rng.randrange(bins)
+        move = f"move?stage={stage}&bins={first}-{min(bins - 1, first + rng.randrange(bins // 3))}&worker={worker}"
+        match rng.choice(["drain", "rebalance", "move", "at closing", "pause", "cancel", "autopilot"]):
+            case "drain":
+                command(f"drain?worker={worker}")
+                time.sleep(rng.uniform(0, 3))
+                for drained in workers:
+                    api("POST", f"undrain?worker={drained}")
+            case "rebalance":
+                command("rebalance")
+            case "move":
+                command(move)
+            case "at closing":
+                command(f"{move}&plannedMs={next_closing_ms() + rng.choice([-1, 0, 0, 1, 1000])}")
+            case "autopilot":
+                command("autopilot?on=" + rng.choice(["true", "false"]))
+            case verb if plan := command(move).get("id"):
+                time.sleep(rng.uniform(0, 0.2))
+                command(f"plan/{verb}?id={plan}")
+                if verb == "pause":
+                    time.sleep(rng.uniform(0, 2))
+                    command(f"plan/{rng.choice(['resume', 'cancel'])}?id={plan}")
+
+
+class Faults:
+    """Signals the local cluster's processes. Faults overlap, but a node has one at a time."""
+
+    def __init__(self):
+        self.lock, self.hit = threading.Lock(), set()
+
+    def pids(self):
+        return {node["name"]: node["pid"] for node in json.loads((cluster / "cluster.json").read_text())["nodes"]}
+
+    def runs(self, pid):
+        try:
+            return bytes(cluster) in Path(f"/proc/{pid}/cmdline").read_bytes()
+        except OSError:
+            return False
+
+    def choose(self, rng, kind):
+        """The victims, and for how many seconds."""
+        nodes = list(self.pids())
+        brokers = [name for name in nodes if name.startswith("broker")]
+        match kind:
+            case "worker":
+                return rng.sample(workers, rng.choice([1, 1, 2])), rng.uniform(0.5, 5)
+            case "worker at a closing":
+                time.sleep(max(0, next_closing_ms() - now_ms() + rng.uniform(-150, 80)) / 1000)
+                return [rng.choice(workers)], rng.uniform(0.5, 4)
+            case "end of a move":
+                for _ in range(50):
+                    if steps := [step for step in api("GET", "moves") or [] if step["state"] == "PENDING"]:
+                        return [rng.choice(steps)[rng.choice(["from", "to"])]], rng.uniform(0.5, 4)
+                    time.sleep(0.1)
+                return [], 0
+            case "leader":
+                return [(api("GET", "leader") or {}).get("leader")], rng.uniform(1, 6)
+            case "coordinators":
+                return [name for name in nodes if name.startswith("coordinator")], rng.uniform(1, 5)
+            case "broker":
+                return rng.sample(brokers, rng.choice([1, 1, 1, 2])), rng.uniform(1, 6)
+            case "backlog":
+                return workers, rng.uniform(12, 22)
+            case "everything":
+                return nodes, rng.uniform(1, 4)
+
+    def inject(self, rng, kinds):
+        deck = []
+        while not faults_over.wait(rng.uniform(2, 7)):
+            deck = deck or rng.sample(kinds, len(kinds))
+            kind, signal = deck.pop()
+            names, seconds = self.choose(rng, kind)
+            with self.lock:
+                pids = {name: pid for name, pid in self.pids().items() if name in names and name not in self.hit}
+                self.hit |= pids.keys()
+            if pids:
+                say(f"fault ({kind}): {signal.name} for {seconds:.1f} s to", *pids)
+                self.strike(pids, signal, seconds)
+            with self.lock:
+                self.hit -= pids.keys()
+
+    def strike(self, pids, signal, seconds):
+        for name, pid in pids.items():
+            if self.runs(pid):
+                os.kill(pid, signal)
+            else:
+                problems.append(f"{name} stopped by itself")
+        time.sleep(seconds)
+        if signal == SIGSTOP:
+            for pid in filter(self.runs, pids.values()):
+                os.kill(pid, SIGCONT)
+        else:
+            while any(map(self.runs, pids.values())):
+                time.sleep(0.1)
+            self.restart(pids)
+        say("repaired", *pids)
+
+    def restart(self, names):
+        # Starting a node waits for it to join, which may need the other nodes of this fault.
+        starts = [subprocess.Popen([args.release / "bin/tidewater", "node", "start", name, *where]) for name in names]
+        problems.extend(f"{start.args[3]} did not start" for start in starts if start.wait())
+
+    def threads(self):
+        def both(*kinds):
+            return [(kind, signal) for kind in kinds for signal in (SIGKILL, SIGSTOP)]
+
+        small = both("worker", "worker at a closing", "end of a move", "leader") + [("worker", SIGTERM)]
+        large = both("broker", "broker", "coordinators", "backlog") + [("everything", SIGKILL)]
+        return [threading.Thread(target=self.inject, args=(random.Random(args.seed + i), kinds))
+                for i, kinds in enumerate([small, large], 1)]
+
+
+def record():
+    clients = java("Clients", settings["kafka"], args.folder, args.rate, args.seed)
+    (args.folder / "calm").write_text("".join(json.dumps(span) + "\n" for span in calm_spans()))
+    faults = None if args.config else Faults()
+    threads = [threading.Thread(target=operate, args=(random.Random(args.seed),)), *(faults.threads() if faults else [])]
+    say("faults begin")
+    for thread in threads:
+        thread.start()
+    time.sleep(args.seconds)
+    faults_over.set()
+    for thread in threads:
+        thread.join()
+    say("faults end")
+    command("autopilot?on=false")
+    for plan in api("GET", "plans") or []:
+        if plan["state"] == "PAUSED":
+            command(f"plan/resume?id={plan['id']}")
+    settle()
+    (args.folder / "stop").touch()
+    if clients.wait():
+        problems.append("the clients failed")
+    settle()
+    (args.folder / "moves").write_text(tidewater("moves", "--json"))
+    (args.folder / "owners").write_text(tidewater("owners", "--history", "--json"))
+    say(tidewater("status"))
+    if faults:
+        problems.extend(f"{name} stopped by itself" for name, pid in faults.pids().items() if not faults.runs(pid))
+
+
+threading.excepthook = lambda failure: problems.append(f"this script failed: {failure.exc_value!r}")
+args.folder.mkdir()
+if not args.config:
+    tidewater("up", "--param", "window=10s", "--base-port", args.base_port, *(f"--set={s}" for s in args.set))
+try:
+    lines = (args.config or cluster / "tidewater.conf").read_text().splitlines()
+    settings = dict(line.split(" = ", 1) for line in lines if " = " in line)
+    token = os.environ["TIDEWATER_TOKEN"] if args.config else (cluster / "token").read_text().strip()
+    workers = [worker["name"] for worker in api("GET", "status")["workers"]]
+    record()
+finally:
+    (args.folder / "stop").touch()
+    if not args.config:
+        tidewater("down")
+say("Problems:", problems or "none")
+sys.exit(java("Check", args.folder).wait() or bool(problems))
