@@ -1,16 +1,13 @@
 package dev.tidewater.state;
 
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
@@ -18,7 +15,6 @@ import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -37,28 +33,18 @@ final class S3Store implements CheckpointStore {
     /// The most that S3 takes in one request.
     private static final int MAX_DELETIONS = 1000;
 
+    private static final long HEAP_PER_BODY = 6L * Sizes.DEFAULT.packBytes();
+
     private interface Call<T> {
         T run() throws IOException;
-    }
-
-    /// Lends its bytes to a request without a copy.
-    private static final class Body extends ByteArrayOutputStream {
-        String checksum() {
-            return Base64.getEncoder()
-                    .encodeToString(ByteBuffer.allocate(Integer.BYTES)
-                            .putInt(Checksums.of(buf, 0, count))
-                            .array());
-        }
-
-        RequestBody toRequestBody() {
-            return RequestBody.fromContentProvider(
-                    () -> new ByteArrayInputStream(buf, 0, count), count, "application/octet-stream");
-        }
     }
 
     private final S3Client client;
     private final String bucket;
     private final String prefix;
+    /// A body is on the heap until the store has answered, and a slow store would have every uploader hold one.
+    private final Semaphore bodies =
+            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_BODY, 1, MAX_CONNECTIONS));
 
     private S3Store(S3Client client, String bucket, String prefix) {
         this.client = client;
@@ -106,11 +92,16 @@ final class S3Store implements CheckpointStore {
 
     @Override
     public void put(String folder, String name, Content content) throws IOException {
-        Body body = new Body();
-        content.writeTo(body);
-        call(() -> client.putObject(
-                request -> request.bucket(bucket).key(key(folder, name)).checksumCRC32C(body.checksum()),
-                body.toRequestBody()));
+        bodies.acquireUninterruptibly();
+        try {
+            S3Body body = new S3Body();
+            content.writeTo(body);
+            call(() -> client.putObject(
+                    request -> request.bucket(bucket).key(key(folder, name)).checksumCRC32C(body.checksum()),
+                    body.toRequestBody()));
+        } finally {
+            bodies.release();
+        }
     }
 
     @Override
