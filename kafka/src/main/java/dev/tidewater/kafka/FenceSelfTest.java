@@ -57,7 +57,8 @@ public final class FenceSelfTest {
     public static void run(KafkaConfig config, String job) {
         Partition partition = new Partition(topic(job), 0);
         try (Topics topics = Topics.open(config)) {
-            topics.create(List.of(new Topic(partition.topic(), 1, Topic.Use.PULSE)), Durability.REPLICATED);
+            new TopicSetup(topics)
+                    .create(List.of(new Topic(partition.topic(), 1, Topic.Use.PULSE)), Durability.REPLICATED);
         }
         try (KafkaLog writer = KafkaLog.open(config);
                 KafkaLog fencer = KafkaLog.open(config)) {

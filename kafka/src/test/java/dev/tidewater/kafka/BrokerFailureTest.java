@@ -42,7 +42,7 @@ class BrokerFailureTest {
     void restoreBrokers() {
         rig.close();
         brokers.cluster.startStopped();
-        brokers.topics.awaitBrokers(3);
+        brokers.setup.awaitBrokers(3);
     }
 
     @Test

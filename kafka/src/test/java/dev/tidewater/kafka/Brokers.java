@@ -17,6 +17,8 @@ final class Brokers implements AutoCloseable {
     final LocalBrokers cluster;
     final KafkaConfig config;
     final Topics topics;
+    final TopicSetup setup;
+    final TopicTrimmer trimmer;
     final Admin admin;
     private final Path dir;
 
@@ -29,8 +31,10 @@ final class Brokers implements AutoCloseable {
         cluster = LocalBrokers.start(dir, count, settings);
         config = new KafkaConfig(cluster.bootstrap(), clientProperties);
         topics = Topics.open(config);
+        setup = new TopicSetup(topics);
+        trimmer = new TopicTrimmer(topics);
         admin = Admin.create(config.clientProperties());
-        topics.awaitBrokers(count);
+        setup.awaitBrokers(count);
     }
 
     @Override

@@ -52,7 +52,7 @@ class FenceTest extends OnSharedBrokers {
     @Test
     void hole3NothingLandsAfterARefusedFirstBatch() {
         Partition source = new Partition("source-" + UUID.randomUUID(), 0);
-        brokers.topics.create(List.of(new Topic(source.topic(), 1, Topic.Use.SOURCE)), Durability.REPLICATED);
+        brokers.setup.create(List.of(new Topic(source.topic(), 1, Topic.Use.SOURCE)), Durability.REPLICATED);
         KafkaLog log = rig.open();
         assertThat(rig.tryWrite(log, source, "x".repeat(2 << 20), "second", "third"))
                 .isFalse();

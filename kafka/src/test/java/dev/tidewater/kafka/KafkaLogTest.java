@@ -114,7 +114,7 @@ class KafkaLogTest extends OnSharedBrokers {
         assertThat(rig.readTo(reader, 1)).containsExactly("old");
         rig.freeze(log);
         brokers.admin.deleteTopics(List.of(partition.topic())).all().get();
-        brokers.topics.create(List.of(new Topic(partition.topic(), 1, Topic.Use.SINK)), Durability.REPLICATED);
+        brokers.setup.create(List.of(new Topic(partition.topic(), 1, Topic.Use.SINK)), Durability.REPLICATED);
         rig.write(rig.open(), partition, "new", "newer");
         rig.thaw(log);
 
@@ -123,7 +123,8 @@ class KafkaLogTest extends OnSharedBrokers {
         assertThat(log.failure()).contains("made again");
         assertGap(rig.open(recorded).read(partition, 0, Isolation.COMMITTED), "made again");
         try (Topics topics = Topics.open(recorded)) {
-            assertThatThrownBy(() -> topics.trim(partition, 1, Duration.ZERO)).isInstanceOf(LogGapException.class);
+            assertThatThrownBy(() -> new TopicTrimmer(topics).trim(partition, 1, Duration.ZERO))
+                    .isInstanceOf(LogGapException.class);
         }
         assertThat(rig.readAll(rig.open(), partition, 0)).containsExactly("new", "newer");
     }

@@ -138,7 +138,7 @@ final class LogMeasurements {
 
     private List<Partition> partitions(int count, Durability durability) {
         String name = "measured-" + topics++;
-        brokers.topics.create(List.of(new Topic(name, count, Topic.Use.SINK)), durability);
+        brokers.setup.create(List.of(new Topic(name, count, Topic.Use.SINK)), durability);
         return IntStream.range(0, count)
                 .mapToObj(index -> new Partition(name, index))
                 .toList();

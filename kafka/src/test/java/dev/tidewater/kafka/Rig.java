@@ -59,7 +59,7 @@ final class Rig implements AutoCloseable {
 
     List<Partition> partitions(int count) {
         String name = "t-" + UUID.randomUUID();
-        brokers.topics.create(List.of(new Topic(name, count, Topic.Use.SINK)), Durability.REPLICATED);
+        brokers.setup.create(List.of(new Topic(name, count, Topic.Use.SINK)), Durability.REPLICATED);
         return IntStream.range(0, count).mapToObj(i -> new Partition(name, i)).toList();
     }
 

@@ -21,11 +21,11 @@ class TopicsTest extends OnSharedBrokers {
 
     @Test
     void lanesAreSyncedStampedAndKeptUntilTrimmed() throws Exception {
-        assertThat(brokers.topics.defaultDurability()).isEqualTo(Durability.SYNCED);
+        assertThat(brokers.setup.defaultDurability()).isEqualTo(Durability.SYNCED);
         List<Topic> lanes = List.of(new Topic(name, 3, Topic.Use.SOURCE));
-        brokers.topics.create(lanes, Durability.SYNCED);
+        brokers.setup.create(lanes, Durability.SYNCED);
         TopicIdentity identity = brokers.topics.identify(name);
-        brokers.topics.create(lanes, Durability.SYNCED);
+        brokers.setup.create(lanes, Durability.SYNCED);
         assertThat(brokers.topics.identify(name)).isEqualTo(identity);
 
         ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, name);
@@ -51,8 +51,7 @@ class TopicsTest extends OnSharedBrokers {
                 .createTopics(List.of(new NewTopic(name, 2, (short) 3)))
                 .all()
                 .get();
-        assertThatThrownBy(
-                        () -> brokers.topics.create(List.of(new Topic(name, 3, Topic.Use.SOURCE)), Durability.SYNCED))
+        assertThatThrownBy(() -> brokers.setup.create(List.of(new Topic(name, 3, Topic.Use.SOURCE)), Durability.SYNCED))
                 .hasMessageContainingAll(name, "2 partitions", "LogAppendTime", "retention.ms", "flush.messages");
     }
 
@@ -66,13 +65,13 @@ class TopicsTest extends OnSharedBrokers {
     void trimmingSparesWhatIsNeededOrRecent() {
         Partition partition = rig.partition();
         rig.write(rig.open(), partition, "a", "b", "c", "d");
-        assertThat(brokers.topics.trim(partition, 3, Duration.ofHours(1))).isZero();
-        assertThat(brokers.topics.trim(partition, -1, Duration.ZERO)).isZero();
+        assertThat(brokers.trimmer.trim(partition, 3, Duration.ofHours(1))).isZero();
+        assertThat(brokers.trimmer.trim(partition, -1, Duration.ZERO)).isZero();
         rig.runFor(Duration.ofMillis(20));
-        assertThat(brokers.topics.trim(partition, 3, Duration.ofMillis(1))).isEqualTo(3);
-        assertThat(brokers.topics.trim(partition, 1, Duration.ZERO)).isEqualTo(3);
+        assertThat(brokers.trimmer.trim(partition, 3, Duration.ofMillis(1))).isEqualTo(3);
+        assertThat(brokers.trimmer.trim(partition, 1, Duration.ZERO)).isEqualTo(3);
         assertThat(brokers.topics.startOffsets(partition.topic())).containsExactly(3L);
-        assertThat(brokers.topics.trim(partition, 99, Duration.ZERO)).isEqualTo(4);
+        assertThat(brokers.trimmer.trim(partition, 99, Duration.ZERO)).isEqualTo(4);
     }
 
     @Test

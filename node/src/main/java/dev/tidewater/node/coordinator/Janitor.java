@@ -4,6 +4,7 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.state.Retained;
+import dev.tidewater.kafka.TopicTrimmer;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Waits;
@@ -66,7 +67,7 @@ final class Janitor implements Runnable {
                             stage.partition(lane.index()), loop.view(leader -> leader.neededOffset(lane)), Math::min);
                 }
             }
-            topics.trim(needed, cluster.config().get(Setting.INPUT_RETENTION));
+            new TopicTrimmer(topics).trim(needed, cluster.config().get(Setting.INPUT_RETENTION));
         } catch (RuntimeException e) {
             LOG.warn("Old input stays until the next round: {}", e.toString());
         }

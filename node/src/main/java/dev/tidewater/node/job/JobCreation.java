@@ -10,6 +10,7 @@ import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.FenceSelfTest;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.KafkaConfig;
+import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
@@ -45,8 +46,9 @@ public final class JobCreation {
         JobRecord job;
         try (Topics topics = Topics.open(config.kafka())) {
             progress.accept("Waiting for Kafka at " + config.text(Setting.KAFKA));
-            topics.awaitBrokers(
-                    config.find(Setting.BROKER_QUORUM).map(List::size).orElse(1));
+            new TopicSetup(topics)
+                    .awaitBrokers(
+                            config.find(Setting.BROKER_QUORUM).map(List::size).orElse(1));
             Optional<JobRecord> existing = JobRecord.read(topics, name);
             if (existing.isEmpty()) {
                 job = draft(config, code, topics, progress).propose(topics);
@@ -60,7 +62,7 @@ public final class JobCreation {
         progress.accept("Checking the topics and the fence");
         KafkaConfig kafka = job.bind(config.kafka());
         try (Topics topics = Topics.open(kafka)) {
-            topics.check(layout, job.durability());
+            new TopicSetup(topics).check(layout, job.durability());
             if (hasRun(topics, layout)) {
                 StoreClaim.demand(job.store(config), job.id());
             }
@@ -92,7 +94,7 @@ public final class JobCreation {
         Optional<Fencing> asked = config.find(Setting.FENCING);
         asked.ifPresent(way -> FenceSelfTest.run(config.kafka().withFencing(way), graph.name()));
         Fencing fencing = asked.orElseGet(() -> FenceSelfTest.choose(config.kafka(), graph.name()));
-        Durability durability = config.find(Setting.DURABILITY).orElseGet(topics::defaultDurability);
+        Durability durability = config.find(Setting.DURABILITY).orElseGet(new TopicSetup(topics)::defaultDurability);
         progress.accept(
                 "Creating the topics of %s: %s, %s".formatted(graph.name(), layout.spec(), Values.word(durability)));
         return new JobRecord(
@@ -104,7 +106,7 @@ public final class JobCreation {
                 layout.spec(),
                 durability,
                 fencing,
-                topics.create(layout, durability),
+                new TopicSetup(topics).create(layout, durability),
                 store);
     }
 

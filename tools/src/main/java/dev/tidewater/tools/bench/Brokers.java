@@ -2,6 +2,7 @@ package dev.tidewater.tools.bench;
 
 import dev.tidewater.broker.LocalBroker;
 import dev.tidewater.kafka.KafkaConfig;
+import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Setting;
@@ -75,7 +76,7 @@ final class Brokers implements AutoCloseable {
 
     private void awaitAll() {
         try (Topics topics = Topics.open(config)) {
-            topics.awaitBrokers(COUNT);
+            new TopicSetup(topics).awaitBrokers(COUNT);
         }
     }
 

@@ -6,6 +6,7 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.fleet.FleetJob;
+import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.Values;
 import dev.tidewater.tools.load.Cohorts;
@@ -54,11 +55,12 @@ final class Peer implements Engine {
         this.script = script;
         Layout layout = new Layout(graph, new JobSpec(spec.lanes, spec.lanes, 1, 1, "unused", Map.of()));
         try (Topics topics = Topics.open(rig.brokers().config())) {
-            topics.create(
-                    layout.topics().stream()
-                            .filter(topic -> topic.use() == Topic.Use.SOURCE || topic.use() == Topic.Use.SINK)
-                            .toList(),
-                    spec.durability);
+            new TopicSetup(topics)
+                    .create(
+                            layout.topics().stream()
+                                    .filter(topic -> topic.use() == Topic.Use.SOURCE || topic.use() == Topic.Use.SINK)
+                                    .toList(),
+                            spec.durability);
         }
     }
 

@@ -5,6 +5,7 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.kafka.KafkaConfig;
+import dev.tidewater.kafka.TopicTrimmer;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.tools.Tasks;
 import dev.tidewater.tools.verify.Ledgers;
@@ -30,7 +31,7 @@ final class Trimmer implements AutoCloseable {
         trimming.start(() -> {
             try (Topics topics = Topics.open(kafka)) {
                 for (; !stopped; Thread.sleep(INTERVAL)) {
-                    topics.trim(needed(), KEPT);
+                    new TopicTrimmer(topics).trim(needed(), KEPT);
                 }
             }
             return true;

@@ -9,6 +9,7 @@ import dev.tidewater.core.model.Topic;
 import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.KafkaLog;
+import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.tools.StockKafka;
 import dev.tidewater.tools.Tasks;
@@ -42,11 +43,12 @@ public final class Relay implements AutoCloseable {
     public static Output.Route route(KafkaConfig config, String name, int lanes, Durability durability) {
         Output.Route route = Output.Route.passThrough(name + ".in", name + ".out");
         try (Topics topics = Topics.open(config)) {
-            topics.create(
-                    List.of(
-                            new Topic(route.input(), lanes, Topic.Use.SOURCE),
-                            new Topic(route.answers().topic(), lanes, Topic.Use.SINK)),
-                    durability);
+            new TopicSetup(topics)
+                    .create(
+                            List.of(
+                                    new Topic(route.input(), lanes, Topic.Use.SOURCE),
+                                    new Topic(route.answers().topic(), lanes, Topic.Use.SINK)),
+                            durability);
         }
         return route;
     }

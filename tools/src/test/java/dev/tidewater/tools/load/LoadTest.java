@@ -6,6 +6,7 @@ import dev.tidewater.broker.LocalBrokers;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.KafkaConfig;
+import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.tools.Shard;
 import dev.tidewater.tools.StockKafka;
@@ -28,8 +29,8 @@ class LoadTest {
         try (LocalBrokers brokers = LocalBrokers.start(dir, 1);
                 Topics topics = Topics.open(new KafkaConfig(brokers.bootstrap()))) {
             KafkaConfig config = new KafkaConfig(brokers.bootstrap());
-            topics.awaitBrokers(1);
-            topics.create(List.of(new Topic("echo", 2, Topic.Use.SOURCE)), Durability.REPLICATED);
+            new TopicSetup(topics).awaitBrokers(1);
+            new TopicSetup(topics).create(List.of(new Topic("echo", 2, Topic.Use.SOURCE)), Durability.REPLICATED);
             try (StockKafka stock = new StockKafka(config.clientProperties())) {
                 long first = run(stock, new BatchClient(config), 0);
                 assertThat(topics.endOffsets("echo")).containsExactly(first, 0L);

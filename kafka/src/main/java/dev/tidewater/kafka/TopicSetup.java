@@ -1,0 +1,166 @@
+package dev.tidewater.kafka;
+
+import static dev.tidewater.kafka.AdminCalls.NEWS_TIMEOUT;
+import static dev.tidewater.kafka.AdminCalls.join;
+import static dev.tidewater.kafka.AdminCalls.retrying;
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.Topic;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Creates topics, and checks that their settings keep the promises. It blocks and throws as [Topics] does.
+public final class TopicSetup {
+    private static final Logger LOG = LoggerFactory.getLogger(TopicSetup.class);
+    private static final int REPLICAS = 3;
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private final Topics kafka;
+    private final Admin admin;
+
+    public TopicSetup(Topics kafka) {
+        this.kafka = kafka;
+        this.admin = kafka.admin();
+    }
+
+    /// Waits until `count` brokers are up. A new cluster looks smaller than it is until all have joined.
+    public void awaitBrokers(int count) {
+        retrying(TIMEOUT, () -> {
+            int up = brokers().size();
+            if (up < count) {
+                throw new TimeoutException("only " + up + " of " + count + " brokers are up");
+            }
+            return up;
+        });
+    }
+
+    /// Syncing may be left out only where no power cut can reach all replicas of a partition.
+    public Durability defaultDurability() {
+        Collection<Node> brokers = brokers();
+        boolean spread = brokers.stream().allMatch(Node::hasRack)
+                && brokers.stream().map(Node::rack).distinct().count() >= REPLICAS;
+        return spread ? Durability.REPLICATED : Durability.SYNCED;
+    }
+
+    /// Creates those of the job's topics that do not exist, waits for their leaders, and then does as [#check].
+    public Map<String, TopicIdentity> create(Layout layout, Durability durability) {
+        create(layout.topics(), durability);
+        return check(layout, durability);
+    }
+
+    /// Creates the topics that do not exist, checks all, and returns when every partition's leader answers.
+    public void create(List<Topic> topics, Durability durability) {
+        try {
+            createMissing(topics, durability, REPLICAS);
+            retrying(TIMEOUT, () -> checkSettings(topics, durability));
+        } catch (TopicAuthorizationException e) {
+            throw (TopicAuthorizationException)
+                    new TopicAuthorizationException("Tidewater needs Create and DescribeConfigs on "
+                                    + topics.stream().map(Topic::name).toList())
+                            .initCause(e);
+        }
+        List<TopicPartition> all = topics.stream()
+                .flatMap(topic -> Topics.partitions(topic.name(), topic.partitions()))
+                .toList();
+        retrying(TIMEOUT, () -> kafka.offsets(all, OffsetSpec.latest()));
+    }
+
+    /// Checks the settings of the job's topics, and that they and its bridged topics are those recorded in the
+    /// configuration, if any are. Returns what to record.
+    ///
+    /// @throws LogGapException if a topic was deleted, made again or given more partitions
+    public Map<String, TopicIdentity> check(Layout layout, Durability durability) {
+        List<String> names = Stream.concat(
+                        layout.topics().stream().map(Topic::name),
+                        layout.stages().stream().map(Stage::topic))
+                .distinct()
+                .toList();
+        Map<String, TopicIdentity> identities = new TreeMap<>();
+        names.forEach(name -> identities.put(name, kafka.identify(name)));
+        retrying(NEWS_TIMEOUT, () -> checkSettings(layout.topics(), durability));
+        return identities;
+    }
+
+    /// Only the controller's refusal shows that a cluster is small. A count of live brokers would also be low during
+    /// an outage, and the topic would lack a replica for good.
+    private void createMissing(List<Topic> topics, Durability durability, int replicas) {
+        List<NewTopic> requests = topics.stream()
+                .map(topic -> new NewTopic(topic.name(), topic.partitions(), (short) replicas)
+                        .configs(TopicSettings.of(topic.use(), durability, replicas)))
+                .toList();
+        Map<String, KafkaFuture<Void>> results = admin.createTopics(requests).values();
+        for (Topic topic : topics) {
+            try {
+                join(requireNonNull(results.get(topic.name())));
+                if (replicas < REPLICAS) {
+                    LOG.warn(
+                            "Topic {} has {} of the usual {} replicas: the cluster has no more brokers",
+                            topic.name(),
+                            replicas,
+                            REPLICAS);
+                }
+            } catch (TopicExistsException e) {
+                LOG.debug("Topic {} exists", topic.name(), e);
+            } catch (InvalidReplicationFactorException e) {
+                if (replicas == 1) {
+                    throw e;
+                }
+                createMissing(topics, durability, replicas - 1);
+                return;
+            }
+        }
+    }
+
+    private List<Topic> checkSettings(List<Topic> topics, Durability durability) {
+        for (Topic topic : topics) {
+            TopicDescription described = kafka.describe(topic.name());
+            ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic.name());
+            Config settings = requireNonNull(
+                    join(admin.describeConfigs(List.of(resource)).all()).get(resource));
+            int replicas = described.partitions().getFirst().replicas().size();
+            List<String> faults = TopicSettings.faults(topic.use(), durability, replicas, settings);
+            if (described.partitions().size() != topic.partitions()) {
+                faults.addFirst(
+                        "it has " + described.partitions().size() + " partitions, and must have " + topic.partitions());
+            }
+            if (!faults.isEmpty()) {
+                throw new KafkaException("topic " + topic.name() + " cannot be used: " + String.join("; ", faults));
+            }
+        }
+        return topics;
+    }
+
+    private Collection<Node> brokers() {
+        return retrying(TIMEOUT, () -> {
+            Collection<Node> brokers = join(admin.describeCluster().nodes());
+            if (brokers.isEmpty()) {
+                throw new TimeoutException(
+                        "no broker is up at " + kafka.config().bootstrap());
+            }
+            return brokers;
+        });
+    }
+}
