@@ -3,7 +3,6 @@ package dev.tidewater.core.bin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Channel;
@@ -33,21 +32,14 @@ public final class BinRunner {
     private final Signer signer;
     private final int forwardChannel;
     private final Stage home;
+    private final Committer committer;
     private final DueRunner dueRunner;
 
-    private final Output output = new Output();
-    private final Entries entry = new Entries();
     private final ByteWriter scratch = new ByteWriter();
     private final ByteReader in = new ByteReader();
-    private final Slice cell = new Slice();
+    private final Slice cause = new Slice();
     private final Slice content = new Slice();
     private final Consumer<ByteWriter> eventCause;
-    private final Consumer<ByteWriter> entryCause = entry.cause::copyTo;
-    /// The offset of the lane's record in hand.
-    private long offset;
-
-    /// Takes the output of a timer that runs out of its turn.
-    private @Nullable ByteWriter postponed;
 
     public BinRunner(Layout layout, LaneId lane, Signer signer) {
         this.lane = lane;
@@ -55,10 +47,11 @@ public final class BinRunner {
         this.programs = new Programs(layout, stage);
         this.step = programs.step;
         this.signer = signer;
-        this.dueRunner = new DueRunner(this, programs);
+        this.committer = new Committer(lane, stage, step);
+        this.dueRunner = new DueRunner(programs, committer);
         this.forwardChannel = stage.channels().size() - 1;
         this.home = stage.channels().getLast() instanceof Channel.Forward(int to) ? layout.stage(to) : stage;
-        this.eventCause = out -> Entries.writeEventCause(out, lane, offset);
+        this.eventCause = out -> Entries.writeEventCause(out, lane, committer.offset);
     }
 
     /// Throws [IllegalArgumentException] if a runner could not be made for one of a job's stages.
@@ -90,10 +83,10 @@ public final class BinRunner {
 
     /// Applies a record to the bin that [#binOf] gave, at the lane's time. Returns false if a cell is cold.
     public boolean apply(Bin bin, int number, LogRecord record, long timeMs) {
-        offset = record.offset();
+        committer.offset = record.offset();
         Slice key = record.key();
         if (isKeyless(key)) {
-            reject(bin, timeMs, key, record.value(), "the key is null or empty");
+            committer.reject(bin, timeMs, record, "the key is null or empty");
         } else if (stage.kind() == Stage.Kind.EXCHANGE) {
             buffer(bin, record, timeMs);
         } else if (number == Stage.HOUSEKEEPING_BIN && !homeOf(record).equals(lane)) {
@@ -116,17 +109,11 @@ public final class BinRunner {
         if (isKeyless(key) || !homeOf(record).equals(lane)) {
             return false;
         }
-        if (!dueRunner.runEarly(bin, timerPrefix(key), timeMs)) {
+        if (!dueRunner.runEarly(bin, committer.timerPrefix(key), timeMs)) {
             return false;
         }
-        offset = record.offset();
+        committer.offset = record.offset();
         return event(bin, record, timeMs, true);
-    }
-
-    private byte[] timerPrefix(Slice key) {
-        scratch.truncate(0);
-        Entries.writeTimerPrefix(scratch, stage.index(), key);
-        return scratch.toArray();
     }
 
     private boolean hasTimedOutput() {
@@ -147,7 +134,8 @@ public final class BinRunner {
         step.begin(bin.cells, timeMs, record.key());
         step.cause = eventCause;
         String rejection = programs.at(timeMs).runRecord(record.value());
-        if ((aheadOfTimers && (rejection != null || hasTimedOutput())) || !finish(bin, rejection, record.value())) {
+        if ((aheadOfTimers && (rejection != null || hasTimedOutput()))
+                || !committer.finish(bin, rejection, record.value(), null)) {
             return false;
         }
         if (origin != null) {
@@ -170,12 +158,11 @@ public final class BinRunner {
             rejection = "too large to forward to " + home.topic();
         }
         if (rejection != null) {
-            reject(bin, timeMs, key, value, rejection);
+            committer.reject(bin, timeMs, record, rejection);
             return;
         }
-        new Origin(lane, offset).write(scratch, signer, homeOf(record), key, value);
-        output.note.set(scratch);
-        produceCopy(bin, forwardChannel, timeMs, key, value);
+        new Origin(lane, record.offset()).write(scratch, signer, homeOf(record), key, value);
+        committer.forward(bin, forwardChannel, timeMs, record, scratch);
     }
 
     /// Keeps a record of an exchange until the frontier passes it. One that it has passed already is a repeat.
@@ -185,20 +172,15 @@ public final class BinRunner {
             in.reset(record.value());
             Objects.checkIndex(in.getByte() - Program.EXCHANGE_VERSION, 1);
             timeMs = in.getVarint();
-            Objects.checkIndex(0, in.getSized(cell).length());
+            Objects.checkIndex(0, in.getSized(cause).length());
             in.getBytes(in.remaining(), content);
         } catch (IndexOutOfBoundsException e) {
-            reject(
-                    bin,
-                    frontierMs,
-                    record.key(),
-                    record.value(),
-                    "not a record that Tidewater wrote to " + stage.topic());
+            committer.reject(bin, frontierMs, record, "not a record that Tidewater wrote to " + stage.topic());
             return;
         }
         if (timeMs >= frontierMs) {
             scratch.truncate(0);
-            Entries.writeRecord(scratch, cell, record.key(), content);
+            Entries.writeRecord(scratch, cause, record.key(), content);
             bin.agenda.add(timeMs, scratch.toArray());
         }
     }
@@ -206,7 +188,7 @@ public final class BinRunner {
     /// Applies up to `limit` of the timers and records that wait for [Bin#nextTurn], which the record at
     /// `laneOffset` has made due. Returns the work done, in items, which is 0 only if a cell is cold.
     public int applyDue(Bin bin, long laneOffset, int limit) {
-        offset = laneOffset;
+        committer.offset = laneOffset;
         return dueRunner.apply(bin, limit);
     }
 
@@ -214,45 +196,6 @@ public final class BinRunner {
     /// have. That also fetches their cold cells. Returns the work done, in items, which is 0 if there is no more.
     public int forecast(Bin bin, long timeMs, int limit) {
         return dueRunner.forecast(bin, timeMs, limit);
-    }
-
-    /// Applies an agenda's entry. Its output goes to `kept` instead, if that is given. Returns false if a cell is cold.
-    boolean applyEntry(Bin bin, long timeMs, byte[] due, @Nullable ByteWriter kept) {
-        postponed = kept;
-        boolean applied = finish(bin, run(bin, timeMs, due), entry.value);
-        postponed = null;
-        return applied;
-    }
-
-    /// Writes an entry's output to `kept`, and changes nothing. Returns false if it is rejected or a cell is cold.
-    boolean tryEntry(Bin bin, long timeMs, byte[] due, ByteWriter kept) {
-        if (run(bin, timeMs, due) != null || step.isCold) {
-            return false;
-        }
-        postponed = kept;
-        produceOutputs(bin, step.effects);
-        postponed = null;
-        return true;
-    }
-
-    /// Produces the next of some outputs that were kept.
-    void produceKept(Bin bin, long timeMs, ByteReader kept) {
-        output.readContent(kept);
-        produce(bin, output.channel, timeMs);
-    }
-
-    private @Nullable String run(Bin bin, long timeMs, byte[] due) {
-        entry.read(due);
-        step.begin(bin.cells, timeMs, entry.key);
-        step.cause = entryCause;
-        Program program = programs.at(timeMs);
-        return Entries.isTimer(due) ? program.runTimer(entry.node, entry.tag) : program.runRecord(entry.value);
-    }
-
-    void rehearseEntry(Bin bin, long timeMs, byte[] due) {
-        step.isRehearsal = true;
-        run(bin, timeMs, due);
-        step.isRehearsal = false;
     }
 
     /// Runs up to `limit` of the timers and records that wait until `throughMs` to no effect, so that their cold cells
@@ -276,73 +219,5 @@ public final class BinRunner {
         step.begin(bin.cells, 0, key);
         Map<String, String> values = programs.at(timeMs).describe();
         return step.isCold ? null : values;
-    }
-
-    /// Commits the step that has just run, or rejects its input. Returns false if it met a cold cell.
-    private boolean finish(Bin bin, @Nullable String rejection, Slice input) {
-        if (step.isCold) {
-            return false;
-        }
-        if (rejection == null) {
-            if (step.timeMs < bin.agenda.forecasts.timeMs()) {
-                bin.agenda.forecasts.makeVoid(timerPrefix(step.keyBytes));
-            }
-            commit(bin, step.effects);
-        } else {
-            reject(bin, step.timeMs, step.keyBytes, input, rejection);
-        }
-        return true;
-    }
-
-    private void commit(Bin bin, Effects effects) {
-        step.cells.commit();
-        for (int i = 0; i < effects.timers.size(); i++) {
-            bin.agenda.add(effects.timers.get(i).timeMs(), effects.timers.get(i).entry());
-        }
-        produceOutputs(bin, effects);
-    }
-
-    private void produceOutputs(Bin bin, Effects effects) {
-        output.note.set(scratch.array(), 0, -1);
-        for (int i = 0; i < effects.outputs.size(); i++) {
-            effects.outputs.key(i, output.key);
-            effects.outputs.value(i, output.value);
-            produce(bin, effects.outputs.number(i), step.timeMs);
-        }
-    }
-
-    /// Only a compressed input can be too large for the rejects. It is cut short, and the reason says where it is.
-    private void reject(Bin bin, long timeMs, Slice key, Slice value, String reason) {
-        int keyLength = Math.min(key.length(), Graph.MAX_RECORD_BYTES);
-        int valueLength = Math.min(value.length(), Graph.MAX_RECORD_BYTES - Math.max(keyLength, 0));
-        boolean whole = keyLength == key.length() && valueLength == value.length();
-        byte[] note = (whole
-                        ? reason
-                        : reason + " (cut short; see offset " + offset + " of " + stage.partition(lane.index()) + ")")
-                .getBytes(UTF_8);
-        output.note.set(note, 0, note.length);
-        produceCopy(
-                bin,
-                Stage.REJECTS,
-                timeMs,
-                cell.set(key.array(), key.offset(), keyLength),
-                content.set(value.array(), value.offset(), valueLength));
-    }
-
-    private void produceCopy(Bin bin, int channel, long timeMs, Slice key, Slice value) {
-        output.key.set(key.array(), key.offset(), key.length());
-        output.value.set(value.array(), value.offset(), value.length());
-        produce(bin, channel, timeMs);
-    }
-
-    private void produce(Bin bin, int channel, long timeMs) {
-        output.channel = channel;
-        output.timeMs = timeMs;
-        output.offset = offset;
-        if (postponed == null) {
-            bin.produce(output);
-        } else {
-            output.writeContent(postponed);
-        }
     }
 }

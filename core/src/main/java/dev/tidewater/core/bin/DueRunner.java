@@ -4,6 +4,7 @@ import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.wire.ByteReader;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// Decides when each of an agenda's entries runs, and when its output is produced. Output always keeps its turn, but a
@@ -13,15 +14,19 @@ final class DueRunner {
     /// Sorting an entry, or producing output that is known, costs about this much less than running one.
     private static final int LIGHT_PER_ITEM = 4;
 
-    private final BinRunner runner;
     private final Programs programs;
+    private final Step step;
+    private final Committer committer;
+    private final Entries entry = new Entries();
+    private final Consumer<ByteWriter> entryCause = entry.cause::copyTo;
     private final ByteWriter kept = new ByteWriter();
     private final ByteReader in = new ByteReader();
     private byte[] rehearsedFrom = {};
 
-    DueRunner(BinRunner runner, Programs programs) {
-        this.runner = runner;
+    DueRunner(Programs programs, Committer committer) {
         this.programs = programs;
+        this.step = programs.step;
+        this.committer = committer;
     }
 
     /// See [BinRunner#applyDue].
@@ -82,14 +87,30 @@ final class DueRunner {
         return light;
     }
 
+    /// Applies an entry. Its output is kept in `output`, if that is given. Returns false if a cell is cold.
     private boolean fire(Bin bin, Moment moment, int index, @Nullable ByteWriter output) {
         kept.truncate(0);
-        return runner.applyEntry(bin, moment.timeMs, moment.entry(index), output);
+        return committer.finish(bin, run(bin, moment.timeMs, moment.entry(index)), entry.value, output);
+    }
+
+    /// Returns why the entry is rejected, or null. Nothing reaches the bin yet.
+    private @Nullable String run(Bin bin, long timeMs, byte[] due) {
+        entry.read(due);
+        step.begin(bin.cells, timeMs, entry.key);
+        step.cause = entryCause;
+        Program program = programs.at(timeMs);
+        return Entries.isTimer(due) ? program.runTimer(entry.node, entry.tag) : program.runRecord(entry.value);
+    }
+
+    private void rehearseEntry(Bin bin, long timeMs, byte[] due) {
+        step.isRehearsal = true;
+        run(bin, timeMs, due);
+        step.isRehearsal = false;
     }
 
     private void produce(Bin bin, Moment moment, byte[] output) {
         for (in.reset(output, 0, output.length); in.remaining() > 0; ) {
-            runner.produceKept(bin, moment.timeMs, in);
+            committer.produceKept(bin, moment.timeMs, in);
         }
     }
 
@@ -98,7 +119,7 @@ final class DueRunner {
         if (workDone == 0 && !Arrays.equals(rehearsedFrom, moment.entry(index))) {
             rehearsedFrom = moment.entry(index);
             List<byte[]> next = moment.rest().subList(index, Math.min(moment.size(), index + REHEARSED_ENTRIES));
-            next.forEach(entry -> runner.rehearseEntry(bin, moment.timeMs, entry));
+            next.forEach(due -> rehearseEntry(bin, moment.timeMs, due));
         }
     }
 
@@ -107,7 +128,7 @@ final class DueRunner {
         int done = 0;
         for (Moment moment : bin.agenda.between(0, throughMs)) {
             for (int index = 0; index < moment.size() && done < limit; index++, done++) {
-                runner.rehearseEntry(bin, moment.timeMs, moment.entry(index));
+                rehearseEntry(bin, moment.timeMs, moment.entry(index));
             }
         }
         return done;
@@ -141,8 +162,9 @@ final class DueRunner {
         int done = Math.ceilDiv(bin.prepareThrough(timeMs), LIGHT_PER_ITEM);
         Moment moment = bin.agenda.isPreparedThrough(timeMs) ? bin.agenda.timersAt(timeMs) : null;
         for (int index; moment != null && done < limit && (index = bin.agenda.forecasts.nextIn(moment)) >= 0; done++) {
-            kept.truncate(0);
-            if (runner.tryEntry(bin, timeMs, moment.entry(index), kept)) {
+            if (run(bin, timeMs, moment.entry(index)) == null && !step.isCold) {
+                kept.truncate(0);
+                committer.produceOutputs(bin, kept);
                 bin.agenda.forecasts.add(moment, index, new Outcome.Forecast(programs.at(timeMs), kept.toArray()));
             }
         }

@@ -13,7 +13,6 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.state.Prefetcher;
 import dev.tidewater.core.wire.Control;
 import java.util.Collection;
 import java.util.List;
@@ -46,12 +45,10 @@ final class Cursor implements AutoCloseable {
     private final BinRunner runner;
     private final Upgrades upgrades;
     private final Listener listener;
-    private final Prefetcher prefetcher;
-    private final Lookahead lookahead;
-    private final Detour detour;
     private final Members members;
     private final Allowance allowance = new Allowance();
     private final Timetable timetable;
+    private final Courier courier;
     private final Foresight foresight;
     private final Scout scout;
 
@@ -77,9 +74,14 @@ final class Cursor implements AutoCloseable {
         this.timetable = new Timetable(stage, runner, members, allowance, start.timeMs());
         this.foresight = new Foresight(runner, members, allowance, host.settings());
         this.scout = new Scout(this::open, runner, members, allowance);
-        this.prefetcher = host.state().prefetcher();
-        this.lookahead = new Lookahead(prefetcher, keyHash -> members.get(stage.binOf(keyHash)) != null);
-        this.detour = new Detour(runner, upgrades, lookahead, members, this::applyAt);
+        this.courier = new Courier(
+                stage,
+                runner,
+                upgrades,
+                members,
+                timetable,
+                allowance,
+                host.state().prefetcher());
         this.position = start.offset();
     }
 
@@ -136,9 +138,7 @@ final class Cursor implements AutoCloseable {
 
     private void read(LogReader records, long limit) {
         while (allowance.remains()) {
-            if (stage.kind() == Stage.Kind.SOURCE) {
-                lookahead.keepAhead(records);
-            }
+            courier.prepare(records);
             LogRecord record = records.peek();
             position = record == null ? records.position() : record.offset();
             if (record == null || position >= limit) {
@@ -151,7 +151,7 @@ final class Cursor implements AutoCloseable {
             isMidRecord = false;
             position++;
             records.advance();
-            if (position == detour.appliedThrough() + 1) {
+            if (position == courier.appliedThrough() + 1) {
                 return; // It is settled here, which a checkpoint may be waiting for.
             }
         }
@@ -180,51 +180,11 @@ final class Cursor implements AutoCloseable {
             listener.onHandoff(this, handoff);
         } else if (control instanceof Control.Upgrade(JobVersion version)) {
             upgrades.add(version.notBefore(untouchedMs()));
-        }
-        Holding holding = control == null ? members.get(runner.binOf(record)) : null;
-        if (holding != null && !Detour.hasApplied(holding, record) && !applyTo(holding, records, record)) {
-            timetable.setAlarm(holding);
+        } else if (control == null && !courier.deliver(records, record)) {
             return false;
         }
         allowance.spendOnPassing(record);
         return true;
-    }
-
-    private boolean applyTo(Holding holding, LogReader records, LogRecord record) {
-        if (timetable.hasDue(holding)) {
-            if (runner.applyAhead(Members.binOf(holding), record, timeMs())) {
-                countEvent(holding);
-                return true;
-            }
-            if (!timetable.applyDue(holding)) {
-                return false;
-            }
-        }
-        if (applyAt(holding, record, timeMs())) {
-            return true;
-        }
-        detour.take(records, holding, position, timeMs());
-        return false;
-    }
-
-    private boolean applyAt(Holding holding, LogRecord record, long atMs) {
-        prefetcher.beginKey(record.keyHash());
-        boolean applied = runner.apply(Members.binOf(holding), holding.number, record, atMs);
-        prefetcher.endKey();
-        if (applied) {
-            countEvent(holding);
-        }
-        return applied;
-    }
-
-    private void countEvent(Holding holding) {
-        holding.events++;
-        if (stage.kind() == Stage.Kind.EXCHANGE) {
-            allowance.spendOnBuffering(holding);
-        } else {
-            allowance.spend(holding, 1);
-        }
-        timetable.setAlarm(holding);
     }
 
     /// Works off some of one bin's due timers before the others', and returns whether it has none left.
@@ -250,7 +210,7 @@ final class Cursor implements AutoCloseable {
         timetable.absorb(other.timetable, Math.max(position, other.position));
         isMidRecord |= other.isMidRecord;
         isPrompt |= other.isPrompt;
-        detour.absorb(other.detour);
+        courier.absorb(other.courier);
         upgrades.absorb(other.upgrades);
         other.members().forEach(this::add);
         List.copyOf(other.members()).forEach(other::remove);
@@ -301,7 +261,7 @@ final class Cursor implements AutoCloseable {
 
     /// Whether its bins reflect exactly the records before the position, with no timer left over.
     boolean isSettled() {
-        return !isMidRecord && frontierMs() == timeMs() && position > detour.appliedThrough();
+        return !isMidRecord && frontierMs() == timeMs() && position > courier.appliedThrough();
     }
 
     /// Whether its last slice was too short for the events of the present.

@@ -7,10 +7,8 @@ import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.MapCells;
 import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.ledger.Checkpoint;
-import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Log;
-import dev.tidewater.core.log.LogReader;
-import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.JobSpec;
@@ -22,7 +20,6 @@ import dev.tidewater.core.state.Prefetcher;
 import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.core.wire.Signer;
 import java.lang.reflect.Proxy;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -34,13 +31,6 @@ import org.jspecify.annotations.Nullable;
 final class LaneRig {
     private static final LaneId LANE = new LaneId(0, 0);
 
-    private record Event(long offset, long timestampMs, Slice key, Slice value) implements LogRecord {
-        @Override
-        public @Nullable Slice header(byte[] name) {
-            return null;
-        }
-    }
-
     final Host host;
     final Outlet outlet;
     final Cursor cursor;
@@ -48,11 +38,14 @@ final class LaneRig {
     long nowMs = 1_000_000;
 
     private final Layout layout;
-    private final List<Event> events = new ArrayList<>();
+    private final List<MemoryLog.Stored> events;
 
     LaneRig(Job job, int bins) {
         layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, bins, 1, 1, "secret", Map.of()));
-        Log log = stub(Log.class, method -> method.equals("read") ? new Reader() : stub(Appender.class, _ -> 0L));
+        Clock clock = stub(Clock.class, _ -> nowMs);
+        MemoryLog.Topics topics = new MemoryLog.Topics();
+        events = topics.of(layout.stage(0).partition(0));
+        Log log = new MemoryLog(topics, 1, clock);
         host = new Host(
                 new Writer(1, "worker", 0),
                 layout,
@@ -60,7 +53,7 @@ final class LaneRig {
                 WorkerSettings.DEFAULT,
                 log,
                 stub(StateBackend.class, _ -> Prefetcher.NONE),
-                stub(Clock.class, _ -> nowMs),
+                clock,
                 new Signer(layout.spec()),
                 new HeldOutput.Budget(0));
         outlet = new Outlet(log, layout, LANE, _ -> false);
@@ -69,7 +62,7 @@ final class LaneRig {
     }
 
     void append(long timeMs, byte[] key) {
-        events.add(new Event(events.size(), timeMs, Slice.of(key), Slice.of(new byte[0])));
+        events.add(new MemoryLog.Stored(events.size(), timeMs, Slice.of(key), Slice.of(new byte[0]), Map.of()));
     }
 
     /// Adds a bin whose output goes to `observer`, and then to its holding.
@@ -87,38 +80,5 @@ final class LaneRig {
     private static <T> T stub(Class<T> type, Function<String, @Nullable Object> answer) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, _) -> answer.apply(method.getName())));
-    }
-
-    /// Starts at offset 0, wherever it was opened.
-    private final class Reader implements LogReader {
-        private int next;
-
-        @Override
-        public @Nullable LogRecord peek() {
-            return atEnd() ? null : events.get(next);
-        }
-
-        @Override
-        public void advance() {
-            next++;
-        }
-
-        @Override
-        public long position() {
-            return next;
-        }
-
-        @Override
-        public boolean atEnd() {
-            return next == events.size();
-        }
-
-        @Override
-        public void preview(int limit, Consumer<LogRecord> visitor) {
-            events.stream().skip(next).limit(limit).forEach(visitor);
-        }
-
-        @Override
-        public void close() {}
     }
 }

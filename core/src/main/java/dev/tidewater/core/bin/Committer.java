@@ -1,0 +1,123 @@
+package dev.tidewater.core.bin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.wire.ByteReader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// Ends the input that a [Step] has run. Its cells, timers and outputs reach the bin together, or it is rejected.
+final class Committer {
+    /// The offset of the lane's record that causes what is committed.
+    long offset;
+
+    private final LaneId lane;
+    private final Stage stage;
+    private final Step step;
+    private final Output output = new Output();
+    private final ByteWriter prefix = new ByteWriter();
+
+    Committer(LaneId lane, Stage stage, Step step) {
+        this.lane = lane;
+        this.stage = stage;
+        this.step = step;
+    }
+
+    /// Commits the step, or rejects its input. The output goes to `kept` instead of the bin, if that is given. Returns
+    /// false if the step met a cold cell.
+    boolean finish(Bin bin, @Nullable String rejection, Slice input, @Nullable ByteWriter kept) {
+        if (step.isCold) {
+            return false;
+        }
+        if (rejection == null) {
+            commit(bin, kept);
+        } else {
+            setReject(step.keyBytes, input, rejection);
+            produce(bin, Stage.REJECTS, step.timeMs, kept);
+        }
+        return true;
+    }
+
+    private void commit(Bin bin, @Nullable ByteWriter kept) {
+        if (step.timeMs < bin.agenda.forecasts.timeMs()) {
+            bin.agenda.forecasts.makeVoid(timerPrefix(step.keyBytes));
+        }
+        step.cells.commit();
+        List<Effects.Timer> timers = step.effects.timers;
+        for (int i = 0; i < timers.size(); i++) {
+            bin.agenda.add(timers.get(i).timeMs(), timers.get(i).entry());
+        }
+        produceOutputs(bin, kept);
+    }
+
+    /// Produces the step's outputs alone, or writes them to `kept`.
+    void produceOutputs(Bin bin, @Nullable ByteWriter kept) {
+        Effects.Pairs outputs = step.effects.outputs;
+        output.note.set(prefix.array(), 0, -1);
+        for (int i = 0; i < outputs.size(); i++) {
+            outputs.key(i, output.key);
+            outputs.value(i, output.value);
+            produce(bin, outputs.number(i), step.timeMs, kept);
+        }
+    }
+
+    /// Produces the next of some outputs that were kept.
+    void produceKept(Bin bin, long timeMs, ByteReader kept) {
+        output.readContent(kept);
+        produce(bin, output.channel, timeMs, null);
+    }
+
+    /// Produces a record as it came, with a note for its header.
+    void forward(Bin bin, int channel, long timeMs, LogRecord record, ByteWriter note) {
+        Slice key = record.key();
+        Slice value = record.value();
+        output.key.set(key.array(), key.offset(), key.length());
+        output.value.set(value.array(), value.offset(), value.length());
+        output.note.set(note);
+        produce(bin, channel, timeMs, null);
+    }
+
+    /// Rejects a record that no step has run.
+    void reject(Bin bin, long timeMs, LogRecord record, String reason) {
+        setReject(record.key(), record.value(), reason);
+        produce(bin, Stage.REJECTS, timeMs, null);
+    }
+
+    /// Only a compressed input can be too large for the rejects. It is cut short, and the reason says where it is.
+    private void setReject(Slice key, Slice value, String reason) {
+        int keyLength = Math.min(key.length(), Graph.MAX_RECORD_BYTES);
+        int valueLength = Math.min(value.length(), Graph.MAX_RECORD_BYTES - Math.max(keyLength, 0));
+        boolean whole = keyLength == key.length() && valueLength == value.length();
+        byte[] note = (whole
+                        ? reason
+                        : reason + " (cut short; see offset " + offset + " of " + stage.partition(lane.index()) + ")")
+                .getBytes(UTF_8);
+        output.note.set(note, 0, note.length);
+        output.key.set(key.array(), key.offset(), keyLength);
+        output.value.set(value.array(), value.offset(), valueLength);
+    }
+
+    private void produce(Bin bin, int channel, long timeMs, @Nullable ByteWriter kept) {
+        output.channel = channel;
+        output.timeMs = timeMs;
+        output.offset = offset;
+        if (kept == null) {
+            bin.produce(output);
+        } else {
+            output.writeContent(kept);
+        }
+    }
+
+    /// What all of a key's timers start with.
+    byte[] timerPrefix(Slice key) {
+        prefix.truncate(0);
+        Entries.writeTimerPrefix(prefix, stage.index(), key);
+        return prefix.toArray();
+    }
+}

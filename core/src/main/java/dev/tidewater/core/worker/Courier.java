@@ -1,0 +1,100 @@
+package dev.tidewater.core.worker;
+
+import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.state.Prefetcher;
+
+/// Takes a cursor's data records to their bins: in turn, ahead of timers that are due, or on a [Detour].
+final class Courier {
+    private final Stage stage;
+    private final BinRunner runner;
+    private final Members members;
+    private final Timetable timetable;
+    private final Allowance allowance;
+    private final Prefetcher prefetcher;
+    private final Lookahead lookahead;
+    private final Detour detour;
+
+    Courier(
+            Stage stage,
+            BinRunner runner,
+            Upgrades upgrades,
+            Members members,
+            Timetable timetable,
+            Allowance allowance,
+            Prefetcher prefetcher) {
+        this.stage = stage;
+        this.runner = runner;
+        this.members = members;
+        this.timetable = timetable;
+        this.allowance = allowance;
+        this.prefetcher = prefetcher;
+        this.lookahead = new Lookahead(prefetcher, keyHash -> members.get(stage.binOf(keyHash)) != null);
+        this.detour = new Detour(runner, upgrades, lookahead, members, this::applyAt);
+    }
+
+    /// Has the cells of the reader's next records brought near. Call [LogReader#peek] afterwards.
+    void prepare(LogReader records) {
+        if (stage.kind() == Stage.Kind.SOURCE) {
+            lookahead.keepAhead(records);
+        }
+    }
+
+    /// Applies the reader's next record, if its bin is on this cursor. Returns false if it has to be tried again.
+    boolean deliver(LogReader records, LogRecord record) {
+        Holding holding = members.get(runner.binOf(record));
+        if (holding == null || Detour.hasApplied(holding, record) || applyTo(holding, records, record)) {
+            return true;
+        }
+        timetable.setAlarm(holding);
+        return false;
+    }
+
+    private boolean applyTo(Holding holding, LogReader records, LogRecord record) {
+        if (timetable.hasDue(holding)) {
+            if (runner.applyAhead(Members.binOf(holding), record, timetable.timeMs())) {
+                countEvent(holding);
+                return true;
+            }
+            if (!timetable.applyDue(holding)) {
+                return false;
+            }
+        }
+        if (applyAt(holding, record, timetable.timeMs())) {
+            return true;
+        }
+        detour.take(records, holding, record.offset(), timetable.timeMs());
+        return false;
+    }
+
+    private boolean applyAt(Holding holding, LogRecord record, long atMs) {
+        prefetcher.beginKey(record.keyHash());
+        boolean applied = runner.apply(Members.binOf(holding), holding.number, record, atMs);
+        prefetcher.endKey();
+        if (applied) {
+            countEvent(holding);
+        }
+        return applied;
+    }
+
+    private void countEvent(Holding holding) {
+        holding.events++;
+        if (stage.kind() == Stage.Kind.EXCHANGE) {
+            allowance.spendOnBuffering(holding);
+        } else {
+            allowance.spend(holding, 1);
+        }
+        timetable.setAlarm(holding);
+    }
+
+    /// See [Detour#appliedThrough].
+    long appliedThrough() {
+        return detour.appliedThrough();
+    }
+
+    void absorb(Courier other) {
+        detour.absorb(other.detour);
+    }
+}
