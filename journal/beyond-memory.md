@@ -102,6 +102,14 @@ to 2.1 s. The whole case has not given a result.
 **So 3 s is missed at this size**, though p99 was under 50 ms again within 10 s. In the runs of 6.8 and 6.6 s, output
 resumed about when the copy should have ended, so the replay's reads were probably queuing behind it.
 
+Three faults in this came to light later. `RestoreTest` fails on each without its fix.
+
+| Fault | Found by | Fix |
+|---|---|---|
+| The restoring thread started the preload, and raced with the event thread over its queue. A worker stopped with `NoSuchElementException`. By reasoning, a newer run could also have been skipped, and an older value loaded. | Restarting a local cluster on the first release's data. The simulation has one thread, and cannot see it. | Only the event thread touches the queue. |
+| Reads wait for a small copy, which on a full disk never ends. | Reading | Reads go to the store while any background work is in trouble. |
+| A small copy, and so its reads, queued behind the whole of a large one. | Reading | It goes to the front. |
+
 ## Not built
 
 Checkpoints of changed bytes in place of whole cells. A cold read would then need a cell's base and its changes, and

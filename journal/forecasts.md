@@ -80,6 +80,10 @@ exist would replay differently.
 
 Seed 5201396 at bc82140 lost an exchange record. An old owner ran past its agreed time, held that output back as it
 should, and reported its cursor's frontier before the handoff had stopped the bin. The exchange then took the
-successor's record for a repeat. Long strides had opened that gap. By reading the code, it was open before too, for an
+successor's record for a repeat. Long strides had opened that gap. It was open before too, for an
 exchange that only events write to, while the moving bins still had timers due. Frontiers are now capped at the agreed
-time until the bins have stopped. No test aims at this case, and the simulation had met it once in some thousand seeds.
+time until the bins have stopped.
+
+The simulation had met this once in some thousand seeds, and without the cap 600 others pass. So `HandoffFrontierTest`
+sets up both cases by hand. Both fail without the cap. The one with timers also fails at the first release, `df4e324`,
+which reports a frontier of 502 for a tenure that ends at 501.

@@ -104,5 +104,8 @@ Six were not caught. Why, by reasoning:
 | A publication counts only with the highest sequence and offset | A writer has one checkpoint under way, the log keeps its order, and it checks the offset itself. |
 | A publication counts only if its base is kept | **Not harmless, only out of reach.** A follower's pinned checkpoint must be corrupt, so that it loads one that nothing pins; that one must be collected; and then it must take over. A test of the ledger covers the rule. |
 
+Five rules of [forecasts](forecasts.md) were removed at `02439cb`, and seeds 1 to 87 caught them all. None of 600 caught
+a frontier past a handoff, which has a test of its own.
+
 Two more rules have no mutation. Only a started tenure releases or publishes, because a worker has nothing to release
 or capture before it starts. That no batch is skipped is the log client's rule, which `LogContract` tests.
