@@ -1,57 +1,125 @@
 # Scaling: what broke next
 
-The plan was 10, 50 and then 400 machines. Virtual machines could be had only once, eleven of them, and those went to the
-[power cut](power-cut.md). So these runs are on one machine of 32 cores at a load average of 150 to 340. That says little
-about latency, but it starves everything at once, which a large cluster will also meet some day. The figures that stand
-are in [the scaling page](../docs/scaling.md).
+The order was the simulator, many processes on one machine, and then 10, 50 and 400 machines. The figures that stand, and
+the machines, are on [the scaling page](../docs/scaling.md). **Every row here is one run** of `experiments/many-machines`.
+The floor's p99 varied from 33 to 72 ms between runs on the same machines, so a difference under a half says little. Only
+the runs on the scaling page had their outputs checked; the others only counted their scores.
 
-## Planning held up every alert
+## On one machine
 
-With 1,100 workers and 131,072 bins, in the coordinator's test rig, the leader's thread spent 22 to 35 ms of CPU on a
-status, 57 to 98 ms on planning a drain, and 73 to 355 ms on a rebalance (twelve calls each). The same thread appended the
-exchanges' frontiers, so an open dashboard would have delayed alerts every second.
+These ran on 32 cores at a load average of 150 to 340, which starves everything at once.
 
-Planning on another thread would need a copy of the cluster's state, and most of a drain's time is probably that copy.
-The aggregator needs no state of the leader's, and not even a term, so it got its own thread and log instead. The effect on
-alerts was not measured. Planning still delays the leader's pulse: under starvation the leader was deposed at about the time
-of a rebalance twice, in run 2 below.
+**Planning held up every alert.** With 1,100 workers a rebalance took the leader's thread for up to 355 ms. That thread
+also appended the frontiers and the pulse. The aggregator got a thread of its own, and later so did
+[the planner](planner-and-pacing.md).
 
-## Everyone starting at once
+**Everyone starting at once.** The leader waited 15 s from the first worker, and then placed every bin on those that had
+come. It now waits 15 s from the latest arrival.
 
-The leader waited 15 s from the first worker and then placed every bin on those that had come. `up` took 31 s for 110
-workers. It now waits 15 s from the latest arrival. This came from reading the code, not from a failure.
-
-## Eviction storms
-
-With 110 processes, 15 healthy workers were evicted, and the run recovered. With 440 writers, 32 lanes and 20,000 events/s:
+**Eviction storms**, with 440 writers:
 
 | Run | Changed before it | Evictions | End |
 |---|---|---|---|
-| 1 | | 1,322 in 130 s | All 22 workers ran out of heap. 12 terms. |
-| 2 | The time-out stretches; lighter ledgers | 428, of which 60 were real | Two empty workers were evicted again and again, and some bins never ran. Stopped by hand. |
-| 3 | Placement weighs lanes | 399, of which 50 were real | Every output verified. |
+| 1 | | 1,322 in 130 s | All 22 workers ran out of heap. |
+| 2 | The time-out stretches when three workers have been late; ledgers test a run of equal bins once | 428, of which 60 were real | Two empty workers were evicted again and again. Stopped by hand. |
+| 3 | Placement weighs the lanes that a writer reads | 399, of which 50 were real | Every output verified. |
 
-**Run 1.** A writer that was 1.5 s late was evicted, its bins went to eight others, each of which opened another ledger,
-and more were late. The stacks of held-up writers were nearly all at allocations, so they were waiting for the collector;
-the commonest were in `LaneLedger`, which walked all 4,096 bins with a map look-up for every eviction and fence, and kept a
-tree node for each bin's cut. Cuts are now an array, and a run of equal bins is tested once. And when three workers have
-come back from silences within 30 s, the time-out becomes twice the third longest, up to 9 s. The two changes went in
-together, so their shares are unknown. No healthy writer was evicted for silence after that, except on run 2's two workers.
+A late writer's bins went to eight others, each of which opened another ledger, and more were late. Run 3's false
+evictions were all for stalled logs, whose limit now stretches too. A fixed longer time-out would have cost every takeover.
+On 400 machines no healthy worker was evicted, and the leader never changed.
 
-A fixed longer time-out would have cost every takeover. This costs only those that follow a shared delay: on the
-virtual machines, a worker destroyed 8 s after a partition was evicted after 9 s.
+## Closings, which one machine had hidden
 
-**Run 2.** Orphans went to the writers with the fewest bins, so an empty writer got a few bins of every lane, stalled on
-their ledgers, was evicted, and came back empty. Each lane that a writer reads now counts as a quarter of a fair share.
+With 10 workers, scores' p99 was 565 ms against a floor of 23. Most seconds were near 40, and each closing near 700.
 
-**Run 3.** All 349 false evictions came during the prefill, for "cannot reach the log, and other workers can": the
-overloaded brokers answered some writers in time and others not. That limit now stretches in the same way, up to 12 s.
-This last change has a unit test, and **was not run at this size**.
+We first suspected the compiler, which took 30 to 50% of a one-core worker for over a minute, and then the hosts. But no
+machine paused, and an idle link carried 700 KB in 5 to 15 ms. A probe between two brokers then took 226 and 270 ms, at
+the closings only. Every writer sends its windows in the same millisecond, and they queue on the brokers' links ahead of
+the scores.
+
+| Workers | Change | Floor p99 | Scores p99 | Windows p99 |
+|---|---|---|---|---|
+| 10 | None | 23 | 565 | 700 |
+| 50 | `BurstWindow` paces gathered output by its round trips; background threads and the compiler give way | 54 | 293 | 2,834 |
+| 50 | The same, with a store that was not failing, and little state | 55 | 307 | 2,998 |
+| 50 | Four readers for each lane of an exchange, and twice the lanes; little state | 40 | **80** | 1,004 |
+| 50 | The same with all the state, in six later runs | 33 to 72 | 85 to 131 | 885 to 1,090 in the three that we kept |
+| 400 | The same, with a window that doubles while nothing queues | 43 | 223 | 1,851 |
+
+**Pacing was not enough, and the reason was our placement.** Each exchange's bins had been spread over all workers, so 25
+of them read each lane. A closing put 10 MB in that lane, and its broker sent 250 MB. With four readers the fetches that
+carry frontiers fell too. The shares of pacing and of the priorities were not separated.
+
+At 400 workers the two seconds after a closing are at 340 to 700 ms, and the other eight near 72. Load machines saw
+from 113 to 578 ms, so a few places are hot. The largest fleet has a tenth of the vehicles, and one core applies all its
+records beside its own events. That is our guess, and was not confirmed. Workers that hold only later stages, or totals
+that are combined before the exchange, are what we would try next.
+
+## Takeovers from a slow store
+
+With a directory as the store a takeover takes 2 s. Here it took up to 78. These are the longest waits for a score, in
+seconds, with 50 workers of 250 MB:
+
+| Change | Store | A pause | One killed | Three killed |
+|---|---|---|---|---|
+| 22 MB a worker, by mistake | SeaweedFS | 6.6 | 3.7 | 7.7 |
+| All the state | SeaweedFS | 21 | 19 | 56 |
+| `Scout` rehearses ahead of the replay; no taker gets most of the bins | SeaweedFS | 14 | 19 | 53 |
+| A worker is filled from few lanes | Garage | 15 | 9.6 | 78 |
+| The preload reads in parallel; the copy yields to single reads | Garage | 39 | In the pause's | 72 |
+| The scout makes repeated passes | Garage | 34 | In the pause's | 18 |
+| The copy no longer yields; a small one goes first, twelve parts at a time | Garage | 11 | 13 | 39 |
+| The same with 400 workers, of which 20 were killed | Garage | 12 | 5.7 | 35 |
+
+**F1's 3 s is missed by far**, and the table is too noisy to credit any one change. What we did establish:
+
+- Fencing and scanning are not the cause. We expected eight takers' scans to swamp the lane's broker, but the ledger shows
+  most of them done 0.3 to 0.9 s after the eviction.
+- The store is slow when it is needed. An idle machine's read of 1 MB took 50 to 100 ms before a loss, and 300 to 900 ms
+  after. SeaweedFS's machines sent 300 MB/s for a minute to restore about 2 GB, so we take it that they move a whole
+  chunk for each small read. Garage was no better overall. We had no store like Amazon S3 to try.
+- A detour looks 1,024 records ahead, which is 70 ms of a busy lane, and timers were rehearsed a bin at a time. So a replay
+  gained less for each trip to the store than the trip took.
+- **Letting the copy yield was a mistake.** With 400 ms added to each read of a local store, a takeover of 100 MB asked for
+  some 13,000 single cells, while the copy that would have answered them all made five to eight requests a second.
+- The takers are the emptiest workers, which in this trial are also being filled by the second move. Their one core was
+  saturated before any fault.
+
+A standby avoids the store altogether, and was not tried at this size.
+
+## Too many lanes on one worker
+
+Workers that were filled after a drain were given bins in 14 to 16 lanes. Each fetches and passes over all of every one.
+Shedding ran first, and sent a little from every donor to whichever worker was emptiest. The planner now fills an empty
+worker first, a lane at a time, and a drained worker's bins go in runs of at least 8% of a share.
+
+| Draining a tenth of 400 workers and giving it back (`PlannerTest`) | Lanes a worker, mean | Most | Bins moved back |
+|---|---|---|---|
+| Before | 2.6 | 9 | 2,018 |
+| After | 2.15 | 7 | 2,717 |
+
+On 50 machines the worst four went from 14 to 16 lanes to 6 to 11, takeovers included.
+
+## The leader
+
+At 50 workers it took 0.23 cores for 10,000 frontier reports a second, and 0.13 to delete old checkpoints one request at a
+time. Reports are now capped at 15,000 a second, not 30,000, and deletions go a thousand to a request. At both 400 and
+1,000 workers it takes a core, and half as much again during 40 or 100 drains. It has not been sharded.
+
+## 1,000 workers
+
+Two or three JVMs shared each core, so those machines were overloaded, and the latencies say more of that than of the
+design. Three workers ended during the prefill. The one that we looked at ran out of its 300 MiB heap: the store was slow,
+and each of eight uploaders held a pack in an array that had doubled as it grew. Uploads are now kept in pieces, and their
+number is bounded by the heap; that was not rerun here.
+
+Some bins were still two minutes behind when our script killed every worker to make room for the check. So the run also
+became a restart of 1,000 workers at once. They had caught up about 140 s after they were started.
 
 ## Likely next
 
-- In a profile of the leader at 440 writers, reading and parsing reports took 0.27 cores, the coordinator 0.22 and the
-  aggregator 0.15, most of it in `Coverage.update`. Reports are capped at 30,000 a second, but the cap was not reached.
-- Adding a tenth to 100 workers planned 27% of the bins for 143 MB of 1 GB, and took more than 19 s.
-- The leader changed once or twice in every start of 100 writers or more. The cause was not found.
-- Each reader of a lane decodes every summary of its ledger, which lists a cut for every bin.
+- The hottest key of a later stage, as above.
+- Checkpoints write whole cells, about 1.7 MB/s for each worker. That load is what leaves the store no room for a loss.
+- A rebalance plans by measured CPU, which is noisy on shared machines: giving a tenth back moved 13% of the bins with 400
+  workers, and 22% with 1,000.
+- A worker that starts under a flood can be evicted while its code is still cold. One of five was.
