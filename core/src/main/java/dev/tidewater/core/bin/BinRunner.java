@@ -103,17 +103,20 @@ public final class BinRunner {
     }
 
     /// Applies an event of a source although the bin has timers due, if that changes no channel's order. The key's own
-    /// timers run first, and their output waits for their turn. Returns false if the event has to wait instead.
-    public boolean applyAhead(Bin bin, LogRecord record, long timeMs) {
+    /// timers run first, and their output waits for their turn.
+    public Passing applyAhead(Bin bin, LogRecord record, long timeMs) {
         Slice key = record.key();
         if (isKeyless(key) || !homeOf(record).equals(lane)) {
-            return false;
+            return Passing.WAITS_FOR_TIMERS;
         }
-        if (!dueRunner.runEarly(bin, committer.timerPrefix(key), timeMs)) {
-            return false;
+        step.isCold = false;
+        if (dueRunner.runEarly(bin, committer.timerPrefix(key), timeMs)) {
+            committer.offset = record.offset();
+            if (event(bin, record, timeMs, true)) {
+                return Passing.APPLIED;
+            }
         }
-        committer.offset = record.offset();
-        return event(bin, record, timeMs, true);
+        return step.isCold ? Passing.WAITS_FOR_CELL : Passing.WAITS_FOR_TIMERS;
     }
 
     private boolean hasTimedOutput() {

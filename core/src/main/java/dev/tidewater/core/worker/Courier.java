@@ -1,6 +1,7 @@
 package dev.tidewater.core.worker;
 
 import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.bin.Passing;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.model.Stage;
@@ -54,9 +55,14 @@ final class Courier {
 
     private boolean applyTo(Holding holding, LogReader records, LogRecord record) {
         if (timetable.hasDue(holding)) {
-            if (runner.applyAhead(Members.binOf(holding), record, timetable.timeMs())) {
+            Passing passing = runner.applyAhead(Members.binOf(holding), record, timetable.timeMs());
+            if (passing == Passing.APPLIED) {
                 countEvent(holding);
                 return true;
+            }
+            if (passing == Passing.WAITS_FOR_CELL) {
+                detour.take(records, holding, record.offset(), timetable.timeMs());
+                return false;
             }
             if (!timetable.applyDue(holding)) {
                 return false;

@@ -81,7 +81,7 @@ class BinRunnerTest {
         one.applyInTurn(Event.of(3, "c", "0"));
         one.bin.prepareThrough(15);
 
-        assertThat(one.applyAhead(Event.of(15, "b", "1"))).isTrue();
+        assertThat(one.applyAhead(Event.of(15, "b", "1"))).isEqualTo(Passing.APPLIED);
         assertThat(one.outputs.get(ECHOES)).endsWith("15 b=1");
         assertThat(one.outputs.get(TRAILS)).isEmpty();
 
@@ -120,9 +120,21 @@ class BinRunnerTest {
         List<List<String>> before = one.outputs.stream().map(List::copyOf).toList();
         int cells = one.cells.cells.size();
 
-        assertThat(one.applyAhead(Event.of(15, "b", value))).isFalse();
+        assertThat(one.applyAhead(Event.of(15, "b", value))).isEqualTo(Passing.WAITS_FOR_TIMERS);
         assertThat(one.outputs).isEqualTo(before);
         assertThat(one.cells.cells).hasSize(cells);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void anEventWaitsOnlyForTheCellIfItOrItsKeysTimerMeetsAColdOne(String key) {
+        one.applyInTurn(Event.of(1, "a", "0"));
+
+        one.cells.isCold = () -> true;
+        assertThat(one.applyAhead(Event.of(15, key, "1"))).isEqualTo(Passing.WAITS_FOR_CELL);
+        one.cells.isCold = () -> false;
+        assertThat(one.applyAhead(Event.of(15, key, "1"))).isEqualTo(Passing.APPLIED);
+        assertThat(one.outputs.get(TRAILS)).isEmpty();
     }
 
     @ParameterizedTest
@@ -145,7 +157,7 @@ class BinRunnerTest {
             if (random.nextInt(4) == 0) {
                 hasty.runner.forecast(hasty.bin, (timeMs / 10 + 1) * 10, random.nextInt(100));
             }
-            if (hasty.bin.nextDueMs() <= timeMs && hasty.applyAhead(event)) {
+            if (hasty.bin.nextDueMs() <= timeMs && hasty.applyAhead(event) == Passing.APPLIED) {
                 passed++;
             } else {
                 hasty.applyInTurn(event);

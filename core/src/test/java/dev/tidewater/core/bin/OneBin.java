@@ -70,7 +70,7 @@ final class OneBin {
         }
     }
 
-    boolean applyAhead(Event event) {
+    Passing applyAhead(Event event) {
         return runner.applyAhead(bin, event, event.timestampMs());
     }
 
