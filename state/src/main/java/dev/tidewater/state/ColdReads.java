@@ -14,14 +14,34 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /// Fetches cells that are not in memory. Local reads gather for a duty cycle and go to the disk in batches, since
 /// waking a thread costs more than a read; a read that needs the store gets a thread to itself.
 final class ColdReads {
     private record Read(Bin bin, int hash, Slice key, int ticket) {}
 
+    /// A read's way through the runs of one tree, newest first.
+    private record Search(Read read, Iterator<Run> runs) {
+        Search(Read read) {
+            this(read, read.bin().files.tree().runsFor(read.hash()).iterator());
+        }
+
+        /// The next whose filter does not rule the cell out.
+        @Nullable
+        Run nextRun() {
+            while (runs.hasNext()) {
+                Run run = runs.next();
+                if (run.mayContain(read.hash())) {
+                    return run;
+                }
+            }
+            return null;
+        }
+    }
+
     /// The block in which a read's cell most likely is.
-    private record Guess(Read read, Run run, Disk.Read block) {}
+    private record Guess(Search search, Run run, Disk.Read block) {}
 
     private record Answer(Read read, Slice value) {}
 
@@ -110,32 +130,50 @@ final class ColdReads {
         return 0;
     }
 
-    /// Answers the reads that one block of a local run settles, which is nearly all, and returns the others.
+    /// Answers the reads that local runs settle, which is nearly all, and returns the others. Those that a filter has
+    /// misled go on to their next runs together, since the reads behind them would wait for each one's trip.
     private List<Read> serveTogether(List<Read> batch) {
         List<Read> others = new ArrayList<>();
-        List<Guess> guesses = new ArrayList<>(batch.size());
-        for (Read read : batch) {
-            Run run = read.bin().files.tree().newestWith(read.hash());
+        List<Search> open = batch.stream().map(Search::new).toList();
+        while (!open.isEmpty()) {
+            open = searchNextRuns(open, others);
+        }
+        return others;
+    }
+
+    /// Makes one trip to the disk, and returns the searches that have to go on.
+    private List<Search> searchNextRuns(List<Search> searches, List<Read> others) {
+        List<Answer> answers = new ArrayList<>(searches.size());
+        List<Guess> guesses = new ArrayList<>(searches.size());
+        for (Search search : searches) {
+            Read read = search.read();
+            Run run = search.nextRun();
             Disk.Read block = run == null ? null : run.locate(read.hash());
-            if (run == null || block == null) {
+            if (run == null) {
+                answers.add(new Answer(read, new Slice()));
+            } else if (block == null) {
                 others.add(read);
             } else {
-                guesses.add(new Guess(read, run, block));
+                guesses.add(new Guess(search, run, block));
             }
         }
         disk.readAll(guesses.stream().map(Guess::block).toList());
-        List<Answer> answers = new ArrayList<>(guesses.size());
+        List<Search> misled = new ArrayList<>();
         for (Guess guess : guesses) {
-            Read read = guess.read();
-            Slice value = guess.run().findIn(guess.block(), read.hash(), read.key());
-            if (value == null) {
+            Read read = guess.search().read();
+            if (!guess.run().isIntact(guess.block(), read.hash())) {
                 others.add(read);
+                continue;
+            }
+            Slice value = Run.search(guess.block().into, read.hash(), read.key());
+            if (value == null) {
+                misled.add(guess.search());
             } else {
                 answers.add(new Answer(read, value));
             }
         }
         post(answers);
-        return others;
+        return misled;
     }
 
     private void post(List<Answer> answers) {
@@ -166,16 +204,12 @@ final class ColdReads {
     private boolean tryRead(Read read, boolean mayUseStore) throws IOException {
         Slice value = null;
         try {
-            for (Iterator<Run> runs =
-                            read.bin().files.tree().runsFor(read.hash()).iterator();
-                    value == null && runs.hasNext(); ) {
-                Run run = runs.next();
-                if (run.mayContain(read.hash())) {
-                    if (!mayUseStore && !run.isLocal()) {
-                        return false;
-                    }
-                    value = run.find(read.hash(), read.key());
+            Search search = new Search(read);
+            for (Run run; value == null && (run = search.nextRun()) != null; ) {
+                if (!mayUseStore && !run.isLocal()) {
+                    return false;
                 }
+                value = run.find(read.hash(), read.key());
             }
         } catch (Run.ReleasedException e) {
             return false;

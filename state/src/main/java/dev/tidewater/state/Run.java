@@ -137,15 +137,15 @@ final class Run {
         return extent.toRead(loaded.start(block), loaded.start(block + 1) - loaded.start(block));
     }
 
-    /// As [#find], from what was read for [#locate]. It is null too if the read failed or is corrupt.
-    @Nullable
-    Slice findIn(Disk.Read read, int hash, Slice key) {
+    /// Whether the read that [#locate] gave has been made, and has the right checksum.
+    boolean isIntact(Disk.Read read, int hash) {
         RunIndex loaded = requireNonNull(index);
         int block = loaded.blockOf(hash);
-        return read.done && loaded.verifies(read.into, block, block + 1) ? search(read.into, hash, key) : null;
+        return read.done && loaded.verifies(read.into, block, block + 1);
     }
 
-    private static @Nullable Slice search(byte[] bytes, int hash, Slice key) {
+    /// As [#find], in one block.
+    static @Nullable Slice search(byte[] bytes, int hash, Slice key) {
         CellReader cell = new CellReader();
         cell.reset(bytes, 0, bytes.length);
         while (cell.next() && cell.hash <= hash) {

@@ -53,18 +53,12 @@ final class Tree {
     }
 
     boolean mayContain(int hash) {
-        return newestWith(hash) != null;
-    }
-
-    /// The first run whose filter does not rule the hash out.
-    @Nullable
-    Run newestWith(int hash) {
         for (Run run : runsFor(hash)) {
             if (run.mayContain(hash)) {
-                return run;
+                return true;
             }
         }
-        return null;
+        return false;
     }
 
     void hold() {
