@@ -22,6 +22,8 @@ final class KafkaReader implements LogReader {
     private static final long RETRY_NS = 20 * MS;
     /// A reader that holds less than this goes on fetching, which keeps it in the same request as its neighbours.
     private static final int SMALL_BYTES = 32 << 10;
+    /// While there is room it fetches this far ahead, so that a caller who waits for a cold cell can see what follows.
+    private static final int AHEAD_BYTES = 512 << 10;
     /// Damage on the way passes. Damage that comes back this often is in the log.
     private static final int MAX_DAMAGED_FETCHES = 3;
 
@@ -137,7 +139,8 @@ final class KafkaReader implements LogReader {
         if (gap == null && route.gap != null) {
             stop(route.gap);
         }
-        boolean wantsMore = records.heldBytes() < SMALL_BYTES || (mayFetchAhead && records.fetches() < 2);
+        boolean wantsMore = records.heldBytes() < SMALL_BYTES
+                || (mayFetchAhead && (records.fetches() < 2 || records.heldBytes() < AHEAD_BYTES));
         if (inFlight || gap != null) {
             return null;
         }

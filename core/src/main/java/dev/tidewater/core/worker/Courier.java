@@ -44,16 +44,16 @@ final class Courier {
     }
 
     /// Applies the reader's next record, if its bin is on this cursor. Returns false if it has to be tried again.
-    boolean deliver(LogReader records, LogRecord record) {
+    boolean deliver(LogReader records, LogRecord record, boolean isFresh) {
         Holding holding = members.get(runner.binOf(record));
-        if (holding == null || Detour.hasApplied(holding, record) || applyTo(holding, records, record)) {
+        if (holding == null || Detour.hasApplied(holding, record) || applyTo(holding, records, record, isFresh)) {
             return true;
         }
         timetable.setAlarm(holding);
         return false;
     }
 
-    private boolean applyTo(Holding holding, LogReader records, LogRecord record) {
+    private boolean applyTo(Holding holding, LogReader records, LogRecord record, boolean isFresh) {
         if (timetable.hasDue(holding)) {
             Passing passing = runner.applyAhead(Members.binOf(holding), record, timetable.timeMs());
             if (passing == Passing.APPLIED) {
@@ -61,7 +61,7 @@ final class Courier {
                 return true;
             }
             if (passing == Passing.WAITS_FOR_CELL) {
-                detour.take(records, holding, record.offset(), timetable.timeMs());
+                awaitCell(holding, records, record.offset(), isFresh);
                 return false;
             }
             if (!timetable.applyDue(holding)) {
@@ -71,8 +71,16 @@ final class Courier {
         if (applyAt(holding, record, timetable.timeMs())) {
             return true;
         }
-        detour.take(records, holding, record.offset(), timetable.timeMs());
+        awaitCell(holding, records, record.offset(), isFresh);
         return false;
+    }
+
+    /// In a backlog, where cost counts for more than delay, one detour is enough.
+    private void awaitCell(Holding holding, LogReader records, long offset, boolean isFresh) {
+        detour.take(records, holding, offset, timetable.timeMs());
+        if (isFresh) {
+            detour.rehearseNewer(records, holding, timetable.timeMs());
+        }
     }
 
     private boolean applyAt(Holding holding, LogRecord record, long atMs) {

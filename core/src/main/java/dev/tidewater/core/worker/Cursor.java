@@ -180,7 +180,7 @@ final class Cursor implements AutoCloseable {
             listener.onHandoff(this, handoff);
         } else if (control instanceof Control.Upgrade(JobVersion version)) {
             upgrades.add(version.notBefore(untouchedMs()));
-        } else if (control == null && !courier.deliver(records, record)) {
+        } else if (control == null && !courier.deliver(records, record, mayDefer)) {
             return false;
         }
         allowance.spendOnPassing(record);

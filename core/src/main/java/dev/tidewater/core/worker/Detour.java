@@ -16,12 +16,16 @@ final class Detour {
         boolean apply(Holding holding, LogRecord record, long timeMs);
     }
 
+    /// Each look at newer records has to pass over those before them.
+    private static final int MOST_AHEAD = 8 * Lookahead.MAX_RECORDS;
+
     private final BinRunner runner;
     private final Upgrades upgrades;
     private final Lookahead lookahead;
     private final Members members;
     private final Applier applier;
     private long seenThrough = -1;
+    private long rehearsedThrough = -1;
     private long appliedThrough = -1;
     /// The lane's time where the detour stands, or [Long#MAX_VALUE] once it may apply no more.
     private long timeMs;
@@ -55,6 +59,23 @@ final class Detour {
             timeMs = laneMs;
             lookahead.scan(records, Lookahead.MAX_RECORDS);
             records.preview(Lookahead.MAX_RECORDS, record -> pass(record, position, laneMs));
+        }
+    }
+
+    /// Rehearses `cold`'s records that have come since the last detour, or lie beyond it. Their cells are then read
+    /// during the present wait. Otherwise a slow disk's trips would follow each other, and add up.
+    void rehearseNewer(LogReader records, Holding cold, long laneMs) {
+        long after = Math.max(seenThrough, rehearsedThrough);
+        long ahead = after + 1 - records.position();
+        if (ahead < MOST_AHEAD) {
+            records.preview((int) ahead + Lookahead.MAX_RECORDS / 4, record -> {
+                if (record.offset() > after) {
+                    rehearsedThrough = record.offset();
+                    if (runner.binOf(record) == cold.number) {
+                        runner.rehearse(Members.binOf(cold), record, laneMs);
+                    }
+                }
+            });
         }
     }
 

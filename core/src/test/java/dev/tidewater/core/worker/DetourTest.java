@@ -74,6 +74,25 @@ class DetourTest {
                 .containsExactlyElementsOf(LongStream.range(0, records).boxed().toList());
     }
 
+    @Test
+    void freshEventsThatComeDuringAWaitAskForTheirCellsAtOnce() {
+        Reading job = new Reading();
+        LaneRig rig = new LaneRig(job, 1);
+        rig.nowMs = 1;
+        rig.hold(0, () -> isCold, output -> applied.add(output.offset));
+        for (int offset = 0; offset < RECORDS; offset++) {
+            rig.append(1, Integer.toString(offset).getBytes(UTF_8));
+            rig.cursor.advance(Long.MAX_VALUE, 512);
+            assertThat(job.keys).hasSize(offset + 1);
+        }
+        assertThat(applied).isEmpty();
+
+        isCold = false;
+        rig.cursor.advance(Long.MAX_VALUE, 512);
+        assertThat(applied)
+                .containsExactlyElementsOf(LongStream.range(0, RECORDS).boxed().toList());
+    }
+
     private Cursor cursorWhoseFirstBinIsCold() {
         LaneRig rig = new LaneRig(new Reading(), 4);
         for (int offset = 0; offset < RECORDS; offset++) {
