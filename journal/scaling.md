@@ -113,8 +113,10 @@ design. Three workers ended during the prefill. The one that we looked at ran ou
 and each of eight uploaders held a pack in an array that had doubled as it grew. Uploads are now kept in pieces, and their
 number is bounded by the heap; that was not rerun here.
 
-Some bins were still two minutes behind when our script killed every worker to make room for the check. So the run also
-became a restart of 1,000 workers at once. They had caught up about 140 s after they were started.
+Some of the first killed worker's bins had not resumed two minutes later. The store was timing out on their lane, and a
+read could then wait without limit for a copy, which has since been fixed; which it was is unknown. Our script then killed
+every worker to make room for the check, so the run also became a restart of 1,000 workers at once. They had caught up
+about 140 s after they were started.
 
 ## Likely next
 
