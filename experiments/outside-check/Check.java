@@ -5,7 +5,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.CodedInputStream;
 import org.apache.kafka.common.utils.Utils;
 
-/// `Check FOLDER` holds a recorded run against the promises, and exits with 1 if one is broken.
+/// `Check FOLDER` holds a recorded run against the promises. It lists each fault in `FOLDER/faults`, and exits with 1
+/// if there is one.
 final class Check {
     enum Claim { SAVED_ONCE, EQUALS_REFERENCE, LIVE_EQUALS_LOG, ONE_OWNER, MOVES_END, MOVE_LATENCY }
 
@@ -44,6 +45,7 @@ final class Check {
             IO.println(claim + (faults.isEmpty() ? ": no fault" : ": BROKEN " + faults.size() + " times"));
             faults.stream().limit(5).forEach(fault -> IO.println("    " + fault));
         }
+        Files.write(Path.of(args[0], "faults"), check.broken.values().stream().flatMap(List::stream).toList());
         System.exit(check.broken.isEmpty() ? 0 : 1);
     }
 
@@ -133,7 +135,7 @@ final class Check {
                 live.stream().sorted(byPartition).toArray(Row[]::new),
                 output.stream().sorted(byPartition).toArray(Row[]::new),
                 (a, b) -> a.place().equals(b.place()) && a.sameContent(b) ? Arrays.compare(a.header(), b.header()) : 1);
-        if (at >= 0) fail(Claim.LIVE_EQUALS_LOG, "%d seen, %d kept, unlike from %d".formatted(live.size(), output.size(), at));
+        if (at >= 0) fail(Claim.LIVE_EQUALS_LOG, "of " + live.size() + " records, number " + at + " differs");
     }
 
     private void tenures(List<JsonNode> owners) {
@@ -163,7 +165,8 @@ final class Check {
         for (Row row : output) {
             var at = Position.of(row);
             var before = latest.put(new Channel(row.topic(), at.bin), at);
-            if (before == null ? at.ordinal != 0 : at.ordinal != before.ordinal + 1 || at.generation < before.generation) {
+            long ordinal = before == null ? 0 : before.ordinal + 1;
+            if (at.ordinal != ordinal || before != null && at.generation < before.generation) {
                 fail(Claim.ONE_OWNER, row.topic() + ": " + at + " follows " + before);
             }
             if (!row.topic().equals(Row.REJECTS) && (!Model.fields(row)[1].equals(at.timeMs)
@@ -177,10 +180,10 @@ final class Check {
             } else if (at.timeMs < number(tenure, "fromMs")) {
                 // The manual's two exceptions: filling in after a fence, and timers that a late owner left.
                 var since = history.headMap(at.generation).values().stream().filter(t -> toMs(t) >= at.timeMs).toList();
+                boolean late = since.stream().anyMatch(t -> t.get("fellBack").asBoolean());
                 if (since.stream().anyMatch(Check::fenced)) count("outputs filled in after a fence");
-                else if (row.topic().endsWith("windows") && since.stream().anyMatch(t -> t.get("fellBack").asBoolean())) {
-                    count("outputs of timers left to a successor");
-                } else fail(Claim.ONE_OWNER, row.topic() + ": " + at + " is before " + tenure);
+                else if (late && row.topic().endsWith("windows")) count("outputs of timers left to a successor");
+                else fail(Claim.ONE_OWNER, row.topic() + ": " + at + " is before " + tenure);
             }
         }
     }

@@ -76,15 +76,16 @@ class Doctor {
                         _ -> new ArrayList<>()).add(Model.text(fields.toArray()));
             }
         }
-        var rejects = Check.json(golden.resolve("rejects.jsonl")).stream().map(line -> row(line).content());
-        if (!expected.equals(model.outputs) || !rejects.sorted().toList().equals(model.rejects.stream().sorted().toList())) {
+        var rejects = Check.json(golden.resolve("rejects.jsonl")).stream().map(line -> row(line).content()).sorted();
+        if (!expected.equals(model.outputs) || !rejects.toList().equals(model.rejects.stream().sorted().toList())) {
             throw new AssertionError("The model differs from the golden outputs.");
         }
         IO.println("The model gives the golden outputs.");
     }
 
     static Row row(JsonNode line) {
-        Function<String, byte[]> bytes = f -> line.get(f).isNull() ? null : HexFormat.of().parseHex(line.get(f).asText());
+        Function<String, byte[]> bytes =
+                field -> line.get(field).isNull() ? null : HexFormat.of().parseHex(line.get(field).asText());
         return new Row(Row.INPUT, line.path("partition").asInt(), line.path("offset").asLong(),
                 line.path("timestamp_ms").asLong(), 0, bytes.apply("key_hex"), bytes.apply("value_hex"), null,
                 line.path("control").asBoolean() && line.get("key_hex").isNull());

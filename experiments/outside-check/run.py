@@ -217,7 +217,8 @@ def record():
     clients = java("Clients", settings["kafka"], args.folder, args.rate, args.seed)
     (args.folder / "calm").write_text("".join(json.dumps(span) + "\n" for span in calm_spans()))
     faults = None if args.config else Faults()
-    threads = [threading.Thread(target=operate, args=(random.Random(args.seed),)), *(faults.threads() if faults else [])]
+    threads = [threading.Thread(target=operate, args=(random.Random(args.seed),))]
+    threads += faults.threads() if faults else []
     say("faults begin")
     for thread in threads:
         thread.start()
