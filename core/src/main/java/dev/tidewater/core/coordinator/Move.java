@@ -146,7 +146,7 @@ final class Move {
         } else if (!arrived.isEmpty() && !to.isDoomed()) {
             awaitRelease(to, arrived, mayEvict);
         } else if (!released.isEmpty()) {
-            complete();
+            complete(released);
         } else {
             rollBack(to.isDoomed() ? to.worker() + " was evicted" : "the bins have gone to another worker");
         }
@@ -200,7 +200,7 @@ final class Move {
         BinSet unreleased = arrived.minus(to.holding(lane.id()).head());
         if (unreleased.isEmpty() && lane.hasStarted(arrived)) {
             arrived.stream().forEach(this::noteCut);
-            complete();
+            complete(arrived.union(released));
             return;
         }
         awaited = awaited.union(unreleased);
@@ -240,19 +240,25 @@ final class Move {
         return timeMs;
     }
 
-    private void complete() {
+    private void complete(BinSet moved) {
+        BinSet rest = step.bins().minus(moved);
         boolean takenOver = !released.containsAll(awaited);
-        end(Step.State.COMPLETED, cutMs, fellBack || takenOver, takenOver ? "completed by a takeover" : "");
+        end(
+                Step.State.COMPLETED,
+                cutMs,
+                fellBack || takenOver,
+                takenOver ? "completed by a takeover" : "",
+                rest.isEmpty() ? null : rest);
     }
 
     void rollBack(String reason) {
-        end(Step.State.ROLLED_BACK, null, false, reason);
+        end(Step.State.ROLLED_BACK, null, false, reason, null);
     }
 
-    private void end(Step.State state, @Nullable Long cut, boolean late, String detail) {
+    private void end(Step.State state, @Nullable Long cut, boolean late, String detail, @Nullable BinSet leftBehind) {
         long plannedMs = plan.plannedMs() == Tenure.AT_ONCE ? agreedMs : plan.plannedMs();
         outcome = new StoredPlan.Outcome(
-                state, plannedMs == 0 ? null : plannedMs, cut, late, startedMs, clock.wallMs(), detail);
+                state, plannedMs == 0 ? null : plannedMs, cut, late, startedMs, clock.wallMs(), detail, leftBehind);
         enter(Phase.ENDED, "its end to be recorded");
     }
 }

@@ -39,7 +39,7 @@ final class PlanViews {
                 .toList();
         long bytes = plan.steps().stream().mapToLong(Step::bytes).sum();
         int completed = (int) stored.outcomes().values().stream()
-                .filter(outcome -> outcome.state() == Step.State.COMPLETED)
+                .filter(StoredPlan.Outcome::movedAll)
                 .count();
         return new PlanView(
                 stored.id(),
@@ -61,30 +61,47 @@ final class PlanViews {
     }
 
     Stream<MoveView> steps(StoredPlan stored) {
-        return IntStream.range(0, stored.plan().steps().size()).mapToObj(index -> step(stored, index));
+        return IntStream.range(0, stored.plan().steps().size()).boxed().flatMap(index -> parts(stored, index));
     }
 
-    private MoveView step(StoredPlan stored, int index) {
+    /// A step that moved only some of its bins shows twice: as completed for those, and as rolled back for the rest.
+    private Stream<MoveView> parts(StoredPlan stored, int index) {
+        BinSet bins = stored.plan().steps().get(index).bins();
+        StoredPlan.Outcome ended = stored.outcomes().get(index);
+        BinSet rest = ended == null ? null : ended.leftBehind();
+        if (ended == null || rest == null) {
+            return Stream.of(part(stored, index, bins, ended == null ? soFar(stored, index) : ended));
+        }
+        StoredPlan.Outcome rolledBack = new StoredPlan.Outcome(
+                Step.State.ROLLED_BACK,
+                ended.plannedMs(),
+                null,
+                false,
+                ended.startedMs(),
+                ended.endedMs(),
+                "the bins have gone to another worker",
+                null);
+        return Stream.of(part(stored, index, bins.minus(rest), ended), part(stored, index, rest, rolledBack));
+    }
+
+    private MoveView part(StoredPlan stored, int index, BinSet bins, StoredPlan.Outcome outcome) {
         Step step = stored.plan().steps().get(index);
         Stage stage = layout.stage(step.lane().stage());
-        StoredPlan.Outcome ended = stored.outcomes().get(index);
-        StoredPlan.Outcome outcome = ended == null ? soFar(stored, index) : ended;
         return new MoveView(
                 stored.id(),
                 index,
                 stage.index(),
                 step.lane().index(),
-                BinSet.of(step.bins().stream()
-                        .map(bin -> stage.binNumber(step.lane().index(), bin))),
+                BinSet.of(bins.stream().map(bin -> stage.binNumber(step.lane().index(), bin))),
                 step.from().worker(),
                 step.to().worker(),
-                step.bytes(),
+                step.bytes() * bins.size() / step.bins().size(),
                 outcome.state(),
                 outcome.plannedMs(),
                 outcome.cutMs(),
                 outcome.fellBack(),
                 outcome.startedMs(),
-                ended == null ? null : ended.endedMs(),
+                outcome.state() == Step.State.PENDING ? null : outcome.endedMs(),
                 outcome.detail());
     }
 
@@ -99,6 +116,7 @@ final class PlanViews {
                 false,
                 move == null ? null : move.startedMs(),
                 0,
-                "waits for " + what);
+                "waits for " + what,
+                null);
     }
 }

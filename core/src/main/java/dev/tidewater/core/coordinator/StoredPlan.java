@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator;
 
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
 import java.util.SortedMap;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 /// @param outcomes of the steps that have ended, by index; [ClusterState] adds to it
 record StoredPlan(long id, Plan plan, Plan.State state, long startAtMs, SortedMap<Integer, Outcome> outcomes) {
     /// How a step ended. The fields are those of [dev.tidewater.core.coordinator.view.MoveView].
+    ///
+    /// @param leftBehind the bins that a completed step did not bring to its destination, or null if there are none
     record Outcome(
             Step.State state,
             @Nullable Long plannedMs,
@@ -17,7 +20,12 @@ record StoredPlan(long id, Plan plan, Plan.State state, long startAtMs, SortedMa
             boolean fellBack,
             @Nullable Long startedMs,
             long endedMs,
-            String detail) {}
+            String detail,
+            @Nullable BinSet leftBehind) {
+        boolean movedAll() {
+            return state == Step.State.COMPLETED && leftBehind == null;
+        }
+    }
 
     int pendingSteps() {
         return plan.steps().size() - outcomes.size();

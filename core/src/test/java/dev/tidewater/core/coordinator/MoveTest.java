@@ -2,6 +2,7 @@ package dev.tidewater.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.PlanView;
@@ -136,6 +137,30 @@ class MoveTest {
                 .allMatch(move -> (move.state() == Step.State.PENDING)
                         == (move.to().equals("w4")
                                 || (move.from().equals("w0") && !move.to().equals("w1"))));
+    }
+
+    @Test
+    void stepThatLostSomeBinsToAnotherPlanShowsThoseAsRolledBack() {
+        Rig rig = Rig.running(3, 0);
+        rig.startWriter("w3");
+        rig.run(1_000);
+        long saved = rig.await(rig.leader().rebalance(Start.SAVE)).id();
+        MoveView planned = rig.leader().plan(saved).steps().stream()
+                .filter(step -> step.stage() == 0 && step.bins().size() > 1)
+                .findFirst()
+                .orElseThrow();
+        BinSet taken = BinSet.of(planned.bins().stream().limit(1));
+        rig.await(rig.leader().move(0, taken, planned.from().equals("w0") ? "w1" : "w0", 0, Start.NOW));
+        rig.run(3_000);
+        rig.await(rig.leader().apply(saved, 0));
+        rig.run(6_000);
+
+        assertThat(rig.leader().plan(saved).steps())
+                .filteredOn(step -> step.step() == planned.step())
+                .extracting(MoveView::state, MoveView::bins)
+                .containsExactly(
+                        tuple(Step.State.COMPLETED, planned.bins().minus(taken)), tuple(Step.State.ROLLED_BACK, taken));
+        assertThat(rig.leader().plan(saved).stepsRolledBack()).isOne();
     }
 
     @Test
