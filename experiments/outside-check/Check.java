@@ -173,9 +173,12 @@ final class Check {
                     || !bins.computeIfAbsent(new Model.Output(row.topic(), row.name()), _ -> at.bin).equals(at.bin))) {
                 fail(Claim.ONE_OWNER, at + " does not fit " + row);
             }
+            if (before != null && before.timeMs == at.timeMs && before.generation != at.generation) {
+                count("times that a bin's outputs changed generation within a millisecond");
+            }
             var history = tenures.getOrDefault(at.bin, new TreeMap<>());
             JsonNode tenure = history.get(at.generation);
-            if (tenure == null || at.timeMs > toMs(tenure) || at.timeMs == toMs(tenure) && !fenced(tenure)) {
+            if (tenure == null || at.timeMs > toMs(tenure) || at.timeMs == toMs(tenure) && endedAsAgreed(tenure)) {
                 fail(Claim.ONE_OWNER, row.topic() + ": " + at + " is past " + tenure);
             } else if (at.timeMs < number(tenure, "fromMs")) {
                 // The manual's two exceptions: filling in after a fence, and timers that a late owner left.
@@ -188,7 +191,7 @@ final class Check {
         }
     }
 
-    /// A completed step gave its bins to its destination, and at its cut unless it fell back.
+    /// A completed step's destination got its bins, and had them at its cut unless it fell back.
     private void move(JsonNode step) {
         String state = step.get("state").asText();
         boolean fellBack = step.get("fellBack").asBoolean();
@@ -198,12 +201,13 @@ final class Check {
             fail(Claim.MOVES_END, "never ended: " + step);
             return;
         }
+        long cutMs = number(step, "cutMs");
         for (String range : step.get("bins").asText().split(",")) {
             String[] ends = range.split("-");
             for (long bin = Long.parseLong(ends[0]); bin <= Long.parseLong(ends[ends.length - 1]); bin++) {
                 if (tenures.get(new Bin(number(step, "stage"), bin)).values().stream().noneMatch(tenure ->
                         tenure.get("worker").equals(step.get("to"))
-                                && (fellBack || number(tenure, "fromMs") == number(step, "cutMs")))) {
+                                && (fellBack || number(tenure, "fromMs") <= cutMs && cutMs <= toMs(tenure)))) {
                     fail(Claim.MOVES_END, "bin " + bin + " has no tenure for " + step);
                 }
             }
@@ -249,6 +253,10 @@ final class Check {
 
     private static boolean fenced(JsonNode tenure) {
         return tenure.get("ending").asText().equals("FENCED");
+    }
+
+    private static boolean endedAsAgreed(JsonNode tenure) {
+        return !fenced(tenure) && !tenure.get("fellBack").asBoolean();
     }
 
     private static long toMs(JsonNode tenure) {

@@ -227,7 +227,8 @@ def record():
     for thread in threads:
         thread.join()
     say("faults end")
-    command("autopilot?on=false")
+    while not command("autopilot?on=false"):
+        time.sleep(1)
     for plan in api("GET", "plans") or []:
         if plan["state"] == "PAUSED":
             command(f"plan/resume?id={plan['id']}")
