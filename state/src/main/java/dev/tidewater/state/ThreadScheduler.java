@@ -27,15 +27,14 @@ final class ThreadScheduler implements Scheduler {
         for (Pool pool : Pool.values()) {
             int threads = switch (pool) {
                 case DISK_READ -> Math.max(16, cores);
-                case STORE_READ -> 64;
+                case STORE_READ -> Math.min(16 * cores, 64);
                 case FLUSH -> Math.max(2, cores / 2);
                 case UPKEEP -> Math.max(2, cores / 4);
                 case UPLOAD -> 8;
-                case DOWNLOAD -> 16;
+                case DOWNLOAD -> Math.min(4 * cores, 16);
             };
-            // Events wait for reads, and for nothing else here.
-            int priority =
-                    pool == Pool.DISK_READ || pool == Pool.STORE_READ ? Thread.NORM_PRIORITY : Thread.MIN_PRIORITY;
+            // Dozens of equals would leave an event loop too little of a core to send its heartbeats.
+            int priority = pool == Pool.DISK_READ ? Thread.NORM_PRIORITY : Thread.MIN_PRIORITY;
             String name = "state-" + pool.name().toLowerCase(Locale.ROOT).replace('_', '-') + "-";
             ThreadPoolExecutor executor = new ThreadPoolExecutor(
                     threads,
