@@ -1,10 +1,13 @@
 package dev.tidewater.node.worker;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.worker.WorkerSettings;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 
 /// How a worker's memory is divided between the heap, the state cache and the JVM itself.
 public record MemoryPlan(int threads, long totalBytes, long heapBytes, long cacheBytes) {
@@ -18,6 +21,10 @@ public record MemoryPlan(int threads, long totalBytes, long heapBytes, long cach
 
     private static final long LEAST_HEAP_PER_THREAD = 48 * MIB;
     private static final long MOST_HEAP_PER_THREAD = 512 * MIB;
+
+    /// A lane's agendas may borrow as much again, and a source's also keep forecasts.
+    private static final long SHARES_PER_SOURCE_LANE = 24;
+    private static final long SHARES_PER_EXCHANGE_LANE = 6;
 
     public static MemoryPlan of(Config config) {
         long total =
@@ -63,6 +70,17 @@ public record MemoryPlan(int threads, long totalBytes, long heapBytes, long cach
     /// What files may take of the page cache: half of the memory that the worker leaves free.
     long pageCacheBytes() {
         return Math.max(0, machineBytes() - totalBytes) / 2;
+    }
+
+    /// What a lane's timers and waiting records may take. Where lanes are few, each has more of a closing's timers, and
+    /// those beyond this limit are not forecast. A writer may come to hold every lane.
+    int agendaBytes(List<Stage> stages) {
+        long shares = stages.stream()
+                .mapToLong(stage -> stage.lanes()
+                        * (stage.kind() == Stage.Kind.EXCHANGE ? SHARES_PER_EXCHANGE_LANE : SHARES_PER_SOURCE_LANE))
+                .sum();
+        int least = WorkerSettings.DEFAULT.agendaBytes();
+        return Math.clamp(heapBytes / threads / shares, least, 4 * least);
     }
 
     /// What one writer may keep of the output of the bins that it follows.

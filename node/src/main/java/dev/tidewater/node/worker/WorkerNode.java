@@ -1,5 +1,6 @@
 package dev.tidewater.node.worker;
 
+import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.worker.WorkerSettings;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Config;
@@ -31,7 +32,7 @@ public final class WorkerNode {
                 name,
                 cluster.layout(),
                 new BackgroundVersions(cluster.versionsIn(data)),
-                settings(config, memory),
+                settings(config, memory, cluster.layout()),
                 cluster.kafka(),
                 StateHost.open(
                         data.resolve("cache"), cluster.openStore(), memory.cacheBytes(), memory.pageCacheBytes()),
@@ -52,14 +53,14 @@ public final class WorkerNode {
         }
     }
 
-    private static WorkerSettings settings(Config config, MemoryPlan memory) {
+    private static WorkerSettings settings(Config config, MemoryPlan memory, Layout layout) {
         WorkerSettings usual = WorkerSettings.DEFAULT;
         return new WorkerSettings(
                 usual.heartbeatMs(),
                 config.get(Setting.CHECKPOINT_INTERVAL).toMillis(),
                 memory.heldBytes(),
                 usual.backlogBytes(),
-                usual.agendaBytes(),
+                memory.agendaBytes(layout.stages()),
                 usual.handoffBoundMs(),
                 usual.sliceItems());
     }
