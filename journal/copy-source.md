@@ -11,26 +11,17 @@ store. The owner keeps files that it has merged away, since the follower's check
 
 ## Measurements
 
-```
-experiments/move-styles/run OUT follow+loaded --scale 0.25 --seconds 10
-experiments/move-styles/run OUT from-owner+loaded --scale 0.25 --seconds 10
-```
+The runs are `follow+loaded` and `from-owner+loaded`, with the machines, commit and options of
+[the comparison of move styles](move-styles.md). The store is a directory. The source is confined to one processor, so that
+serving takes time from its events.
 
-At commit `12e9f32`, one of four workers is drained, with 1 GiB in all at 12,500 events/s, on a 32-core AMD EPYC VM with a directory store.
-The source is confined to one processor, so that serving takes time from its events. Both runs passed `verify`.
+| | Runs, verified | Steady p99 | p99 in the move | Moved keys | The source's keys | Other keys | Max | Duration, s |
+|---|---|---|---|---|---|---|---|---|
+| Follow first (Tidewater) | 3, 3 | 47.9 (38.7 to 59.4) | 58.4 (53.2 to 75.8) | 52.2 (37.9 to 102) | 58.6 (45.3 to 82.4) | 58.4 (55.3 to 72.7) | 110 (79.9 to 135) | 6.6 (6.5 to 14.3) |
+| Follow first, copying from the owner | 3, 3 | 43.8 (36.6 to 48.6) | 75.3 (59.6 to 76.8) | 56.8 (46.1 to 68.1) | 62.5 (62.0 to 63.0) | 78.3 (59.4 to 82.4) | 140 (117 to 217) | 8.8 (5.7 to 9.6) |
 
-| Copying from | Load average | Duration | p99 of the source's keys: steady | in the move | Other workers' keys: steady | in the move |
-|---|---|---|---|---|---|---|
-| The owner | 153 to 62, quiet while timed | 2.0 s | 32 ms | 22 ms | 6.2 ms | 7.1 ms |
-| The store | 104 to 332 | 20.6 s | 148 ms | 344 ms | 209 ms | 3,375 ms |
-
-**The rows cannot be compared.** Other work swamped the machine during the second, as the other workers' keys show.
-The nearest quiet run from the store is in [the comparison of move styles](move-styles.md): twice the state and rate,
-through 1 Gbit/s links, from a source that was not confined. It took 4.2 s, and the source's keys went from 6.7 to 8.9 ms.
-
-The first row does show that copying from the owner works, and is cheap. All 285 MiB came from it, and its keys were no
-slower meanwhile. We had expected harm on one processor. The move is short, though, and the source sheds load as it
-goes. A source that is saturated, in processor, disk or network, was not measured.
+The ranges overlap in every column. We had expected the source's keys to suffer from serving, and they did not: the move is
+short, and the source sheds load as it goes. A source that is saturated, in processor, disk or network, was not measured.
 
 ## Choice (reasoning; the measurements show no winner)
 
@@ -41,4 +32,5 @@ The store stays the only source.
   all destinations and its own output.
 - Workers listen on no port. Serving files would need addresses, the token and TLS between every pair.
 
-It is worth another look where the store is much slower than the network between workers.
+It is worth another look where the store is much slower than the network between workers, as it was
+[on many machines](scaling.md#takeovers-from-a-slow-store).

@@ -28,45 +28,39 @@ and follow first and all at once use three, which shows in the durations.
 
 ```
 experiments/move-styles/build
-experiments/move-styles/run OUT follow+link --scale 0.5 --seconds 10   # and so on for each variant
-experiments/move-styles/report OUT csv
+experiments/move-styles/run OUT follow+link --rate 15000 --state 1g --extra-warm-up 20   # and so on for each variant
+experiments/move-styles/report OUT table follow+link all-at-once+link batched+link fluid+link switch-first+link
 ```
 
-These runs are of commit `12e9f32`. One of four workers is drained: 256 bins of 2 MiB and 32 of later stages, at 25,000 events/s. The machine was a 32-core
-AMD EPYC VM, **shared with heavy other work** in all but the two runs with a steady p99 near 7 ms. Elsewhere, compare
-the moved keys with the other workers' keys *in the same row*. These are single runs. Latencies are of scores, in ms.
+These runs are of commit 74d5a66. One of four workers is drained, which has 256 bins of 1 MiB. Each of three 8-core VMs ran
+every variant in turn, with a seed of its own. A whole cluster and its load on eight cores are short of CPU, so steady latencies
+are about three times those of a large machine. The figures are medians and ranges, of scores in ms.
 
-| | Load average | Steady p99 | p99 in the move: all keys | moved | other workers' | Max | Duration |
-|---|---|---|---|---|---|---|---|
-| **Follow first** | 110 to 41 | 7.3 | 12.7 | 13.8 | 12.8 | 23 | 4.2 s |
-| **Follow first** | 81 to 94 | 214 | 213 | 230 | 211 | 279 | 9.1 s |
-| At the handoff, all at once | 85 to 92 | 156 | 2,343 | 2,605 | 175 | 2,687 | 8.6 s |
-| At the handoff, batched | 86 to 68 | 55 | 42 | 195 | 37 | 350 | 13.3 s |
-| At the handoff, fluid | 28 to 24 | 7.5 | 9.9 | 10.4 | 10.0 | 85 | 17.1 s |
-| Switch first | 72 to 93 | 115 | 129 | 149 | 127 | 336 | 19.9 s |
+| | Runs, verified | Steady p99 | p99 in the move | Moved keys | The source's keys | Other keys | Max | Duration, s |
+|---|---|---|---|---|---|---|---|---|
+| Follow first (Tidewater) | 3, 3 | 36.9 (32.1 to 43.3) | 73.7 (49.4 to 76.8) | 42.5 (34.3 to 51.2) | 73.2 (46.1 to 97.8) | 70.7 (51.5 to 79.9) | 119 (101 to 125) | 7.0 (4.7 to 8.7) |
+| State at the handoff, all at once | 3, 3 | 32.8 (28.4 to 46.8) | 1,909 (1,729 to 3,031) | 2,064 (1,917 to 3,162) | 68.6 (49.7 to 72.2) | 66.6 (55.3 to 135) | 2,114 (1,991 to 3,211) | 5.0 (4.6 to 8.0) |
+| State at the handoff, 10 bins a step | 3, 3 | 44.5 (34.6 to 49.4) | 69.6 (68.6 to 71.7) | 145 (122 to 177) | 60.9 (59.6 to 84.0) | 65.3 (59.1 to 67.6) | 393 (332 to 498) | 11.6 (10.8 to 17.5) |
+| State at the handoff, 1 bin a step | 3, 3 | 44.5 (25.6 to 46.1) | 48.9 (41.7 to 60.4) | 50.4 (46.1 to 63.2) | 62.0 (41.0 to 66.0) | 46.3 (41.0 to 59.6) | 234 (201 to 305) | 31.0 (27.9 to 40.0) |
+| Switch first, 10 bins a step | 3, 3 | 37.4 (29.3 to 38.1) | 80.9 (75.3 to 82.9) | 139 (135 to 141) | 69.6 (57.6 to 76.3) | 75.3 (74.2 to 78.3) | 348 (305 to 391) | 12.6 (12.2 to 13.4) |
 
 ![Latency over time for each way of moving](move-styles.svg)
 
-Every run in the table passed `verify`. Two more gave no figures, at load averages of 140 to 400, and each had a worker
-evicted: in a fluid run the coordinator lost its lead at the drain command, and a switch-first run passed the script's
-five minutes. All figures are in `experiments/move-styles/runs.csv`.
+All figures are in `experiments/move-styles/runs.csv`.
 
 ## What it shows
 
-- **At the handoff, a bin waits for as long as its step's bytes take.** The link alone accounts for 1.4 s all at once,
-  170 ms for ten bins and 17 ms for one. All at once and batched break the promise of 2x for the moved keys.
-- **A wrong guess: that follow first would have the best p99.** With bins of 2 MiB, fluid's is better, 9.9 ms against
-  12.7, and follow first's is 1.7 times its steady value. Fluid does less at a time, and so few events meet a waiting
-  bin that they show only in the maximum: 85 ms against 23. Its first steps are its slowest, and it takes four times as
-  long.
-- **Switch first was not told apart from follow first** in latency: the moved keys were at 1.17 times the others
-  against 1.09, well within the noise. With block reads that hold only one bin, it is a serious design.
+- **At the handoff, a bin waits for as long as its step's bytes take.** All at once and batched break the promise of 2x for the
+  moved keys, by 60 and by 3 times the steady p99.
+- **Switch first breaks it too**, at 3.7 times, since its misses wait for the link. An earlier, noisier run could not tell it
+  from follow first.
+- **A wrong guess: that follow first would have the best p99 of all keys.** With bins this small, fluid's is better, 49 ms
+  against 74, as it was in an earlier run on 32 cores (9.9 against 12.7). It does less at a time and computes nothing twice,
+  which counts where cores are short. It takes four times as long, and its maximum is twice ours.
 
-We keep follow first, for the lowest maximum and the shortest move among the two quiet runs, and on reasoning. At full
-size a bin is 46 MB, which is 370 ms of waiting at 1 Gbit/s even for fluid. Switch first puts the store's latency
-into events, and S3's is tens of milliseconds, not one. Both commit the move before the destination has shown that it
-can hold the bins, whereas a follower can just be dropped.
+We keep follow first, for the lowest maximum and the lowest p99 of the moved keys, and on reasoning. At full size a bin is
+46 MB, which is 370 ms of waiting at 1 Gbit/s even for fluid. Switch first puts the store's latency into events, and S3's is
+tens of milliseconds, not one. Both commit the move before the destination has shown that it can hold the bins, whereas a
+follower can just be dropped. Fluid's result does suggest that our pace could be gentler still.
 
-## Not measured
-
-Three runs of each on a quiet machine, larger bins, and any variant without the modelled link (leave out `+link`).
+Larger bins, and any variant without the modelled link, were not measured.

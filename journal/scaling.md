@@ -109,14 +109,15 @@ time. Reports are now capped at 15,000 a second, not 30,000, and deletions go a 
 ## 1,000 workers
 
 Two or three JVMs shared each core, so those machines were overloaded, and the latencies say more of that than of the
-design. Three workers ended during the prefill. The one that we looked at ran out of its 300 MiB heap: the store was slow,
+design. Three workers ran out of their 300 MiB of heap during the prefill. By our reading, the store was slow,
 and each of eight uploaders held a pack in an array that had doubled as it grew. Uploads are now kept in pieces, and their
 number is bounded by the heap; that was not rerun here.
 
 Some of the first killed worker's bins had not resumed two minutes later. The store was timing out on their lane, and a
 read could then wait without limit for a copy, which has since been fixed; which it was is unknown. Our script then killed
 every worker to make room for the check, so the run also became a restart of 1,000 workers at once. They had caught up
-about 140 s after they were started.
+about 140 s after they were started. Three more crashed meanwhile, on a race in the preload that the
+[outside check](outside-check.md) found too.
 
 ## Likely next
 
