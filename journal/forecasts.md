@@ -68,7 +68,8 @@ the key makes it void, and so does an upgrade. The later run has the same cells,
 this is stored. With the voiding taken out, 16 of 200 simulated seeds failed.
 
 It costs a second run of each forecast timer, only on a lane that is level with the present. Forecasts are limited to
-the agenda's share of the heap, which is about 40,000 for a lane. Further timers run as before.
+the agenda's share of the heap, which is about 40,000 for a lane, and up to four times that where
+[lanes are few](move-latency.md). Further timers run as before.
 
 ## Rejected (reasoning)
 

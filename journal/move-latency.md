@@ -97,7 +97,7 @@ That writer was 60% busy at 20,000 events/s before any move. Profiles showed wor
 
 At full size the drain and the time after it had not ended in 168 s (9c68ec4). Now it ends.
 
-## Still missed
+## The two largest cases
 
 M3 and M2-10g ran at the same time, on 16 processors each, with M3's data in memory (4b2b527, wait 8).
 
@@ -106,10 +106,68 @@ M3 and M2-10g ran at the same time, on 16 processors each, with M3's data in mem
 | M3 | 104 | 65 | 277 | 516 | 954 | 987 | Right, and no handoff fell back |
 | M2-10g | About 102 | 537 | 1,835 | 232 | 2,032 | 2,048 | Unchecked: the run was cut off |
 
-Both break the promise of 2x, and neither holds 50 ms before the move.
+Both broke the promise of 2x, and neither held 50 ms before the move. The runs below looked for the causes. Each is one
+run of `--seconds 10`, pinned to 10 processors of a shared machine whose disk others used too, with every output checked.
 
-- **M3's one thread is overloaded without any move**: its fleet windows were 12 s late. Two seconds just before the
-  drain's end made the p99, and all others were under 240. Their cause was not found.
-- **M2-10g stalls with no move too**, for over half a second, while its median is 7 to 9 ms. During the copy the stalls
-  reach 2 s. Scaled down, on four processors of a shared machine, they came every 10 s, as windows close. Our guess is that
-  a closing's cold reads wait for the disk, which here also serves the store, the copy and the brokers. No cure was tried.
+### M2-10g: a bin waits as one
+
+A bin's output is in order, so one cold cell holds up all of its events, and here one bin has them all. We kept the full
+rate and vehicles, so that a closing is as large, and cut the state: `--state 3g --worker-memory 1600m`. **That shows the
+stalls but not the broken ratio, and the full case has not been run since.**
+
+Temporary counters gave, for each half second, the cursor's lag, what it waited for, and the disk's times.
+
+Our guess had been that a closing's cold timers wait for the disk. It was wrong at this size. In the closings, the slowest
+read took 1 to 5 ms, few or no timers' cells were cold, and the thread was busy. Back-pressure showed in no stall.
+
+| Found | Changed |
+|---|---|
+| An event that met a cold cell while timers were due was treated as one that cannot pass them. It spent its slice on timers, and took no detour. One event in about 50 is cold, so events lagged by 130 to 240 ms at every closing. | 1. It waits for the cell only, and takes a detour. The lag in later closings was 7 to 8 ms. |
+| As windows open, filters wrongly admit 400 to 700 absent cells a second. Each was read again, alone, and the batch's others waited in turn. | 2. Those searches go on together, and no block is read twice. |
+| When the disk took 30 to 60 ms over reads, the lag reached 90 to 190. The reader had stopped fetching, and later events asked for their cells only after the wait, so trips added up. | 3. A reader fetches 512 KiB ahead, and fresh events are rehearsed as they come. The lag was then 42 to 77 for reads of 35 to 58. |
+| After 1, timers share the thread with events, and windows took twice as long. Only about 40,000 of the 100,000 were forecast. | 4. A lane's agenda grows from 8 MiB up to 32 where the heap has room for every lane's. |
+
+| | Done, s | Steady p99 | With the move | Moved keys | Max | Vehicle windows' p99 |
+|---|---|---|---|---|---|---|
+| Before | 33 | 134 | 173 | 229 | 297 | 208 |
+| Before, with counters | 31 | 187 | 126 | 153 | 200 | 160 |
+| 1, with counters | 32 | 65 | 81 | 66 | 198 | 358 |
+| 1 to 3, with counters | 33 | 25 | 23 | 19 | 87 | 315 |
+| 1 to 4, which gives 15 MiB at this heap | 28 | 37 | 26 | 31 | 94 | 340 |
+| 1 to 3, and 28 MiB, as 4 gives in the full case | 29 | 31 | 20 | 26 | 71 | 124 |
+| 1 to 3, and 32 MiB | 29 | 35 | 22 | 29 | 79 | 151 |
+
+2 and 3 were not tried apart. At 15 MiB the windows gained nothing, and their ratio was 2.7, from two slow closings. So
+**where a lane has more timers than are forecast and its state is cold, windows pay for the scores' gain**. The steady
+phase follows the prefill closely, which may be why it is slower than the move. What remains is the disk's own stalls.
+
+With `--state 5g --worker-memory 2g`, the full case's ratio of state to memory, only the new code was timed:
+
+| | Done, s | Steady p99 | With the move | Moved keys | Max | Vehicle windows' p99 |
+|---|---|---|---|---|---|---|
+| 1 to 4 | 46 | 35 | 20 | 20 | 67 | 189 |
+
+### M3: the collector stalls the destination
+
+These have their data in memory. All but the first are at full size, with changes 1 to 3.
+
+| | Done, s | Steady p99 | With the move | Moved keys | Max | Vehicle windows' p99 |
+|---|---|---|---|---|---|---|
+| `--scale 0.3`, profiled | 18 | 18 | 20 | 20 | 59 | 362 |
+| Profiled, with counters | 69 | 48 | 51 | 57 | 118 | 3,260 |
+| As it is | 63 | 34 | 39 | 40 | 167 | 2,179 |
+| `--threads 2` | 62 | 19 | 27 | 29 | 82 | 1,417 |
+| A heap of 1,365 MiB in place of 1,024 | 87 | 2,703 | 58 | 127 | 381 | 2,802 |
+
+The scaled case shows nothing, and at full size the scores met the promise twice. The bad seconds came back in the last
+run: 373 and 279 ms, late in the drain. In just those seconds ZGC's log has the destination's writer waiting for memory,
+for 332 and 239 ms. The profiled run's worst second also had its longest such wait, 54 ms. We take this to be the cause
+of the first miss too, though that run kept no such log.
+
+In the profiled run the destination's old generation had 400 to 460 MiB live by then. A major collection took 1.4 s, and
+they ran back to back, so a closing's garbage could fill the rest. A histogram showed no leak, only some dozens of small
+objects for each of 112,500 bins. Releasing bins and merging cursors, our suspects, were not examined further.
+
+**This is not cured.** The larger heap did not help, and was not kept. That run's steady phase also began in a backlog,
+for a reason that we did not find. Two threads, which also get the larger heap, halve the steady p99 and had the lowest
+maximum, but their windows' ratios were 2.2 and 2.6. Fewer objects for each bin would be the next attempt (reasoning).
