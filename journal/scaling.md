@@ -119,6 +119,19 @@ every worker to make room for the check, so the run also became a restart of 1,0
 about 140 s after they were started. Three more crashed meanwhile, on a race in the preload that the
 [outside check](outside-check.md) found too.
 
+## Full density
+
+Four workers of one core and 4 GiB, with 14 to 17 GB and 5,000 events/s each.
+
+| Commit | p99 in a move of 1.2 GB, and after, ms | Handoffs that fell back | After a kill |
+|---|---|---|---|
+| 7cc5e44 | 104, 79 | 4 of 27 | 28 evictions, full disks, and waits over 110 s. It never caught up, and was not checked |
+| 61f273f | 156, 120 | None of 19 | One eviction, and waits up to 31 s. Every output was right |
+
+In the first run, a taker's 64 threads for reading the store left its event loop so little of the one core that it was
+evicted in turn. Each eviction then gave the survivors more to copy. There are now fewer such threads where cores are few,
+and they give way to the event loop.
+
 ## Likely next
 
 - The hottest key of a later stage, as above.

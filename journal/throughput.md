@@ -124,6 +124,10 @@ a few hundred times a second. The thresholds are now ten times the usual, but no
 in their first crowd. What remains is mostly recompiling: the first exchange record and the first timer each take branches
 that the compiler had left out.
 
+We suspected these thresholds of costing latency, and ran both on VMs of eight cores, which L1 at half its size starves.
+Over nine machines the median p99 was 60 ms with them and 121 ms without, and they won on six. In M1-add, on six, the
+median ratio of a move's p99 to the steady one was 1.57 with them and 1.72 without.
+
 | Also tried, in T1 | Events per CPU-second | Beside |
 |---|--:|--:|
 | No branches left out (`PerMethodTrapLimit=0`) | 342,000 | 387,000 |

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # host.sh STEP [UNIX_TIME]   does this machine's part of a step. Run each step on all machines at once, in this order:
-#   start, prefill, floor TIME, run TIME, verify, stop
+#   start, clocks, prefill, floor TIME, run TIME, verify, stop
 # The environment names this machine (HOST), the machines of each role (BROKERS, STORES, COORDINATORS, CLIENTS and
 # WORKERS), the programs (TIDEWATER, GARAGE), and folders for data (DIR) and for logs and results (RESULTS).
 set -u

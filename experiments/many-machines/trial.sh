@@ -15,6 +15,11 @@ load() {
         --seed "${SEED:-1}" ${LOAD_OPTIONS:-} "$@" 2>>"$RESULTS/load.log" | tail -n 1
 }
 
+# Alerts and windows are timed across two clocks.
+clocks() {
+    if directs; then "$(dirname "$0")/clocks"; else sleep 2 && "$(dirname "$0")/clocks" "${coordinators[0]}" | tee "$RESULTS/clock.txt"; fi
+}
+
 floor() {
     zero=$1
     at 0 && load --floor --duration 25s --log "$RESULTS/floor.hlog"
