@@ -83,20 +83,6 @@ M4 ran once, on a shared machine with a load average of about 20 (3719c4b). A th
 beside a paused and a slowed worker, and in 2.46 s without them. Other keys' p99 was 40 and moved keys' 23, against a
 noisy 47 before.
 
-## M3: 100,000 bins on one thread
-
-That writer was 60% busy at 20,000 events/s before any move. Profiles showed work that grew with its bins:
-
-| Found | Changed |
-|---|---|
-| Each checkpoint sorted the lane's 25,000 bins to choose 2,048. | It takes those that follow the neediest. |
-| Checkpoints of every bin every 5 s made 200 MB of garbage a second at 10,000 events/s, beside 360 MB live in a heap of 1 GiB. The collector took more CPU than the destination's writer. | Above 8,192 bins of a lane the interval stretches, here to 16 s. A takeover then replays that much more. |
-| Each turn asked every waiting follower's bins whether they were assigned, and every 20 ms what they had left to copy: 8% and 7% of the destination's samples. | A flag on the cursor, and a count at each heartbeat. |
-| Merging two cursors could move the 25,000 bins to the 256 (from the code). | The smaller moves. |
-| Every bin's figures went in one message (from the code). | About 2,048 go each second. |
-
-At full size the drain and the time after it had not ended in 168 s (9c68ec4). Now it ends.
-
 ## The two largest cases
 
 M3 and M2-10g ran at the same time, on 16 processors each, with M3's data in memory (4b2b527, wait 8).
@@ -106,8 +92,8 @@ M3 and M2-10g ran at the same time, on 16 processors each, with M3's data in mem
 | M3 | 104 | 65 | 277 | 516 | 954 | 987 | Right, and no handoff fell back |
 | M2-10g | About 102 | 537 | 1,835 | 232 | 2,032 | 2,048 | Unchecked: the run was cut off |
 
-Both broke the promise of 2x, and neither held 50 ms before the move. The runs below looked for the causes. Each is one
-run of `--seconds 10`, pinned to 10 processors of a shared machine whose disk others used too, with every output checked.
+Both broke the promise of 2x, and neither held 50 ms before the move. M3 has [an entry of its own](many-bins.md). Each
+figure below is one run of `--seconds 10`, pinned to 10 processors of a shared machine whose disk others used too, with every output checked.
 
 ### M2-10g: a bin waits as one
 
@@ -146,28 +132,3 @@ With `--state 5g --worker-memory 2g`, the full case's ratio of state to memory, 
 | | Done, s | Steady p99 | With the move | Moved keys | Max | Vehicle windows' p99 |
 |---|---|---|---|---|---|---|
 | 1 to 4 | 46 | 35 | 20 | 20 | 67 | 189 |
-
-### M3: the collector stalls the destination
-
-These have their data in memory. All but the first are at full size, with changes 1 to 3.
-
-| | Done, s | Steady p99 | With the move | Moved keys | Max | Vehicle windows' p99 |
-|---|---|---|---|---|---|---|
-| `--scale 0.3`, profiled | 18 | 18 | 20 | 20 | 59 | 362 |
-| Profiled, with counters | 69 | 48 | 51 | 57 | 118 | 3,260 |
-| As it is | 63 | 34 | 39 | 40 | 167 | 2,179 |
-| `--threads 2` | 62 | 19 | 27 | 29 | 82 | 1,417 |
-| A heap of 1,365 MiB in place of 1,024 | 87 | 2,703 | 58 | 127 | 381 | 2,802 |
-
-The scaled case shows nothing, and at full size the scores met the promise twice. The bad seconds came back in the last
-run: 373 and 279 ms, late in the drain. In just those seconds ZGC's log has the destination's writer waiting for memory,
-for 332 and 239 ms. The profiled run's worst second also had its longest such wait, 54 ms. We take this to be the cause
-of the first miss too, though that run kept no such log.
-
-In the profiled run the destination's old generation had 400 to 460 MiB live by then. A major collection took 1.4 s, and
-they ran back to back, so a closing's garbage could fill the rest. A histogram showed no leak, only some dozens of small
-objects for each of 112,500 bins. Releasing bins and merging cursors, our suspects, were not examined further.
-
-**This is not cured.** The larger heap did not help, and was not kept. That run's steady phase also began in a backlog,
-for a reason that we did not find. Two threads, which also get the larger heap, halve the steady p99 and had the lowest
-maximum, but their windows' ratios were 2.2 and 2.6. Fewer objects for each bin would be the next attempt (reasoning).

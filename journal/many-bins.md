@@ -1,0 +1,46 @@
+# 100,000 bins on one thread
+
+**Problem.** M3 drains one writer that has 100,000 bins, a million vehicles and 1 GiB of state. Whatever a bin costs,
+in time, heap or garbage, is paid 100,000 times. Latencies are of scores, in ms. The tools are those of
+[the entry on moves](move-latency.md).
+
+## Work that grew with the bins
+
+The writer was 60% busy at 20,000 events/s before any move. Profiles showed work that grew with its bins:
+
+| Found | Changed |
+|---|---|
+| Each checkpoint sorted the lane's 25,000 bins to choose 2,048. | It takes those that follow the neediest. |
+| Checkpoints of every bin every 5 s made 200 MB of garbage a second at 10,000 events/s, beside 360 MB live in a heap of 1 GiB. The collector took more CPU than the destination's writer. | Above 8,192 bins of a lane the interval stretches, here to 16 s. A takeover then replays that much more. |
+| Each turn asked every waiting follower's bins whether they were assigned, and every 20 ms what they had left to copy: 8% and 7% of the destination's samples. | A flag on the cursor, and a count at each heartbeat. |
+| Merging two cursors could move the 25,000 bins to the 256 (from the code). | The smaller moves. |
+| Every bin's figures went in one message (from the code). | About 2,048 go each second. |
+
+At full size the drain and the time after it had not ended in 168 s (9c68ec4). It then ended, in 104 s, but
+p99 went from 65 to 277, with a maximum of 987 (4b2b527, one run on 16 processors).
+
+## The collector stalls the destination
+
+Each is one run of `--seconds 10` on 10 processors of a shared machine, with its data in memory and every output
+checked. All but the first are at full size.
+
+| | Done, s | Steady p99 | With the move | Moved keys | Max | Vehicle windows' p99 |
+|---|---|---|---|---|---|---|
+| `--scale 0.3`, profiled | 18 | 18 | 20 | 20 | 59 | 362 |
+| Profiled, with counters | 69 | 48 | 51 | 57 | 118 | 3,260 |
+| As it is | 63 | 34 | 39 | 40 | 167 | 2,179 |
+| `--threads 2` | 62 | 19 | 27 | 29 | 82 | 1,417 |
+| A heap of 1,365 MiB in place of 1,024 | 87 | 2,703 | 58 | 127 | 381 | 2,802 |
+
+The scaled case shows nothing, and at full size the scores met the promise twice. The bad seconds came back in the last
+run: 373 and 279 ms, late in the drain. In just those seconds ZGC's log has the destination's writer waiting for memory,
+for 332 and 239 ms. The profiled run's worst second also had its longest such wait, 54 ms. We take this to be the cause
+of the first miss too, though that run kept no such log.
+
+In the profiled run the destination's old generation had 400 to 460 MiB live by then. A major collection took 1.4 s, and
+they ran back to back, so a closing's garbage could fill the rest. A histogram showed no leak, only some dozens of small
+objects for each of 112,500 bins. Releasing bins and merging cursors, our suspects, were not examined further.
+
+**This is not cured.** The larger heap did not help, and was not kept. That run's steady phase also began in a backlog,
+for a reason that we did not find. Two threads, which also get the larger heap, halve the steady p99 and had the lowest
+maximum, but their windows' ratios were 2.2 and 2.6. Fewer objects for each bin would be the next attempt (reasoning).
