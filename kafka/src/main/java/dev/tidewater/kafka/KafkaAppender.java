@@ -202,7 +202,12 @@ final class KafkaAppender implements Appender {
         Errors error = Errors.forCode(answer.errorCode());
         onReturned();
         switch (error) {
-            case NONE -> acknowledge(answer.baseOffset());
+            case NONE -> {
+                // An answer to a repeat has the time of the first try.
+                long tookMs = (time.exactNs() - batches.getFirst().openedNs) / MS;
+                producer.brokerClock.onStamped(answer.logAppendTimeMs(), System.currentTimeMillis(), tookMs);
+                acknowledge(answer.baseOffset());
+            }
             // The batch is in the log, but the broker no longer knows where.
             case DUPLICATE_SEQUENCE_NUMBER -> acknowledge(acknowledgedEnd);
             case INVALID_PRODUCER_EPOCH, PRODUCER_FENCED -> stop("this writer has been fenced");

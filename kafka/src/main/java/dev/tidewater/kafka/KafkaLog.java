@@ -185,6 +185,11 @@ public final class KafkaLog implements Log, AutoCloseable {
         return Math.max(0, time.exactNs() - Math.min(producer.waitingSinceNs(), fetcher.answerDueNs())) / MS;
     }
 
+    @Override
+    public long clockOffsetMs() {
+        return producer.brokerClock.offsetMs();
+    }
+
     /// The memory held by records that have been fetched and not yet passed.
     public long fetchedBytes() {
         return fetcher.heldBytes();

@@ -33,6 +33,7 @@ final class Producer {
     private static final long CONFIRM_INTERVAL_NS = 5 * MS;
 
     final BurstWindow burst = new BurstWindow();
+    final BrokerClock brokerClock = new BrokerClock();
 
     private final Network network;
     private final Routes routes;

@@ -36,6 +36,11 @@ public interface Log {
     /// For how long the oldest unanswered append or overdue fetch has waited, or 0.
     long stalledMs();
 
+    /// About how far the clock that stamps records is ahead of this machine's, or 0 if that is not known.
+    default long clockOffsetMs() {
+        return 0;
+    }
+
     /// Whether a reader waits for open transactions.
     enum Isolation {
         /// Stops before the first open transaction. For input.

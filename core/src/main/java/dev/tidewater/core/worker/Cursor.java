@@ -94,14 +94,14 @@ final class Cursor implements AutoCloseable {
             reader = open(position);
             reader.gather(stage.kind() == Stage.Kind.EXCHANGE ? EXCHANGE_GATHER_MS : 0);
         }
-        long wallMs = host.clock().wallMs();
+        long presentMs = host.presentMs();
         mayDefer = stage.kind() == Stage.Kind.SOURCE
-                && wallMs - timeMs() < FRESH_MS
+                && presentMs - timeMs() < FRESH_MS
                 && timeMs() - frontierMs() < LONGEST_DEFERRAL_MS;
         allowance.grant(items);
         try {
             read(reader, limit);
-            scoutIfCold(wallMs);
+            scoutIfCold(presentMs);
         } catch (LogGapException e) {
             gap = e.getMessage();
         }
@@ -112,7 +112,7 @@ final class Cursor implements AutoCloseable {
             boolean yields = hasFreshEventsWaiting || (mayDefer && !isMidRecord && timetable.isNextSilent());
             allowance.grant(Math.ceilDiv(items, yields ? 8 : 2));
             if (timetable.applyDue() && mayDefer) {
-                foresight.prepare(timeMs(), Math.max(wallMs, timeMs()));
+                foresight.prepare(timeMs(), Math.max(presentMs, timeMs()));
             }
             worked |= allowance.isUsed();
         }
@@ -124,12 +124,12 @@ final class Cursor implements AutoCloseable {
     }
 
     /// Only a cold cell stops a cursor in the middle of a record with work to spare. Once it is level, detours suffice.
-    private void scoutIfCold(long wallMs) {
-        if (isWarm || wallMs - timeMs() < FRESH_MS) {
+    private void scoutIfCold(long presentMs) {
+        if (isWarm || presentMs - timeMs() < FRESH_MS) {
             scout.close();
         } else if (isPrompt && isMidRecord && allowance.remains()) {
-            scout.repeatIfOver(wallMs);
-            scout.rehearseAgendas(wallMs + LONGEST_DEFERRAL_MS);
+            scout.repeatIfOver(presentMs);
+            scout.rehearseAgendas(presentMs + LONGEST_DEFERRAL_MS);
             if (stage.kind() == Stage.Kind.SOURCE) {
                 scout.rehearseEvents(position, timeMs());
             }
@@ -297,7 +297,7 @@ final class Cursor implements AutoCloseable {
 
     /// Whether it is working through a backlog of input, so that a little more delay would not be noticed.
     boolean isBehind() {
-        return stage.kind() != Stage.Kind.EXCHANGE && !isAtEnd() && host.clock().wallMs() - timeMs() >= FRESH_MS;
+        return stage.kind() != Stage.Kind.EXCHANGE && !isAtEnd() && host.presentMs() - timeMs() >= FRESH_MS;
     }
 
     boolean isAtEnd() {

@@ -57,7 +57,7 @@ final class Handoff {
             return null;
         }
         deadlineMs = nowMs
-                + Math.clamp(plannedMs - host.clock().wallMs(), 0, LONGEST_WAIT_MS)
+                + Math.clamp(plannedMs - host.presentMs(), 0, LONGEST_WAIT_MS)
                 + host.settings().handoffBoundMs();
         return new Control.Handoff(bins, generation, plannedMs);
     }

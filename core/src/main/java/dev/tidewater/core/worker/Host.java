@@ -18,4 +18,9 @@ record Host(
         StateBackend state,
         Clock clock,
         Signer signer,
-        HeldOutput.Budget held) {}
+        HeldOutput.Budget held) {
+    /// The present by the log's clock, with which a lane's time can be compared even if this machine's clock is wrong.
+    long presentMs() {
+        return clock.wallMs() + log.clockOffsetMs();
+    }
+}

@@ -130,7 +130,7 @@ final class LaneWorker implements AutoCloseable {
         if (awaitedMs == Long.MAX_VALUE || scribe.isAppendingToLane()) {
             return Long.MAX_VALUE;
         }
-        return awaitedMs - host.clock().wallMs() + TICK_DELAY_MS;
+        return awaitedMs - host.presentMs() + TICK_DELAY_MS;
     }
 
     /// How long the thread may wait for I/O, as far as this lane goes.

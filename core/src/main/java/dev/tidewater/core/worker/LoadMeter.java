@@ -58,7 +58,7 @@ final class LoadMeter {
     void sample(Collection<LaneWorker> lanes, long nowMs) {
         while (!samples.isEmpty() && samples.getFirst().sent().hasPassed()) {
             latencyMs.recordValue(
-                    Math.clamp(host.clock().wallMs() - samples.removeFirst().timeMs(), 0, LONGEST_LATENCY_MS));
+                    Math.clamp(host.presentMs() - samples.removeFirst().timeMs(), 0, LONGEST_LATENCY_MS));
         }
         if (nowMs - sampledMs < SAMPLE_MS || samples.size() >= MAX_SAMPLES) {
             return;
@@ -140,6 +140,6 @@ final class LoadMeter {
         Cursor slowest = lane.stage.kind() == Stage.Kind.EXCHANGE ? null : slowest(lane);
         return slowest == null || slowest.isAtEnd() || slowest.timeMs() == 0
                 ? 0
-                : Math.max(0, host.clock().wallMs() - slowest.timeMs());
+                : Math.max(0, host.presentMs() - slowest.timeMs());
     }
 }

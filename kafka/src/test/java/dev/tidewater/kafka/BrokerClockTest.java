@@ -1,0 +1,52 @@
+package dev.tidewater.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BrokerClockTest {
+    private final BrokerClock clock = new BrokerClock();
+    private long nowMs = 1_800_000_000_000L;
+
+    private void append(long aheadMs, long thereMs, long backMs) {
+        long stampMs = nowMs + thereMs + aheadMs;
+        nowMs += thereMs + backMs;
+        clock.onStamped(stampMs, nowMs, thereMs + backMs);
+    }
+
+    @Test
+    void slowAppendsAreNotTakenForAnOffset() {
+        append(0, 900, 2);
+        append(0, 0, 900);
+        append(0, 0, 0);
+
+        assertThat(clock.offsetMs()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-3_600_000, -80, 80, 3_600_000})
+    void theQuickestAppendBoundsTheError(long aheadMs) {
+        append(aheadMs, 30, 30);
+        append(aheadMs, 2, 2);
+        append(aheadMs, 30, 30);
+
+        assertThat(clock.offsetMs()).isBetween(aheadMs - 4, aheadMs + 4);
+    }
+
+    @Test
+    void itFollowsAClockThatIsPutRight() {
+        append(5_000, 2, 2);
+        append(0, 2, 2);
+
+        assertThat(clock.offsetMs()).isBetween(-4L, 4L);
+    }
+
+    @Test
+    void anAnswerWithoutAStampSaysNothing() {
+        clock.onStamped(-1, nowMs, 4);
+
+        assertThat(clock.offsetMs()).isZero();
+    }
+}
