@@ -1,85 +1,102 @@
 # The baseline, and what changed since
 
 The tag `baseline` (89b87e6) is the first commit with the whole system, the demo and the benchmark. Here it is compared
-with 540f11e.
+with 7536b70.
 
 ## Method
 
 ```
-./tidewater bench L1,M1,T1 --seconds 10 --seed SEED
+./tidewater bench L1 M1 T1 --seconds 10 --seed SEED
 ```
 
-Each commit ran its own benchmark three times, with the seeds 41, 42 and 43, in turn and `baseline` first. The hardware
+Each commit ran its own benchmark three times, with the seeds 71, 72 and 73, in turn and `baseline` first. The hardware
 was a 32-core AMD EPYC virtual machine that ran nothing else, though its host had other tenants. No run was left out.
-Columns are named B for `baseline` or N for 540f11e, and then by seed.
+Columns are named B for `baseline` or N for 7536b70, and then by seed.
 
-| Run | B41\* | B42 | B43 | N41\* | N42 | N43 |
+| Run | B71 | B72\* | B73 | N71\* | N72\* | N73 |
 |---|--:|--:|--:|--:|--:|--:|
-| Seconds in all | 224 | 204 | 195 | 192 | 195 | 197 |
-| Seconds that the processors waited for the host | 7.11 | 2.15 | 1.54 | 6.38 | 2.61 | 2.39 |
+| Seconds in all | 191 | 207 | 187 | 196 | 197 | 195 |
+| Seconds that the processors waited for the host | 7.5 | 11.2 | 6.4 | 16.3 | 19.5 | 4.7 |
 
-\* Disturbed: the processors waited about three times as long as in the other runs. The wait is known only for a whole
-run, so it does not say which case suffered. The medians include these runs.
+\* Disturbed: the processors waited more than 10 s. The wait is known only for a whole run, so it does not say which
+case suffered. The medians include these runs.
 
 ## Result
 
 - Every output of every run was right.
-- L1's score p99 fell from 26.1 to 11.8 ms, and meets its target of 15 ms in every run.
-- M1 meets all its targets in every run. At `baseline` its worst second missed 50 ms in every run. The ratios for scores
-  rose, because the steady p99 fell further than the p99 around the move.
-- Windows got slower in M1: the p99 rose from 102 to 201 ms for vehicles, and from 161 to 253 ms for fleets. In L1 it rose
-  from 149 to 203 ms for fleets. These runs do not show why. L1's windows miss their 50 ms at both commits. A steady phase
-  of 10 s holds only one closing of the windows, so these figures are rough.
-- T1 rose by 15%, from 193,000 to 222,000 events per CPU-second, and misses its target of 740,000 by far. The two
-  commits' ranges do not overlap, but the later one is wide.
+- T1 rose 2.7 times, from 158,000 to 423,000 events per CPU-second, and 3.3 times with the brokers counted. It still
+  misses its target of 740,000.
+- M1 meets its targets for scores and alerts in every run, and its windows stay within 2x, though above 50 ms. Its worst
+  second fell from 122 to 21 ms, and its longest wait from 140 to 34 ms. The drain got slower, from 4.6 to 7.6 s.
+- L1's score p99 fell from 33.3 to 18.0 ms, but **misses its 15 ms in every run**. It misses twice the floor in two runs,
+  and the alerts' 50 ms in one. Its windows miss their 50 ms at both commits, and the vehicles' median rose from 136 to
+  162 ms. A steady phase of 10 s holds only one closing, so the windows' figures are rough.
+- The engine uses more processor time in the steady phase: 3.5 cores against 3.0 in L1, and 3.1 against 2.4 in M1.
+
+## L1 was better at an earlier commit
+
+The same comparison was made for 540f11e, with the seeds 41 to 43, on another machine of the same kind.
+
+| Three runs each | `baseline` then | 540f11e | `baseline` now | 7536b70 |
+|---|--:|--:|--:|--:|
+| L1 scores p99, ms | 25.2 to 89.6 | 11.8 to 12.0 | 28.5 to 33.5 | 15.9 to 21.9 |
+| L1 floor p99, ms | 7.2 to 9.9 | 7.2 to 7.7 | 8.0 to 9.2 | 7.6 to 8.6 |
+| L1 engine cores | 2.68 to 3.30 | 2.55 to 2.76 | 2.87 to 3.04 | 3.35 to 4.04 |
+| T1, thousand events per CPU-second | 167 to 197 | 205 to 252 | 149 to 177 | 380 to 479 |
+
+`baseline` was slower this time too, by a median of 28% in L1's p99 and 18% in T1, so the machine may explain some of
+the loss. But the worst L1 run was the least disturbed one, and L1's p99 rose with the engine's cores from run to run.
+The cause was not found. One guess, not tested, is that the JVMs are still compiling after a warm-up of 10 s.
 
 ## L1: steady, 100,000 events/s
 
-| Figure | B41\* | B42 | B43 | N41\* | N42 | N43 | B median | N median |
+| Figure | B71 | B72\* | B73 | N71\* | N72\* | N73 | B median | N median |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
-| `engine_cores` | 3.30 | 2.85 | 2.68 | 2.76 | 2.58 | 2.55 | 2.85 | 2.58 |
-| `scores_p50_ms` | 13.1 | 6.59 | 6.34 | 5.34 | 5.12 | 5.22 | 6.59 | 5.22 |
-| `scores_p99_ms` | 89.6 | 25.2 | 26.1 | 11.8 | 12.0 | 11.8 | 26.1 | 11.8 |
-| `scores_p999_ms` | 195.6 | 75.3 | 72.7 | 16.1 | 17.7 | 16.9 | 75.3 | 16.9 |
-| `scores_max_ms` | 220.2 | 91.6 | 88.1 | 21.6 | 22.8 | 24.3 | 91.6 | 22.8 |
-| `alerts_p99_ms` | 198.7 | 45.3 | 42.8 | 28.9 | 29.2 | 28.4 | 45.3 | 28.9 |
-| `vehicle_windows_p99_ms` | 399.4 | 161.8 | 159.7 | 110.1 | 158.7 | 129.5 | 161.8 | 129.5 |
-| `fleet_windows_p99_ms` | 401.4 | 148.5 | 142.3 | 164.9 | 223.2 | 202.8 | 148.5 | 202.8 |
-| `floor_p99_ms` | 9.92 | 8.96 | 7.17 | 7.23 | 7.36 | 7.68 | 8.96 | 7.36 |
-| `floor_ratio` | 9.03 | 2.81 | 3.64 | 1.64 | 1.63 | 1.54 | 3.64 | 1.63 |
+| `engine_cores` | 2.87 | 2.97 | 3.04 | 3.35 | 3.53 | 4.04 | 2.97 | 3.53 |
+| `scores_p50_ms` | 6.46 | 7.46 | 6.78 | 5.54 | 6.37 | 6.50 | 6.78 | 6.37 |
+| `scores_p99_ms` | 28.5 | 33.5 | 33.3 | 15.9 | 18.0 | 21.9 | 33.3 | 18.0 |
+| `scores_p999_ms` | 92.2 | 95.7 | 87.0 | 27.1 | 27.8 | 39.9 | 92.2 | 27.8 |
+| `scores_max_ms` | 115.2 | 124.4 | 108.5 | 35.8 | 42.8 | 51.7 | 115.2 | 42.8 |
+| `alerts_p99_ms` | 45.6 | 65.3 | 50.9 | 42.2 | 47.6 | 54.8 | 50.9 | 47.6 |
+| `vehicle_windows_p99_ms` | 183.3 | 113.7 | 136.2 | 161.8 | 129.0 | 227.3 | 136.2 | 161.8 |
+| `fleet_windows_p99_ms` | 189.4 | 188.4 | 187.4 | 137.2 | 156.7 | 256.0 | 188.4 | 156.7 |
+| `floor_p99_ms` | 9.15 | 7.97 | 8.38 | 8.58 | 8.26 | 7.62 | 8.38 | 8.26 |
+| `floor_ratio` | 3.12 | 4.21 | 3.97 | 1.85 | 2.19 | 2.87 | 3.97 | 2.19 |
 | `verified` | 1 | 1 | 1 | 1 | 1 | 1 | 1 | 1 |
 
 ## M1: drain one of four workers, with 4 GiB in all
 
-| Figure | B41\* | B42 | B43 | N41\* | N42 | N43 | B median | N median |
+| Figure | B71 | B72\* | B73 | N71\* | N72\* | N73 | B median | N median |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
-| `engine_cores` | 2.67 | 2.49 | 2.20 | 2.18 | 2.44 | 2.23 | 2.49 | 2.23 |
-| `done_s` | 9.09 | 6.01 | 6.50 | 4.47 | 5.84 | 5.27 | 6.50 | 5.27 |
-| `steady_scores_p99_ms` | 55.0 | 18.7 | 15.0 | 12.2 | 14.8 | 12.5 | 18.7 | 12.5 |
-| `scores_p99_ms` | 31.6 | 17.9 | 16.5 | 14.5 | 15.0 | 14.2 | 17.9 | 14.5 |
-| `p99_ratio` | 0.57 | 0.96 | 1.10 | 1.18 | 1.02 | 1.14 | 0.96 | 1.14 |
-| `during_p99_ms` | 50.2 | 27.1 | 16.6 | 18.4 | 18.9 | 18.2 | 27.1 | 18.4 |
-| `worst_second_p99_ms` | 165.9 | 86.0 | 89.1 | 21.6 | 22.0 | 20.5 | 89.1 | 21.6 |
-| `scores_max_ms` | 199.7 | 103.9 | 107.5 | 34.8 | 44.5 | 30.2 | 107.5 | 34.8 |
-| `moved_p99_ms` | 18.9 | 13.4 | 13.5 | 12.9 | 14.1 | 13.6 | 13.5 | 13.6 |
-| `moved_p99_ratio` | 0.34 | 0.72 | 0.90 | 1.05 | 0.96 | 1.09 | 0.72 | 1.05 |
-| `alerts_p99_ms` | 50.9 | 58.4 | 51.7 | 30.5 | 31.4 | 31.0 | 51.7 | 31.0 |
-| `alerts_p99_ratio` | 0.69 | 2.17 | 0.99 | 1.21 | 1.09 | 1.17 | 0.99 | 1.17 |
-| `vehicle_windows_p99_ms` | 177.2 | 100.9 | 102.4 | 166.9 | 200.7 | 212.0 | 102.4 | 200.7 |
-| `vehicle_windows_p99_ratio` | 1.46 | 0.97 | 1.08 | 1.52 | 1.44 | 1.89 | 1.08 | 1.52 |
-| `fleet_windows_p99_ms` | 268.3 | 160.8 | 153.6 | 251.9 | 252.9 | 290.8 | 160.8 | 252.9 |
-| `fleet_windows_p99_ratio` | 1.57 | 1.04 | 1.02 | 1.53 | 1.24 | 1.70 | 1.04 | 1.53 |
+| `engine_cores` | 2.50 | 2.40 | 2.41 | 2.95 | 3.37 | 3.09 | 2.41 | 3.09 |
+| `done_s` | 4.33 | 6.28 | 4.55 | 7.56 | 6.64 | 9.52 | 4.55 | 7.56 |
+| `steady_scores_p99_ms` | 17.4 | 22.7 | 19.2 | 13.2 | 14.3 | 13.0 | 19.2 | 13.2 |
+| `scores_p99_ms` | 23.2 | 20.2 | 20.2 | 13.8 | 15.0 | 14.1 | 20.2 | 14.1 |
+| `p99_ratio` | 1.33 | 0.89 | 1.05 | 1.04 | 1.05 | 1.08 | 1.05 | 1.05 |
+| `during_p99_ms` | 19.6 | 28.5 | 56.1 | 15.5 | 18.4 | 16.0 | 28.5 | 16.0 |
+| `worst_second_p99_ms` | 122.9 | 121.9 | 114.2 | 20.4 | 22.3 | 21.0 | 121.9 | 21.0 |
+| `scores_max_ms` | 154.6 | 140.3 | 136.2 | 34.3 | 34.3 | 28.7 | 140.3 | 34.3 |
+| `moved_p99_ms` | 19.3 | 15.2 | 16.9 | 13.3 | 14.3 | 14.1 | 16.9 | 14.1 |
+| `moved_p99_ratio` | 1.11 | 0.67 | 0.88 | 1.00 | 1 | 1.08 | 0.88 | 1 |
+| `alerts_p99_ms` | 81.4 | 60.7 | 57.9 | 32.0 | 34.6 | 33.0 | 60.7 | 33.0 |
+| `alerts_p99_ratio` | 2.96 | 0.60 | 2.02 | 1.06 | 0.97 | 1.15 | 2.02 | 1.06 |
+| `vehicle_windows_p99_ms` | 141.3 | 133.1 | 126.5 | 89.6 | 77.8 | 84.0 | 133.1 | 84.0 |
+| `vehicle_windows_p99_ratio` | 1.35 | 1.18 | 1.17 | 0.99 | 0.96 | 1.10 | 1.18 | 0.99 |
+| `fleet_windows_p99_ms` | 206.8 | 188.4 | 194.6 | 107.0 | 106.5 | 130.6 | 194.6 | 107.0 |
+| `fleet_windows_p99_ratio` | 1.33 | 1.12 | 1.18 | 1.35 | 1.09 | 1.50 | 1.18 | 1.35 |
 | `handoffs_fell_back` | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
 | `verified` | 1 | 1 | 1 | 1 | 1 | 1 | 1 | 1 |
 
 ## T1: a backlog on four cores
 
-| Figure | B41\* | B42 | B43 | N41\* | N42 | N43 | B median | N median |
+| Figure | B71 | B72\* | B73 | N71\* | N72\* | N73 | B median | N median |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
-| `events_per_s` | 665183 | 772473 | 784639 | 816889 | 1006804 | 886067 | 772473 | 886067 |
-| `events_per_cpu_s` | 166775 | 193459 | 196543 | 204665 | 251976 | 221790 | 193459 | 221790 |
-| `events_per_cpu_s_with_brokers` | 92705 | 110294 | 115356 | 110961 | 140373 | 123733 | 110294 | 123733 |
-| `events_per_cpu_s_from_launch` | 89179 | 102025 | 103700 | 95555 | 112964 | 107715 | 102025 | 107715 |
-| `engine_cores` | 3.99 | 3.99 | 3.99 | 3.99 | 4.00 | 4.00 | 3.99 | 4.00 |
-| `disk_read_mib` | 0.01 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| `events_per_s` | 632505 | 593247 | 703310 | 1684919 | 1913099 | 1515864 | 632505 | 1684919 |
+| `events_per_cpu_s` | 158456 | 148703 | 176598 | 422727 | 479446 | 380043 | 158456 | 422727 |
+| `events_per_cpu_s_with_brokers` | 89980 | 85879 | 98887 | 296923 | 326590 | 264124 | 89980 | 296923 |
+| `events_per_cpu_s_from_launch` | 92601 | 84259 | 99884 | 176358 | 179502 | 164934 | 92601 | 176358 |
+| `engine_cores` | 3.99 | 3.99 | 3.98 | 3.99 | 3.99 | 3.99 | 3.99 | 3.99 |
+| `disk_read_mib` | 0.02 | 0 | 0.00 | 0 | 0 | 0 | 0.00 | 0 |
+| `disk_written_mib` |  |  |  | 0.57 | 0.47 | 231.5 |  | 0.57 |
+| `peak_resident_mib` |  |  |  | 1092 | 1091 | 1143 |  | 1092 |
 | `verified` | 1 | 1 | 1 | 1 | 1 | 1 | 1 | 1 |
