@@ -5,7 +5,7 @@ So the claims of the README and the manual were listed without reading the engin
 [a harness](../experiments/outside-check) that has none of Tidewater's classes on its class path.
 
 No acknowledged input was lost, and no output was wrong. The check found a crash and a false report of moves, both now
-fixed, and a gap in the manual. **Promise 4 failed in three of ten runs, and that is open.**
+fixed, and a gap in the manual. **Promise 4 failed in three of eleven runs, and that is open.**
 
 ## Method
 
@@ -75,6 +75,7 @@ Every calm phase that was recorded:
 |---|---|--:|--:|--:|
 | `c174960` | tmpfs | 9.4 | 12.4 | 1.3 |
 | `c174960` | tmpfs | 9.7 | 12.1 | 1.2 |
+| `dc3d844` | tmpfs, 1,000 events/s | 10.9 | 17.8 | 1.6 |
 | `f801356` | tmpfs, tight | 12.5 | 30.6 | **2.4** |
 | `dc3d844` | tmpfs, tight | 17.9 | 44.0 | **2.5** |
 | `d855802` | Shared disk, 2,000 events/s | 77 | 98 | 1.3 |
