@@ -9,6 +9,7 @@ import dev.tidewater.core.wire.ByteReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,7 @@ final class Agenda {
     private static final int PAGES_PER_STEP = 8;
     private static final int ENTRIES_PER_PAGE = 128;
     private static final int ENTRY_OVERHEAD_BYTES = 24;
-    private static final int MOMENT_OVERHEAD_BYTES = 128;
+    private static final int MOMENT_OVERHEAD_BYTES = 208;
 
     private record Page(long firstMs, long number) implements Comparable<Page> {
         @Override
@@ -49,6 +50,10 @@ final class Agenda {
     /// By [Turn].
     private final TreeMap<Long, Moment> moments = new TreeMap<>();
     private final TreeSet<Page> pages = new TreeSet<>();
+    /// Nearly every search of the moments is for the first, or for one later crowd. These are the last found of each.
+    private final @Nullable Moment[] crowds = new Moment[2];
+
+    private final long[] crowdTurns = new long[crowds.length];
     private @Nullable DueIndex due;
     private long pagesWritten;
     private long heapBytes;
@@ -77,7 +82,7 @@ final class Agenda {
         return forecasts.isInSecondTurn() ? nextTurn + 1 : nextTurn;
     }
 
-    void add(long timeMs, byte[] entry) {
+    void add(long timeMs, Slice entry) {
         keep(timeMs, entry);
         if (heapBytes > spillAtBytes + borrowedBytes) {
             if (reserve.lend(limitBytes)) {
@@ -94,21 +99,34 @@ final class Agenda {
         borrowedBytes = 0;
     }
 
-    private void keep(long timeMs, byte[] entry) {
+    private void keep(long timeMs, Slice entry) {
         long turn = Entries.isTimer(entry) ? Turn.ofTimers(timeMs) : Turn.ofRecords(timeMs);
-        Moment moment = moments.get(turn);
+        Moment moment = momentAt(turn);
         if (moment == null) {
             moment = new Moment(timeMs);
             moments.put(turn, moment);
             heapBytes += MOMENT_OVERHEAD_BYTES;
         }
         moment.add(entry);
-        if (due != null && turn <= due.throughTurn()) {
+        if (due != null && !due.survives(turn)) {
             due = null;
         }
         preparedThroughMs = Math.min(preparedThroughMs, timeMs - 1);
-        heapBytes += entry.length + ENTRY_OVERHEAD_BYTES;
+        heapBytes += entry.length() + ENTRY_OVERHEAD_BYTES;
         nextTurn = Math.min(nextTurn, turn);
+    }
+
+    private @Nullable Moment momentAt(long turn) {
+        int slot = turn == nextTurn ? 0 : 1;
+        if (crowds[slot] != null && crowdTurns[slot] == turn) {
+            return crowds[slot];
+        }
+        Moment moment = moments.get(turn);
+        if (moment != null && moment.isCrowded()) {
+            crowds[slot] = moment;
+            crowdTurns[slot] = turn;
+        }
+        return moment;
     }
 
     boolean isPreparedThrough(long timeMs) {
@@ -132,8 +150,16 @@ final class Agenda {
                 return handled;
             }
         }
-        preparedThroughMs = timeMs;
+        preparedThroughMs = Math.max(timeMs, firstMsAfter(timeMs) - 1);
         return handled;
+    }
+
+    /// No page may start by `timeMs`.
+    private long firstMsAfter(long timeMs) {
+        Long turn = moments.higherKey(Turn.ofRecords(timeMs));
+        return Math.min(
+                turn == null ? NEVER : Turn.timeMs(turn),
+                pages.isEmpty() ? NEVER : pages.first().firstMs());
     }
 
     private boolean hasPageBy(long timeMs) {
@@ -161,6 +187,12 @@ final class Agenda {
         return moment != null && moment.isSorted() ? moment : null;
     }
 
+    /// Whether the entries for [#nextTurn] are few, and at hand.
+    boolean isNextSparse() {
+        Moment moment = hasPageBy(nextMs()) ? null : momentAt(nextTurn);
+        return moment != null && !moment.isCrowded();
+    }
+
     /// The timers for a time that has been prepared, or null.
     @Nullable
     Moment timersAt(long timeMs) {
@@ -178,7 +210,7 @@ final class Agenda {
     }
 
     /// The moments up to `timeMs`, which must have been prepared, that may have an entry that starts with `prefix`.
-    Collection<Moment> through(long timeMs, byte[] prefix) {
+    Collection<Moment> through(long timeMs, Slice prefix) {
         if (due == null) {
             due = new DueIndex(moments);
         }
@@ -187,13 +219,11 @@ final class Agenda {
 
     /// Removes `count` entries from the start of the [#first] moment.
     void remove(Moment first, int count) {
-        for (int i = 0; i < count; i++) {
-            heapBytes -= first.removeFirst().length + ENTRY_OVERHEAD_BYTES;
-        }
+        first.removeFirst(count);
         forecasts.onRemoved(first, count);
         if (first.size() == 0) {
             moments.pollFirstEntry();
-            heapBytes -= MOMENT_OVERHEAD_BYTES;
+            forget(first);
             spillAtBytes = Math.min(spillAtBytes, heapBytes + limitBytes);
             if (heapBytes <= limitBytes) {
                 repay();
@@ -203,6 +233,12 @@ final class Agenda {
                 due = null;
             }
         }
+    }
+
+    /// For a moment that has left the heap.
+    private void forget(Moment moment) {
+        Arrays.fill(crowds, null);
+        heapBytes -= MOMENT_OVERHEAD_BYTES + moment.bytes() + (long) moment.added() * ENTRY_OVERHEAD_BYTES;
     }
 
     /// A page may start with timers.
@@ -242,14 +278,13 @@ final class Agenda {
                 && !moments.isEmpty()
                 && Turn.timeMs(moments.lastKey()) > keptThroughMs) {
             Moment last = moments.pollLastEntry().getValue();
+            forget(last);
             leaving.addFirst(last);
-            heapBytes -= MOMENT_OVERHEAD_BYTES;
-            last.rest().forEach(entry -> heapBytes -= entry.length + ENTRY_OVERHEAD_BYTES);
         }
         ByteWriter bytes = new ByteWriter();
         long firstMs = 0;
         for (Moment moment : leaving) {
-            for (byte[] entry : moment.rest()) {
+            for (Slice entry : moment.rest()) {
                 firstMs = bytes.length() == 0 ? moment.timeMs : firstMs;
                 writeEntry(bytes, moment.timeMs, entry);
                 if (bytes.length() >= PAGE_BYTES) {
@@ -270,17 +305,17 @@ final class Agenda {
         bytes.truncate(0);
     }
 
-    private static void writeEntry(ByteWriter out, long timeMs, byte[] entry) {
+    private static void writeEntry(ByteWriter out, long timeMs, Slice entry) {
         out.putVarint(timeMs);
-        out.putVarint(entry.length);
-        out.putBytes(entry);
+        out.putVarint(entry.length());
+        entry.copyTo(out);
     }
 
     private void readEntries(ByteReader in) {
         Slice entry = new Slice();
         while (in.remaining() > 0) {
             long timeMs = in.getVarint();
-            keep(timeMs, in.getBytes((int) in.getVarint(), entry).toArray());
+            keep(timeMs, in.getBytes((int) in.getVarint(), entry));
         }
     }
 
@@ -288,8 +323,8 @@ final class Agenda {
     Consumer<ByteWriter> capture() {
         long written = pagesWritten;
         List<Page> index = List.copyOf(pages);
-        List<Map.Entry<Long, List<byte[]>>> near = new ArrayList<>(moments.size());
-        moments.values().forEach(moment -> near.add(Map.entry(moment.timeMs, new ArrayList<>(moment.rest()))));
+        List<Map.Entry<Long, Iterable<Slice>>> near = new ArrayList<>(moments.size());
+        moments.values().forEach(moment -> near.add(Map.entry(moment.timeMs, moment.rest())));
         return out -> {
             out.putVarint(written);
             out.putVarint(index.size());

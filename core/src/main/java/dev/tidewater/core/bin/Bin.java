@@ -55,6 +55,11 @@ public final class Bin implements AutoCloseable {
         return agenda.nextTurn();
     }
 
+    /// Whether it has so few entries for [#nextTurn] that running them costs less than passing them.
+    public boolean isNextSparse() {
+        return agenda.isNextSparse();
+    }
+
     /// Adds the number of entries in its most crowded moment, between two prepared times, to the count for that time.
     public void countCrowd(long fromMs, long throughMs, Map<Long, Integer> counts) {
         Moment most = agenda.nextMs() > throughMs ? null : agenda.mostCrowded(fromMs, throughMs);

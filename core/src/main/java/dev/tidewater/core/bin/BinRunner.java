@@ -11,6 +11,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.core.state.Prefetcher;
 import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
@@ -104,7 +105,7 @@ public final class BinRunner {
 
     /// Applies an event of a source although the bin has timers due, if that changes no channel's order. The key's own
     /// timers run first, and their output waits for their turn.
-    public Passing applyAhead(Bin bin, LogRecord record, long timeMs) {
+    public Passing applyAhead(Bin bin, LogRecord record, long timeMs, Prefetcher prefetcher) {
         Slice key = record.key();
         if (isKeyless(key) || !homeOf(record).equals(lane)) {
             return Passing.WAITS_FOR_TIMERS;
@@ -112,7 +113,10 @@ public final class BinRunner {
         step.isCold = false;
         if (dueRunner.runEarly(bin, committer.timerPrefix(key), timeMs)) {
             committer.offset = record.offset();
-            if (event(bin, record, timeMs, true)) {
+            prefetcher.beginKey(record.keyHash());
+            boolean applied = event(bin, record, timeMs, true);
+            prefetcher.endKey();
+            if (applied) {
                 return Passing.APPLIED;
             }
         }
@@ -184,7 +188,7 @@ public final class BinRunner {
         if (timeMs >= frontierMs) {
             scratch.truncate(0);
             Entries.writeRecord(scratch, cause, record.key(), content);
-            bin.agenda.add(timeMs, scratch.toArray());
+            bin.agenda.add(timeMs, content.set(scratch));
         }
     }
 

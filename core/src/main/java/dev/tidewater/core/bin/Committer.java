@@ -51,7 +51,7 @@ final class Committer {
         step.cells.commit();
         List<Effects.Timer> timers = step.effects.timers;
         for (int i = 0; i < timers.size(); i++) {
-            bin.agenda.add(timers.get(i).timeMs(), timers.get(i).entry());
+            bin.agenda.add(timers.get(i).timeMs(), Slice.of(timers.get(i).entry()));
         }
         produceOutputs(bin, kept);
     }
@@ -115,9 +115,9 @@ final class Committer {
     }
 
     /// What all of a key's timers start with.
-    byte[] timerPrefix(Slice key) {
+    Slice timerPrefix(Slice key) {
         prefix.truncate(0);
         Entries.writeTimerPrefix(prefix, stage.index(), key);
-        return prefix.toArray();
+        return Slice.of(prefix.toArray());
     }
 }

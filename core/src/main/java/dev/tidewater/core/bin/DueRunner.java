@@ -1,9 +1,8 @@
 package dev.tidewater.core.bin;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.wire.ByteReader;
-import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +93,7 @@ final class DueRunner {
     }
 
     /// Returns why the entry is rejected, or null. Nothing reaches the bin yet.
-    private @Nullable String run(Bin bin, long timeMs, byte[] due) {
+    private @Nullable String run(Bin bin, long timeMs, Slice due) {
         entry.read(due);
         step.begin(bin.cells, timeMs, entry.key);
         step.cause = entryCause;
@@ -102,7 +101,7 @@ final class DueRunner {
         return Entries.isTimer(due) ? program.runTimer(entry.node, entry.tag) : program.runRecord(entry.value);
     }
 
-    private void rehearseEntry(Bin bin, long timeMs, byte[] due) {
+    private void rehearseEntry(Bin bin, long timeMs, Slice due) {
         step.isRehearsal = true;
         run(bin, timeMs, due);
         step.isRehearsal = false;
@@ -116,10 +115,11 @@ final class DueRunner {
 
     /// Has the cold cells of the next entries fetched together, once nothing else can be done.
     private void rehearseIfFirst(Bin bin, Moment moment, int index, int workDone) {
-        if (workDone == 0 && !Arrays.equals(rehearsedFrom, moment.entry(index))) {
-            rehearsedFrom = moment.entry(index);
-            List<byte[]> next = moment.rest().subList(index, Math.min(moment.size(), index + REHEARSED_ENTRIES));
-            next.forEach(due -> rehearseEntry(bin, moment.timeMs, due));
+        if (workDone == 0 && Entries.compare(Slice.of(rehearsedFrom), moment.entry(index)) != 0) {
+            rehearsedFrom = moment.entry(index).toArray();
+            for (int next = index; next < Math.min(moment.size(), index + REHEARSED_ENTRIES); next++) {
+                rehearseEntry(bin, moment.timeMs, moment.entry(next));
+            }
         }
     }
 
@@ -136,7 +136,7 @@ final class DueRunner {
 
     /// Runs the timers up to `throughMs` that start with `prefix`, and keeps their output. Returns whether all have
     /// run.
-    boolean runEarly(Bin bin, byte[] prefix, long throughMs) {
+    boolean runEarly(Bin bin, Slice prefix, long throughMs) {
         search:
         while (true) {
             bin.agenda.prepareThrough(throughMs);

@@ -14,7 +14,7 @@ final class Effects {
     static final int AGENDA_STATE = 0;
 
     /// A timer that was set, as an agenda entry.
-    @SuppressWarnings("ArrayRecordComponent") // Never compared, and the agenda takes the array over.
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record Timer(long timeMs, byte[] entry) {}
 
     /// Keys and values, one after the other, of the outputs.

@@ -2,6 +2,7 @@ package dev.tidewater.core.bin;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.ByteReader;
 import java.nio.ByteBuffer;
@@ -59,45 +60,68 @@ final class Entries {
         out.putInt(cause.length());
     }
 
-    static boolean isTimer(byte[] entry) {
-        return entry[0] == TIMER;
+    static boolean isTimer(Slice entry) {
+        return entry.array()[entry.offset()] == TIMER;
+    }
+
+    static int compare(Slice one, Slice other) {
+        return Arrays.compareUnsigned(
+                one.array(), one.offset(), endOf(one), other.array(), other.offset(), endOf(other));
     }
 
     /// Whether two entries for one time are the same timer, or copies of one record.
-    static boolean isRepeat(byte[] one, byte[] other) {
-        int differsAt = Arrays.mismatch(one, other);
+    static boolean isRepeat(Slice one, Slice other) {
+        int differsAt = mismatch(one, other);
         return differsAt < 0 || (!isTimer(one) && differsAt > causeLength(one));
     }
 
-    static boolean haveSameKey(byte[] timer, byte[] other) {
-        int differsAt = Arrays.mismatch(timer, other);
+    static boolean haveSameKey(Slice timer, Slice other) {
+        int differsAt = mismatch(timer, other);
         return differsAt < 0 || differsAt >= prefixLength(timer);
     }
 
+    static int hashOfPrefix(Slice prefix) {
+        return KeyHash.of(prefix.array(), prefix.offset(), prefix.length());
+    }
+
+    /// The hash of its prefix.
+    static int hashOfTimer(Slice timer) {
+        return KeyHash.of(timer.array(), timer.offset(), prefixLength(timer));
+    }
+
+    static boolean startsWith(Slice timer, Slice prefix) {
+        return mismatch(prefix, timer) == prefix.length();
+    }
+
     /// The length of what [#writeTimerPrefix] wrote of a timer.
-    static int prefixLength(byte[] timer) {
-        return timer.length - Integer.BYTES - Long.BYTES;
+    private static int prefixLength(Slice timer) {
+        return timer.length() - Integer.BYTES - Long.BYTES;
     }
 
-    static boolean startsWith(byte[] timer, byte[] prefix) {
-        return Arrays.mismatch(prefix, timer) == prefix.length;
+    private static int causeLength(Slice record) {
+        return ByteBuffer.wrap(record.array()).getInt(endOf(record) - Integer.BYTES);
     }
 
-    private static int causeLength(byte[] record) {
-        return ByteBuffer.wrap(record).getInt(record.length - Integer.BYTES);
+    private static int mismatch(Slice one, Slice other) {
+        return Arrays.mismatch(one.array(), one.offset(), endOf(one), other.array(), other.offset(), endOf(other));
+    }
+
+    private static int endOf(Slice bytes) {
+        return bytes.offset() + bytes.length();
     }
 
     /// Points this object's fields at an entry's parts.
-    void read(byte[] entry) {
+    void read(Slice entry) {
+        byte[] bytes = entry.array();
         if (isTimer(entry)) {
-            cause.set(entry, 1, entry.length - 1);
-            in.reset(entry, TIMER_KEY_LENGTH_AT, entry.length - TIMER_KEY_LENGTH_AT);
+            cause.set(bytes, entry.offset() + 1, entry.length() - 1);
+            in.reset(bytes, entry.offset() + TIMER_KEY_LENGTH_AT, entry.length() - TIMER_KEY_LENGTH_AT);
             in.getBytes(in.getInt(), key);
-            value.set(entry, 0, -1);
+            value.set(bytes, 0, -1);
             node = ~in.getInt();
             tag = in.getLong() ^ Long.MIN_VALUE;
         } else {
-            in.reset(entry, 1, entry.length - 1);
+            in.reset(bytes, entry.offset() + 1, entry.length() - 1);
             in.getBytes(causeLength(entry), cause);
             in.getSized(key);
             in.getSized(value);

@@ -1,5 +1,6 @@
 package dev.tidewater.core.bin;
 
+import dev.tidewater.core.log.Slice;
 import org.jspecify.annotations.Nullable;
 
 /// Keeps the forecasts for one of a source bin's moments true, and within a limit of memory.
@@ -71,7 +72,7 @@ final class Forecasts {
     }
 
     /// `prefix` is what the key's timers start with.
-    void makeVoid(byte[] prefix) {
+    void makeVoid(Slice prefix) {
         Moment current = moment;
         if (current != null) {
             int index = current.firstWaiting(prefix);

@@ -1,6 +1,7 @@
 package dev.tidewater.core.bin;
 
-import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.log.Slice;
+import java.util.function.IntFunction;
 
 /// Finds where a key's timers start among sorted ones. Every event that passes a crowd looks for its key there, and
 /// a binary search would miss the processor's cache twice for each halving.
@@ -12,15 +13,15 @@ final class KeyTable {
     /// Each is 0, or some bits of a key's hash above one more than the place of its first timer.
     private final int[] slots;
 
-    private final byte[][] timers;
+    private final IntFunction<Slice> timers;
 
-    KeyTable(byte[][] timers, int count) {
+    KeyTable(IntFunction<Slice> timers, int count) {
         this.timers = timers;
         slots = new int[4 * Integer.highestOneBit(count)];
         for (int place = 0; place < count; place++) {
-            byte[] timer = timers[place];
-            if (place == 0 || !Entries.haveSameKey(timers[place - 1], timer)) {
-                int hash = hashOf(timer, Entries.prefixLength(timer));
+            Slice timer = timers.apply(place);
+            if (place == 0 || !Entries.haveSameKey(timers.apply(place - 1), timer)) {
+                int hash = Entries.hashOfTimer(timer);
                 int slot = firstSlot(hash);
                 while (slots[slot] != 0) {
                     slot = (slot + 1) & (slots.length - 1);
@@ -31,11 +32,11 @@ final class KeyTable {
     }
 
     /// The place of the first timer that starts with `prefix`, or -1.
-    int find(byte[] prefix) {
-        int hash = hashOf(prefix, prefix.length);
+    int find(Slice prefix) {
+        int hash = Entries.hashOfPrefix(prefix);
         for (int slot = firstSlot(hash); slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
             int place = (slots[slot] & PLACE_BITS) - 1;
-            if (((slots[slot] ^ hash) & ~PLACE_BITS) == 0 && Entries.startsWith(timers[place], prefix)) {
+            if (((slots[slot] ^ hash) & ~PLACE_BITS) == 0 && Entries.startsWith(timers.apply(place), prefix)) {
                 return place;
             }
         }
@@ -44,9 +45,5 @@ final class KeyTable {
 
     private int firstSlot(int hash) {
         return hash & (slots.length - 1);
-    }
-
-    private static int hashOf(byte[] bytes, int length) {
-        return KeyHash.of(bytes, 0, length);
     }
 }

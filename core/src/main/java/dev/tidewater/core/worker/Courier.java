@@ -54,8 +54,8 @@ final class Courier {
     }
 
     private boolean applyTo(Holding holding, LogReader records, LogRecord record, boolean isFresh) {
-        if (timetable.hasDue(holding)) {
-            Passing passing = runner.applyAhead(Members.binOf(holding), record, timetable.timeMs());
+        if (!timetable.applySparse(holding)) {
+            Passing passing = runner.applyAhead(Members.binOf(holding), record, timetable.timeMs(), prefetcher);
             if (passing == Passing.APPLIED) {
                 countEvent(holding);
                 return true;

@@ -59,6 +59,7 @@ final class Cursor implements AutoCloseable {
 
     private boolean mayDefer;
     private boolean hasFreshEventsWaiting;
+    private boolean isLogCongested;
     private boolean isWarm;
     private boolean isPrompt;
     private @Nullable String gap;
@@ -107,7 +108,7 @@ final class Cursor implements AutoCloseable {
         }
         boolean worked = allowance.isUsed();
         hasFreshEventsWaiting = mayDefer && !isMidRecord && !allowance.remains();
-        if (mayDefer || !isMidRecord) {
+        if (mayDefer ? isMidRecord || !isLogCongested : !isMidRecord) {
             // Timers that may be passed get less while events are waiting too, or if no output waits for them.
             boolean yields = hasFreshEventsWaiting || (mayDefer && !isMidRecord && timetable.isNextSilent());
             allowance.grant(Math.ceilDiv(items, yields ? 8 : 2));
@@ -239,6 +240,11 @@ final class Cursor implements AutoCloseable {
         isWarm = isWarm
                 || members().stream()
                         .allMatch(holding -> Members.binOf(holding).cells().isWarm());
+    }
+
+    /// Says whether so much output is unacknowledged that timers which events can pass should wait.
+    void setLogCongested(boolean isCongested) {
+        isLogCongested = isCongested;
     }
 
     /// Ends its pacing, since output waits for it or it has only to keep up with the lane.

@@ -41,11 +41,14 @@ final class Cursors implements AutoCloseable {
         if (host.state().isFull() || outlet.hasBacklogOver(host.settings().backlogBytes())) {
             return false;
         }
+        // Short of the limit, so that a crowd of timers never fills the backlog and stops the events.
+        boolean isCongested = outlet.hasBacklogOver(host.settings().backlogBytes() / 8 * 7);
         boolean worked = false;
         Cursor rearmost = null;
         turn = cursors.isEmpty() ? 0 : (turn + 1) % cursors.size();
         for (int i = 0; i < cursors.size(); i++) {
             Cursor cursor = cursors.get((turn + i) % cursors.size());
+            cursor.setLogCongested(isCongested);
             if (cursor.isPrompt()) {
                 worked |=
                         advance(cursor, Math.ceilDiv(host.settings().sliceItems(), givesWay ? GIVING_WAY_DIVISOR : 1));

@@ -77,7 +77,7 @@ final class Foresight {
         }
         isSurveying = false;
         counts.entrySet().stream()
-                .filter(count -> count.getKey() > laneMs && count.getValue() >= leastCrowd)
+                .filter(count -> count.getKey() > laneMs && isWorthForecasting(count.getValue()))
                 .findFirst()
                 .filter(crowd -> crowd.getKey() != crowdMs || !isRenewing)
                 .ifPresent(crowd -> {
@@ -86,6 +86,11 @@ final class Foresight {
                     nextToForecast = 0;
                     isRenewing = false;
                 });
+    }
+
+    /// Forecasting a small part of a crowd would hardly shorten its closing, and costs most when time is shortest.
+    private boolean isWorthForecasting(int timers) {
+        return timers >= leastCrowd && timers / 2 <= mostForecasts;
     }
 
     private void forecast() {

@@ -121,6 +121,16 @@ final class Timetable {
         return true;
     }
 
+    /// Works off what one bin has due before its first crowd, and returns whether that was all.
+    boolean applySparse(Holding holding) {
+        while (hasDue(holding)) {
+            if (!Members.binOf(holding).isNextSparse() || !applySome(holding)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private boolean applySome(Holding holding) {
         if (!allowance.remains()) {
             return false;

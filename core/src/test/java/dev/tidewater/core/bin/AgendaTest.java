@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.wire.ByteReader;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
@@ -57,8 +58,8 @@ class AgendaTest {
             add(agenda, 1 + id % 7, id);
         }
 
-        assertThat(agenda.through(Agenda.NEVER, new byte[0]).stream()
-                        .mapToInt(moment -> moment.rest().size())
+        assertThat(agenda.between(0, Agenda.NEVER).stream()
+                        .mapToInt(Moment::size)
                         .sum())
                 .isLessThan(10_000 / 24);
     }
@@ -83,7 +84,7 @@ class AgendaTest {
         add(agenda, 5, 2);
         add(agenda, 5, 1);
         Consumer<ByteWriter> capture = agenda.capture();
-        agenda.add(5, new byte[Integer.BYTES]);
+        agenda.add(5, Slice.of(new byte[Integer.BYTES]));
         agenda.prepareThrough(5);
         agenda.remove(requireNonNull(agenda.first()), 2);
 
@@ -92,7 +93,8 @@ class AgendaTest {
 
     private void add(Agenda agenda, long timeMs, int id) {
         expected.add(new Due(timeMs, id));
-        agenda.add(timeMs, ByteBuffer.allocate(Integer.BYTES).putInt(id).array());
+        agenda.add(
+                timeMs, Slice.of(ByteBuffer.allocate(Integer.BYTES).putInt(id).array()));
     }
 
     private void takeThrough(Agenda agenda, long throughMs) {
@@ -101,7 +103,7 @@ class AgendaTest {
             agenda.prepareFirst();
             Moment first = agenda.first();
             if (first != null) {
-                int id = ByteBuffer.wrap(first.entry(0)).getInt();
+                int id = ByteBuffer.wrap(first.entry(0).toArray()).getInt();
                 assertThat(new Due(timeMs, id)).isEqualTo(expected.remove());
                 agenda.remove(first, 1);
             }

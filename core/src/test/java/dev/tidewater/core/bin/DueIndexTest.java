@@ -2,6 +2,8 @@ package dev.tidewater.core.bin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.Slice;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -12,11 +14,11 @@ class DueIndexTest {
 
     @Test
     void aKeyInNoSparseMomentIsSoughtOnlyInTheCrowdedOnes() {
-        add(1, 7, DueIndex.CROWDED_ENTRIES);
+        add(1, 7, Moment.CROWDED_ENTRIES);
         for (int timeMs = 2; timeMs < 100; timeMs++) {
             add(timeMs, 2 * timeMs, 1);
         }
-        add(100, 9, DueIndex.CROWDED_ENTRIES);
+        add(100, 9, Moment.CROWDED_ENTRIES);
 
         assertThat(candidates(99, 7)).containsExactly(1L);
         assertThat(candidates(100, 11)).containsExactly(1L, 100L);
@@ -25,8 +27,8 @@ class DueIndexTest {
     @Test
     void aKeyInASparseMomentIsSoughtInAllThatAreDueInOrder() {
         add(1, 5, 1);
-        add(2, 7, DueIndex.CROWDED_ENTRIES);
-        add(3, 7, DueIndex.CROWDED_ENTRIES - 1);
+        add(2, 7, Moment.CROWDED_ENTRIES);
+        add(3, 7, Moment.CROWDED_ENTRIES - 1);
         add(4, 7, 1);
 
         assertThat(candidates(2, 7)).containsExactly(2L);
@@ -37,27 +39,56 @@ class DueIndexTest {
     @Test
     void anAgendaNoticesAnEntryThatIsAddedAmongThoseItHasIndexed() {
         Agenda agenda = new Agenda(new MapCells(), 1 << 20, new AgendaReserve(0));
-        byte[] prefix = {0, 7};
-        agenda.add(1, new byte[] {0, 5, 0});
+        Slice prefix = prefix(7);
+        agenda.add(1, timer(5, 0));
         agenda.prepareThrough(3);
         assertThat(agenda.through(3, prefix)).isEmpty();
 
-        agenda.add(2, new byte[] {0, 7, 0});
+        agenda.add(2, timer(7, 0));
         agenda.prepareThrough(3);
 
         assertThat(agenda.through(3, prefix)).anyMatch(moment -> moment.firstWaiting(prefix) == 0);
     }
 
+    @Test
+    void anAgendaNoticesAnEntryThatIsAddedBeforeTheNextThatItKnewOf() {
+        Agenda agenda = new Agenda(new MapCells(), 1 << 20, new AgendaReserve(0));
+        agenda.add(1, timer(5, 0));
+        agenda.add(100, timer(5, 0));
+        agenda.prepareThrough(3);
+        assertThat(agenda.through(3, prefix(7))).isEmpty();
+        assertThat(agenda.isPreparedThrough(99)).isTrue();
+        assertThat(agenda.isPreparedThrough(100)).isFalse();
+
+        agenda.add(10, timer(7, 0));
+        assertThat(agenda.isPreparedThrough(10)).isFalse();
+        agenda.prepareThrough(10);
+
+        assertThat(agenda.through(10, prefix(7))).anyMatch(moment -> moment.firstWaiting(prefix(7)) == 0);
+    }
+
+    private static Slice prefix(int key) {
+        ByteWriter out = new ByteWriter();
+        Entries.writeTimerPrefix(out, 0, Slice.of(new byte[] {(byte) key}));
+        return Slice.of(out.toArray());
+    }
+
+    private static Slice timer(int key, int tag) {
+        ByteWriter out = new ByteWriter();
+        Entries.writeTimer(out, 0, Slice.of(new byte[] {(byte) key}), 0, tag);
+        return Slice.of(out.toArray());
+    }
+
     private void add(long timeMs, int key, int entries) {
         Moment moment = new Moment(timeMs);
         for (int tag = 0; tag < entries; tag++) {
-            moment.add(new byte[] {(byte) key, (byte) tag});
+            moment.add(timer(key, tag));
         }
         moments.put(Turn.ofTimers(timeMs), moment);
     }
 
     private List<Long> candidates(long timeMs, int key) {
-        return index.candidates(Turn.ofRecords(timeMs), new byte[] {(byte) key}).stream()
+        return index.candidates(Turn.ofRecords(timeMs), prefix(key)).stream()
                 .map(moment -> moment.timeMs)
                 .toList();
     }

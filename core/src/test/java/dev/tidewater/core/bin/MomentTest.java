@@ -3,9 +3,9 @@ package dev.tidewater.core.bin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.core.log.Slice;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.IdentityHashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -13,6 +13,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MomentTest {
+    private record Added(Slice entry, Outcome outcome) {}
+
     private final Moment moment = new Moment(1);
 
     /// Only the first of some equal entries has an outcome, so equal entries must keep their order.
@@ -20,19 +22,21 @@ class MomentTest {
     @ValueSource(ints = {1, 511, 512, 513, 1024, 5_000})
     void sortsStablyInBoundedStepsEvenIfEntriesComeMeanwhile(int count) {
         Random random = new Random(count);
-        List<byte[]> added = new ArrayList<>();
+        List<Added> added = new ArrayList<>();
         for (int i = 0; i < count; i++) {
-            added.add(new byte[] {(byte) random.nextInt(), (byte) random.nextInt(2)});
-            moment.add(added.getLast());
+            added.add(add(random.nextInt(), random.nextInt(2)));
             for (int steps = random.nextInt(100) == 0 ? random.nextInt(30) : 0; steps > 0; steps--) {
                 moment.sortStep();
             }
         }
         sort();
 
-        added.sort(Arrays::compareUnsigned);
-        assertThat(moment.rest())
-                .zipSatisfy(added, (got, due) -> assertThat(got).isSameAs(due));
+        added.sort(Comparator.comparing(Added::entry, Entries::compare));
+        for (int index = 0; index < count; index++) {
+            assertThat(moment.entry(index).toArray())
+                    .isEqualTo(added.get(index).entry().toArray());
+            assertThat(moment.outcome(index)).isSameAs(added.get(index).outcome());
+        }
     }
 
     @Test
@@ -40,45 +44,51 @@ class MomentTest {
         List.of(bytes(3, 0), bytes(2, 9), bytes(2, 1), bytes(2, 5), bytes(1, 0), bytes(2, 5))
                 .forEach(moment::add);
         sort();
-        moment.removeFirst();
-        moment.removeFirst();
+        moment.removeFirst(2);
 
         for (int tag : new int[] {5, 9}) {
             int waiting = moment.firstWaiting(bytes(2));
-            assertThat(moment.entry(waiting)).isEqualTo(bytes(2, tag));
-            moment.setOutcome(waiting, new Outcome.Ran(bytes(tag)));
+            assertThat(moment.entry(waiting).toArray()).containsExactly(2, tag);
+            moment.setOutcome(waiting, Outcome.DONE);
         }
         assertThat(moment.firstWaiting(bytes(2))).isNegative();
         assertThat(moment.firstWaiting(bytes(1))).isNegative();
         assertThat(moment.firstWaiting(bytes(4))).isNegative();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 512, 513, 3_000})
-    void outcomesStayWithTheirEntriesWhenMoreAreSortedIn(int more) {
-        Random random = new Random(more);
-        IdentityHashMap<byte[], Outcome> outcomes = new IdentityHashMap<>();
-        for (int round = 0; round < 3; round++) {
-            random.ints(more, 0, 1 << 12).forEach(value -> moment.add(bytes(value >> 8, value)));
-            sort();
-            for (int index = 0; index < moment.size(); index++) {
-                assertThat(moment.outcome(index)).isSameAs(outcomes.get(moment.entry(index)));
-                if (random.nextBoolean()) {
-                    Outcome outcome = new Outcome.Ran(bytes());
-                    outcomes.put(moment.entry(index), outcome);
-                    moment.setOutcome(index, outcome);
-                }
-            }
+    @Test
+    void keepsEntriesOfAnySizeForAReaderThatTookThemEarlier() {
+        Random random = new Random(1);
+        List<byte[]> added = new ArrayList<>();
+        for (int i = 0; i < 300; i++) {
+            added.add(new byte[1 + random.nextInt(1 << random.nextInt(18))]);
+            random.nextBytes(added.getLast());
+            moment.add(Slice.of(added.getLast()));
         }
+        Iterable<Slice> earlier = moment.rest();
+        for (int i = 0; i < 10_000; i++) {
+            add(i >> 8, i);
+        }
+        sort();
+
+        assertThat(earlier).map(Slice::toArray).containsExactlyElementsOf(added);
     }
 
     @Test
     void refusesAnEntryOnceItHasBegun() {
         moment.add(bytes(1));
         sort();
-        moment.removeFirst();
+        moment.removeFirst(1);
 
         assertThatThrownBy(() -> moment.add(bytes(2))).isInstanceOf(AssertionError.class);
+    }
+
+    /// Adds an entry with an outcome that tells it from its equals.
+    private Added add(int... values) {
+        Added added = new Added(bytes(values), new Outcome.Ran(new byte[0]));
+        moment.add(added.entry());
+        moment.setOutcome(moment.size() - 1, added.outcome());
+        return added;
     }
 
     private void sort() {
@@ -87,11 +97,11 @@ class MomentTest {
         }
     }
 
-    private static byte[] bytes(int... values) {
+    private static Slice bytes(int... values) {
         byte[] bytes = new byte[values.length];
         for (int i = 0; i < values.length; i++) {
             bytes[i] = (byte) values[i];
         }
-        return bytes;
+        return Slice.of(bytes);
     }
 }

@@ -12,6 +12,7 @@ import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.state.Prefetcher;
 import dev.tidewater.core.wire.Signer;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,7 +72,7 @@ final class OneBin {
     }
 
     Passing applyAhead(Event event) {
-        return runner.applyAhead(bin, event, event.timestampMs());
+        return runner.applyAhead(bin, event, event.timestampMs(), Prefetcher.NONE);
     }
 
     void workOff(long throughMs) {

@@ -90,6 +90,37 @@ class TimerBurstTest {
         assertThat(cut.ordinals().get(RINGS)).isEqualTo(KEYS);
     }
 
+    @Test
+    void aCrowdWaitsForACongestedLogWhileEventsGoOn() {
+        rig.append(CLOSING_MS - 1, "first".getBytes(UTF_8));
+        workAt(CLOSING_MS - 1);
+
+        rig.cursor.setLogCongested(true);
+        rig.append(CLOSING_MS + 1, "passing".getBytes(UTF_8));
+        workAt(CLOSING_MS + 1);
+        assertThat(sent).contains(new Sent(ECHOES, CLOSING_MS + 1)).noneMatch(each -> each.channel() == RINGS);
+
+        rig.cursor.setLogCongested(false);
+        workAt(CLOSING_MS + 1);
+        assertThat(sent).filteredOn(new Sent(RINGS, CLOSING_MS)::equals).hasSize(KEYS + 1);
+    }
+
+    @Test
+    void anEventRunsAFewDueTimersInPlaceOfPassingThem() {
+        workAt(CLOSING_MS - 1);
+        rig.append(CLOSING_MS, "first".getBytes(UTF_8));
+        workAt(CLOSING_MS);
+        job.closingMs = 2 * CLOSING_MS;
+        rig.append(CLOSING_MS + 1, "sets one".getBytes(UTF_8));
+        workAt(CLOSING_MS + 1);
+        sent.clear();
+
+        rig.append(job.closingMs, "follows it".getBytes(UTF_8));
+        workAt(job.closingMs);
+
+        assertThat(sent).containsExactly(new Sent(RINGS, job.closingMs), new Sent(ECHOES, job.closingMs));
+    }
+
     private void workAt(long nowMs) {
         rig.nowMs = nowMs;
         for (int slice = 0; slice < 100; slice++) {
@@ -99,6 +130,7 @@ class TimerBurstTest {
 
     private static final class Ringing implements Job, KeyedFunction<byte[], byte[], Long> {
         int rings;
+        long closingMs = CLOSING_MS;
 
         @Override
         public String name() {
@@ -119,8 +151,8 @@ class TimerBurstTest {
 
         @Override
         public void onEvent(byte[] value, Context<byte[], Long> context) {
-            if (context.timeMs() < CLOSING_MS) {
-                context.setTimer(CLOSING_MS, 0);
+            if (context.timeMs() < closingMs) {
+                context.setTimer(closingMs, 0);
             }
         }
 
