@@ -25,6 +25,15 @@ import java.util.stream.IntStream;
 /// @param overrides settings that the operator typed, which do go on the command line
 public record Launch(Role role, String name, Path configFile, Map<String, String> overrides) {
     private static final int FEW_CORES = 2;
+    private static final int NO_CORE_TO_SPARE = 4;
+    /// An event's path is hot within a second anyway. Where the compiler takes its time from the event loops, what runs
+    /// once a duty cycle is not worth optimising until it has run for a minute or so. Elsewhere that only adds
+    latency.
+    private static final List<String> OPTIMISE_LATE = List.of(
+            "-XX:Tier4InvocationThreshold=50000",
+            "-XX:Tier4MinInvocationThreshold=6000",
+            "-XX:Tier4CompileThreshold=150000",
+            "-XX:Tier4BackEdgeThreshold=400000");
     /// Makes threads of the lowest priority give way to event loops when cores are short, and raises no others.
     private static final List<String> PRIORITIES = List.of(
             "-XX:ThreadPriorityPolicy=1",
@@ -91,12 +100,6 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                 "-XX:CompileCommand=dontinline,dev.tidewater.kafka.Connection::*",
                 // A move takes branches here that were never taken. Inlined, that would discard an event's whole path.
                 "-XX:CompileCommand=dontinline,dev.tidewater.core.worker.Holding::accept",
-                // An event's path is hot within a second anyway. What runs once a duty cycle is not worth optimising
-                // until it has run for a minute or so.
-                "-XX:Tier4InvocationThreshold=50000",
-                "-XX:Tier4MinInvocationThreshold=6000",
-                "-XX:Tier4CompileThreshold=150000",
-                "-XX:Tier4BackEdgeThreshold=400000",
                 // Timers come in rare crowds, and must be fast from the first.
                 "-XX:CompileCommand=CompileThresholdScaling,dev.tidewater.core.bin.*::*,0.1",
                 // Vector code is a thousand times slower until it is optimised, which a new worker would feel.
@@ -108,6 +111,9 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                 "-Dsun.net.httpserver.nodelay=true",
                 "-Dsun.net.httpserver.maxReqTime=30",
                 "-Dorg.slf4j.simpleLogger.log.dev.tidewater=info"));
+        if (Runtime.getRuntime().availableProcessors() <= NO_CORE_TO_SPARE) {
+            command.addAll(OPTIMISE_LATE);
+        }
         command.addAll(
                 List.of("-cp", classPath(), NodeMain.class.getName(), role.toString(), name, configFile.toString()));
         overrides.forEach((setting, value) -> command.add(setting + "=" + value));
