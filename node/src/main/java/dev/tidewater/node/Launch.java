@@ -27,8 +27,7 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
     private static final int FEW_CORES = 2;
     private static final int NO_CORE_TO_SPARE = 4;
     /// An event's path is hot within a second anyway. Where the compiler takes its time from the event loops, what runs
-    /// once a duty cycle is not worth optimising until it has run for a minute or so. Elsewhere that only adds
-    latency.
+    /// once a duty cycle is not worth optimising until it has run for a minute or so.
     private static final List<String> OPTIMISE_LATE = List.of(
             "-XX:Tier4InvocationThreshold=50000",
             "-XX:Tier4MinInvocationThreshold=6000",
