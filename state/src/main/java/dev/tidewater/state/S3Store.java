@@ -8,6 +8,8 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
@@ -15,10 +17,10 @@ import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
@@ -39,17 +41,47 @@ final class S3Store implements CheckpointStore {
         T run() throws IOException;
     }
 
+    private final SdkHttpClient http;
     private final S3Client client;
+    private final S3Ranges ranges;
+    /// Others' addresses are found from it, since the SDK takes long to work one out.
+    private final URI anyObject;
+
     private final String bucket;
     private final String prefix;
     /// A body is on the heap until the store has answered, and a slow store would have every uploader hold one.
     private final Semaphore bodies =
             new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_BODY, 1, MAX_CONNECTIONS));
 
-    private S3Store(S3Client client, String bucket, String prefix) {
-        this.client = client;
+    private S3Store(String bucket, String prefix, Region region, @Nullable URI endpoint) {
         this.bucket = bucket;
         this.prefix = prefix;
+        AwsCredentialsProvider credentials = AwsCredentialsProviderChain.of(
+                SystemPropertyCredentialsProvider.create(),
+                EnvironmentVariableCredentialsProvider.create(),
+                ProfileCredentialsProvider.create());
+        http = Apache5HttpClient.builder()
+                .maxConnections(MAX_CONNECTIONS)
+                .expectContinueEnabled(false)
+                .connectionTimeout(Duration.ofSeconds(3))
+                .socketTimeout(Duration.ofSeconds(15))
+                .build();
+        client = S3Client.builder()
+                .region(region)
+                .endpointOverride(endpoint)
+                .defaultsMode(DefaultsMode.STANDARD)
+                .credentialsProvider(credentials)
+                .httpClient(http)
+                // A body goes in one piece, with its checksum in a header.
+                .serviceConfiguration(
+                        settings -> settings.chunkedEncodingEnabled(false).pathStyleAccessEnabled(endpoint != null))
+                // Callers retry for ever, and report the trouble meanwhile.
+                .overrideConfiguration(settings -> settings.retryStrategy(AwsRetryStrategy.doNotRetry()))
+                .build();
+        ranges = new S3Ranges(http, credentials, region);
+        anyObject = URI.create(client.utilities()
+                .getUrl(request -> request.bucket(bucket).key(prefix + "any"))
+                .toString());
     }
 
     static CheckpointStore open(String url) {
@@ -59,35 +91,21 @@ final class S3Store implements CheckpointStore {
             throw new IllegalArgumentException(
                     "an S3 store is written s3://bucket/prefix, with no credentials or port");
         }
-        S3ClientBuilder builder = S3Client.builder()
-                .region(Region.of(System.getenv().getOrDefault("AWS_REGION", "us-east-1")))
-                .defaultsMode(DefaultsMode.STANDARD)
-                .credentialsProvider(AwsCredentialsProviderChain.of(
-                        SystemPropertyCredentialsProvider.create(),
-                        EnvironmentVariableCredentialsProvider.create(),
-                        ProfileCredentialsProvider.create()))
-                .httpClientBuilder(Apache5HttpClient.builder()
-                        .maxConnections(MAX_CONNECTIONS)
-                        .expectContinueEnabled(false)
-                        .connectionTimeout(Duration.ofSeconds(3))
-                        .socketTimeout(Duration.ofSeconds(15)))
-                // A body goes in one piece, with its checksum in a header.
-                .serviceConfiguration(settings -> settings.chunkedEncodingEnabled(false))
-                // Callers retry for ever, and report the trouble meanwhile.
-                .overrideConfiguration(settings -> settings.retryStrategy(AwsRetryStrategy.doNotRetry()));
+        String region = System.getenv().getOrDefault("AWS_REGION", "us-east-1");
+        URI endpoint = null;
         for (String parameter :
                 uri.getQuery() == null ? new String[0] : uri.getQuery().split("&", -1)) {
             String[] pair = parameter.split("=", 2);
             switch (pair.length == 2 ? pair[0] : "") {
-                case "endpoint" -> builder.endpointOverride(URI.create(pair[1])).forcePathStyle(true);
-                case "region" -> builder.region(Region.of(pair[1]));
+                case "endpoint" -> endpoint = URI.create(pair[1]);
+                case "region" -> region = pair[1];
                 default ->
                     throw new IllegalArgumentException(
                             "an S3 store takes endpoint=URL and region=NAME, not '" + pair[0] + "'");
             }
         }
         String path = uri.getPath().replaceAll("^/+|/+$", "");
-        return new S3Store(builder.build(), bucket, path.isEmpty() ? "" : path + "/");
+        return new S3Store(bucket, path.isEmpty() ? "" : path + "/", Region.of(region), endpoint);
     }
 
     @Override
@@ -113,7 +131,11 @@ final class S3Store implements CheckpointStore {
 
     @Override
     public void read(String folder, String name, long offset, byte[] into, int length) throws IOException {
-        String range = "bytes=" + offset + "-" + (offset + length - 1);
+        if (readCheaply(folder, name, offset, into, length)) {
+            return;
+        }
+        // Asked again, the SDK tells a file that is gone or short from a store that is away.
+        String range = S3Ranges.range(offset, length);
         try (var in = call(() -> client.getObject(
                 request -> request.bucket(bucket).key(key(folder, name)).range(range)))) {
             Long offered = in.response().contentLength();
@@ -125,6 +147,15 @@ final class S3Store implements CheckpointStore {
                 throw new IOException("the connection closed early");
             }
         } catch (SdkException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    boolean readCheaply(String folder, String name, long offset, byte[] into, int length) throws IOException {
+        try {
+            return ranges.read(anyObject.resolve(folder + "/" + name), offset, into, length);
+        } catch (IOException | SdkException e) {
+            // A connection that ends must not look like a file that does.
             throw new IOException(e.getMessage(), e);
         }
     }
@@ -165,6 +196,7 @@ final class S3Store implements CheckpointStore {
     @Override
     public void close() {
         client.close();
+        http.close();
     }
 
     @Override

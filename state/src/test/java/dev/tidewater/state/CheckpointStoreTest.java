@@ -54,10 +54,12 @@ class CheckpointStoreTest {
         System.setProperty("aws.secretAccessKey", "testsecret");
         String url;
         try (SeaweedFs server = new SeaweedFs(weed.orElseThrow(), Files.createDirectory(folder.resolve("weed")));
-                CheckpointStore store = CheckpointStore.open(server.url("bucket/some/job"))) {
-            url = server.url("bucket/some/job");
+                CheckpointStore store = CheckpointStore.open(server.url("bucket/some/odd%20job"))) {
+            url = server.url("bucket/some/odd%20job");
             awaitReady(store);
             assertContract(store);
+            assertThat(((S3Store) store).readCheaply("lane", "one", 0, new byte[1], 1))
+                    .isTrue();
         }
         try (CheckpointStore store = CheckpointStore.open(url)) {
             assertAway(store);

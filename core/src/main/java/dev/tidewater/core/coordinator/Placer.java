@@ -172,8 +172,8 @@ final class Placer {
                 .limit(firstTakers(stage, takers).size() < takers.size() ? EXCHANGE_READERS / 2 : SPREAD)
                 .toList();
         int[] counts = chosen.stream().mapToInt(Candidate::owned).toArray();
-        // After a failure, one empty writer would take them all, and be that much slower to load them.
-        int most = toNewcomers ? size : Math.ceilDiv(2 * size, counts.length);
+        // After a failure, output resumes only when the writer that takes the most has loaded them.
+        int most = toNewcomers ? size : Math.ceilDiv(size, counts.length);
         for (int bin = 0; bin < size; bin++) {
             int least = -1;
             for (int i = 0; i < counts.length; i++) {
