@@ -112,10 +112,11 @@ final class Cases {
                     catchesUpFromDisk(c);
                     runsLongInOneProcess(c, 1200 * MIB);
                 }),
-                of("T3", "2M events/s from 4M vehicles with 8 GiB, through a drain", c -> {
+                of("T3", "2M events/s from 4M vehicles with 8 GiB, through a drain onto a spare worker", c -> {
                     c.disturbance = Disturbance.DRAIN;
-                    c.workers = 12;
-                    c.lanes = 12;
+                    c.workers = 16;
+                    c.spare = true;
+                    c.lanes = 16;
                     c.workerMemory = 4 * GIB;
                     c.vehicles = 4_000_000;
                     c.stateBytes = 8 * GIB;
