@@ -3,6 +3,7 @@ package dev.tidewater.core.coordinator;
 import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.plan.Pacer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -13,22 +14,28 @@ import java.util.Map;
 final class Followers {
     private final Lane lane;
     private final Roster roster;
+    private final Turnstile turnstile;
     /// At index `n`, the bins that have at least `n` standbys.
     private final BinSet[] covered;
     /// The bins that each worker owns or stands by for.
     private final Map<String, BinSet> held = new HashMap<>();
 
-    private Followers(Lane lane, Roster roster, int standbys) {
+    private boolean isHeldBack;
+
+    private Followers(Lane lane, Roster roster, Turnstile turnstile, int standbys) {
         this.lane = lane;
         this.roster = roster;
+        this.turnstile = turnstile;
         this.covered = new BinSet[standbys + 1];
         Arrays.fill(covered, BinSet.EMPTY);
         covered[0] = lane.ledger().all();
     }
 
+    /// Returns whether a standby has to wait for the pace.
+    ///
     /// @param moving the bins that each writer follows for moves, by its id
-    static void adjust(Lane lane, Roster roster, int standbys, Map<Long, BinSet> moving) {
-        Followers followers = new Followers(lane, roster, standbys);
+    static boolean adjust(Lane lane, Roster roster, Turnstile turnstile, int standbys, Map<Long, BinSet> moving) {
+        Followers followers = new Followers(lane, roster, turnstile, standbys);
         List<Member> holders =
                 lane.holders().stream().filter(holder -> !holder.isDoomed()).toList();
         for (Member holder : holders) {
@@ -41,6 +48,7 @@ final class Followers {
             holders.forEach(
                     owner -> followers.addStandbys(owner.holding(lane.id()).newest(), takers));
         }
+        return followers.isHeldBack;
     }
 
     private void keepOrDrop(Member follower, BinSet moving) {
@@ -85,6 +93,11 @@ final class Followers {
             if (best == null) {
                 return;
             }
+            if (!turnstile.admits(best.worker())) {
+                isHeldBack = true;
+                return;
+            }
+            turnstile.pass(best.worker(), Pacer.SMALL_STEP);
             BinSet added = useful(bins, best);
             lane.follow(added, best);
             count(added, best);

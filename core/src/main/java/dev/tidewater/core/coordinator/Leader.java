@@ -62,6 +62,7 @@ final class Leader {
     private final Loads loads;
     private final Vitals vitals;
     private final Pacer pacer;
+    private final Turnstile turnstile;
     private final Mover mover;
     private final PlanViews planViews;
     private final Drafts drafts;
@@ -80,6 +81,9 @@ final class Leader {
     private final SortedSet<LaneId> toRefresh = new TreeSet<>();
     private final SortedSet<LaneId> toPlace = new TreeSet<>();
     private final SortedSet<LaneId> toFollow = new TreeSet<>();
+    /// The lanes in which a standby waits for the pace.
+    private final SortedSet<LaneId> toFollowLater = new TreeSet<>();
+
     private boolean movesDue;
     private boolean scheduleDue;
     private long nextScheduleMs;
@@ -109,8 +113,9 @@ final class Leader {
         fencer = new Fencer(layout, base.log(), clock, base.fences());
         loads = new Loads(layout, clock);
         vitals = new Vitals(roster, loads, clock);
-        pacer = new Pacer(base.settings().pace());
-        mover = new Mover(ledger, this::lane, roster, loads, pacer, clock);
+        pacer = new Pacer(base.settings().pace(), id -> layout.stage(id.stage()).binsPerLane());
+        turnstile = new Turnstile(pacer, clock);
+        mover = new Mover(ledger, this::lane, roster, loads, pacer, turnstile, clock);
         planViews = new PlanViews(layout, mover, pacer);
         Survey survey = new Survey(lanes.values(), ledger.state(), roster, loads, mover, clock);
         drafts = new Drafts(ledger, base.background());
@@ -216,7 +221,7 @@ final class Leader {
     private void everySecond() {
         loads.calibrate(roster);
         int movingSteps = mover.takeStirred();
-        pacer.adjust(vitals.sample(movingSteps), movingSteps > 0);
+        pacer.adjust(vitals.sample(movingSteps), turnstile.takeUsed() || movingSteps > 0);
         base.board().scaleTo(roster.responsive().size());
         director.forgetOld();
         mover.syncPlans();
@@ -233,6 +238,8 @@ final class Leader {
             detector.sweep();
             caretaker.review();
             toPlace.addAll(lanes.keySet());
+            toFollow.addAll(toFollowLater);
+            toFollowLater.clear();
             scheduleDue = true;
         }
     }
@@ -284,7 +291,11 @@ final class Leader {
             return false;
         }
         List<Lane> settled = takeSettled(toFollow).toList();
-        settled.forEach(lane -> Followers.adjust(lane, roster, base.settings().standbys(), mover.following(lane.id())));
+        for (Lane lane : settled) {
+            if (Followers.adjust(lane, roster, turnstile, base.settings().standbys(), mover.following(lane.id()))) {
+                toFollowLater.add(lane.id());
+            }
+        }
         return settled.stream().anyMatch(lane -> !lane.isSettled());
     }
 

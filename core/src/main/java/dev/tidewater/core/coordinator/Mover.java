@@ -2,6 +2,7 @@ package dev.tidewater.core.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
@@ -35,6 +36,7 @@ final class Mover {
     private final Roster roster;
     private final Loads loads;
     private final Pacer pacer;
+    private final Turnstile turnstile;
     private final Clock clock;
     /// By plan and step, until each one's end has been read back.
     private final SortedMap<Long, SortedMap<Integer, Move>> moves = new TreeMap<>();
@@ -46,12 +48,20 @@ final class Mover {
 
     private int stirred;
 
-    Mover(ClusterLedger ledger, Function<LaneId, Lane> lanes, Roster roster, Loads loads, Pacer pacer, Clock clock) {
+    Mover(
+            ClusterLedger ledger,
+            Function<LaneId, Lane> lanes,
+            Roster roster,
+            Loads loads,
+            Pacer pacer,
+            Turnstile turnstile,
+            Clock clock) {
         this.ledger = ledger;
         this.lanes = lanes;
         this.roster = roster;
         this.loads = loads;
         this.pacer = pacer;
+        this.turnstile = turnstile;
         this.clock = clock;
     }
 
@@ -85,8 +95,8 @@ final class Mover {
         double total = 0;
         for (Move move : active) {
             if (move.phase() == Move.Phase.COPYING) {
-                counts.merge(move.step().to().worker(), Pacer.weightOf(move.step()), Double::sum);
-                total += move.phaseMs() < PATIENCE_MS ? Pacer.weightOf(move.step()) : 0;
+                counts.merge(move.step().to().worker(), pacer.weightOf(move.step()), Double::sum);
+                total += move.phaseMs() < PATIENCE_MS ? pacer.weightOf(move.step()) : 0;
             }
         }
         long wallMs = clock.wallMs();
@@ -106,10 +116,12 @@ final class Mover {
                 move.waitFor("earlier steps to the same worker");
             } else if (total >= pacer.clusterSteps()) {
                 move.waitFor("room under the cluster's limit on steps");
+            } else if (!turnstile.admits(worker) && mayRest(move, plan.plan())) {
+                move.waitFor("a rest between steps to the same worker");
             } else {
                 start(move);
-                counts.merge(worker, Pacer.weightOf(move.step()), Double::sum);
-                total += Pacer.weightOf(move.step());
+                counts.merge(worker, pacer.weightOf(move.step()), Double::sum);
+                total += pacer.weightOf(move.step());
             }
         }
         queued.removeIf(move -> move.phase() != Move.Phase.QUEUED);
@@ -132,6 +144,10 @@ final class Mover {
         return first;
     }
 
+    private boolean mayRest(Move move, Plan plan) {
+        return plan.plannedMs() == Tenure.AT_ONCE && !isUrgent(move.step().from());
+    }
+
     private boolean isUrgent(Slot source) {
         Member member = roster.find(source);
         return member != null && (member.heartbeat().leaving() || loads.isLagging(member));
@@ -146,6 +162,7 @@ final class Mover {
 
     private void start(Move move) {
         move.start();
+        turnstile.pass(move.step().to().worker(), pacer.weightOf(move.step()));
         active.add(move);
         stirred++;
     }

@@ -1,8 +1,12 @@
 package dev.tidewater.core.plan;
 
+import dev.tidewater.core.model.LaneId;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
 /// Sets how fast moves go, from what they do to latency. Each worker and the cluster have a share of their limits,
@@ -13,14 +17,23 @@ public final class Pacer {
     private static final double START = 0.25;
     private static final double FLOOR = 1 / 16.0;
     private static final double GROWTH = 1.5;
+    /// At rest a share returns to its start only slowly, so that a move learns from the harm of the last.
+    private static final double RECOVERY = 1.05;
+    /// At half of the top pace, this is how far apart a worker's steps of full weight begin.
+    private static final double GAP_MS = 200;
     /// By how much p99 may exceed its usual value: this share of it, or twice its usual swing, or a millisecond.
     private static final double ALLOWANCE = 0.25;
 
     private static final long LAGGING_MS = 500;
     /// About what a step takes besides its copy: chiefly replaying the few seconds that its checkpoint lacks.
     private static final double STEP_SECONDS = 1.3;
-    /// The least that a step counts against the limits on steps. Small ones that run together share one replay.
-    private static final double LIGHTEST_STEP = 0.25;
+    /// The most that a step with little state counts against the limits on steps. Those that run together share a
+    /// replay.
+    public static final double SMALL_STEP = 0.25;
+
+    private static final double LIGHTEST_STEP = 1 / 16.0;
+    /// Replaying this share of a lane counts as much as copying the largest step.
+    private static final double FULL_LANE_SHARE = 1 / 8.0;
     /// How quickly the usual latency follows the measured one: slowly during moves, lest it learn their harm.
     private static final double LEARN_AT_REST = 0.1;
 
@@ -42,47 +55,74 @@ public final class Pacer {
             return reading.lagMs() > LAGGING_MS || (usualUs > 0 && reading.p99Us() > usualUs + allowanceUs);
         }
 
-        void learn(long p99Us, double rate) {
+        /// A worker that had no events is held to what the others do. Its own first readings, with few bins or with
+        /// code that is not compiled yet, would set the bar too high or too low for the rest of the move.
+        void assume(Gauge typical) {
+            if (usualUs == 0) {
+                usualUs = typical.usualUs;
+                swingUs = typical.swingUs;
+            }
+        }
+
+        void learn(long p99Us, boolean moving) {
+            double rate = moving ? LEARN_MOVING : LEARN_AT_REST;
             if (usualUs == 0) {
                 usualUs = p99Us;
             } else if (p99Us > 0) {
                 // One stall must not pass for usual for minutes, nor must the slow seconds of a start.
                 double errorUs = Math.min(p99Us - usualUs, 2 * usualUs);
-                usualUs += errorUs * (errorUs < -usualUs / 2 ? 0.5 : rate);
+                usualUs += errorUs * (errorUs < -usualUs / 2 && !moving ? 0.5 : rate);
                 swingUs = Math.min(swingUs + (Math.abs(errorUs) - swingUs) * rate, usualUs / 2);
             }
         }
     }
 
     private final PaceLimits limits;
+    private final ToIntFunction<LaneId> binsPerLane;
     private final Map<String, Gauge> gauges = new HashMap<>();
     private double clusterShare = START;
+    private boolean wasMoving;
 
-    public Pacer(PaceLimits limits) {
+    public Pacer(PaceLimits limits, ToIntFunction<LaneId> binsPerLane) {
+        this.binsPerLane = binsPerLane;
         this.limits = limits;
     }
 
     /// To be called once a second.
     ///
     /// @param readings of the living workers
-    /// @param moving whether any step was under way in that second
-    public void adjust(Map<String, Reading> readings, boolean moving) {
+    /// @param isMoving whether any step was under way in that second
+    public void adjust(Map<String, Reading> readings, boolean isMoving) {
+        // A reading is up to a second old, and a short move would otherwise be over before its harm was known.
+        boolean moving = isMoving || wasMoving;
+        wasMoving = isMoving;
         gauges.keySet().retainAll(readings.keySet());
+        Optional<Gauge> typical = moving ? typical() : Optional.empty();
         int hurt = 0;
         for (Map.Entry<String, Reading> entry : readings.entrySet()) {
             Gauge gauge = gauges.computeIfAbsent(entry.getKey(), _ -> new Gauge());
+            typical.ifPresent(gauge::assume);
             boolean isHurt = gauge.isHurt(entry.getValue());
             hurt += isHurt ? 1 : 0;
             gauge.wasHurt = isHurt && moving;
             gauge.share = next(gauge.share, isHurt, moving);
-            gauge.learn(entry.getValue().p99Us(), moving ? LEARN_MOVING : LEARN_AT_REST);
+            gauge.learn(entry.getValue().p99Us(), moving);
         }
         // Only a majority points to something shared, such as the store. One slow worker must not slow the others.
         clusterShare = next(clusterShare, hurt * 2 > readings.size(), moving);
     }
 
+    /// The gauge with the median usual latency, among those that have one.
+    private Optional<Gauge> typical() {
+        List<Gauge> known = gauges.values().stream()
+                .filter(gauge -> gauge.usualUs > 0)
+                .sorted(Comparator.comparingDouble(gauge -> gauge.usualUs))
+                .toList();
+        return known.stream().skip(known.size() / 2).findFirst();
+    }
+
     private static double next(double share, boolean hurt, boolean moving) {
-        return moving ? Math.clamp(hurt ? share / 2 : share * GROWTH, FLOOR, 1) : START;
+        return moving ? Math.clamp(hurt ? share / 2 : share * GROWTH, FLOOR, 1) : Math.min(share * RECOVERY, START);
     }
 
     private double share(String worker) {
@@ -104,9 +144,16 @@ public final class Pacer {
         return (int) Math.ceil(limits.workerSteps() * share(worker));
     }
 
+    /// How long after the start of a step of this weight the worker's next may start.
+    public long gapMs(String worker, double weight) {
+        return Math.round(GAP_MS * weight * (1 / share(worker) - 1));
+    }
+
     /// What a step counts as against the limits on steps.
-    public static double weightOf(Step step) {
-        return step.bytes() < Step.MAX_BYTES * LIGHTEST_STEP ? LIGHTEST_STEP : 1;
+    public double weightOf(Step step) {
+        double copy = step.bytes() / (double) Step.MAX_BYTES;
+        double replay = step.bins().size() / (binsPerLane.applyAsInt(step.lane()) * FULL_LANE_SHARE);
+        return copy >= SMALL_STEP ? 1 : Math.clamp(Math.max(copy, replay), LIGHTEST_STEP, SMALL_STEP);
     }
 
     public int clusterSteps() {
@@ -128,7 +175,7 @@ public final class Pacer {
     /// The pace grows as [#adjust] would have it, unless moves are hurting the worker now.
     private double expectedSeconds(String worker, List<Step> steps, long topRate) {
         double copying = steps.stream().mapToLong(Step::bytes).sum() / (double) Math.max(1, topRate);
-        double rounds = steps.stream().mapToDouble(Pacer::weightOf).sum() / limits.workerSteps();
+        double rounds = steps.stream().mapToDouble(this::weightOf).sum() / limits.workerSteps();
         double leftAtTopPace = Math.max(copying, rounds * STEP_SECONDS);
         Gauge gauge = gauges.get(worker);
         double seconds = STEP_SECONDS;

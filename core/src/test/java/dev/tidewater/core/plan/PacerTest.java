@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class PacerTest {
     private static final long LIMIT = PaceLimits.DEFAULT.workerBytesPerSecond();
 
-    private final Pacer pacer = new Pacer(PaceLimits.DEFAULT);
+    private final Pacer pacer = new Pacer(PaceLimits.DEFAULT, lane -> lane.stage() == 0 ? 256 : 32_768);
 
     @Test
     void speedsUpWhileLatencyHolds() {
@@ -36,6 +36,40 @@ class PacerTest {
         seconds(10, true, 100, 100, 10);
         assertThat(pacer.bytesPerSecond("c", 1)).isEqualTo(LIMIT / 16);
         assertThat(pacer.steps("a")).isOne();
+    }
+
+    @Test
+    void harmThatIsReportedAfterAShortMoveSlowsTheNextForAWhile() {
+        seconds(10, false, 10, 10, 10);
+        long usualGapMs = pacer.gapMs("a", 1);
+        seconds(1, true, 10, 10, 10);
+        seconds(1, false, 100, 100, 100);
+        seconds(3, false, 10, 10, 10);
+        assertThat(pacer.gapMs("a", 1)).isGreaterThan(usualGapMs);
+        seconds(30, false, 10, 10, 10);
+        assertThat(pacer.gapMs("a", 1)).isEqualTo(usualGapMs);
+    }
+
+    @Test
+    void aWorkerThatWasIdleIsHeldToTheOthersLatencyAndNotToItsFirst() {
+        seconds(10, false, 0, 0, 20);
+        seconds(1, true, 3, 100, 20);
+        seconds(4, true, 20, 100, 20);
+        assertThat(pacer.bytesPerSecond("a", 2)).isEqualTo(LIMIT);
+        assertThat(pacer.bytesPerSecond("b", 2)).isEqualTo(LIMIT / 16);
+    }
+
+    @Test
+    void aStepWeighsByItsBytesOrItsShareOfTheLane() {
+        assertThat(weight(0, 64, 1 << 20)).isEqualTo(0.25);
+        assertThat(weight(1, 64, 1 << 20)).isEqualTo(1 / 16.0);
+        assertThat(weight(1, 64, 16 << 20)).isEqualTo(1 / 8.0);
+        assertThat(weight(1, 64, 32 << 20)).isOne();
+    }
+
+    private double weight(int stage, int bins, long bytes) {
+        return pacer.weightOf(
+                new Step(new LaneId(stage, 0), BinSet.range(0, bins), new Slot("b", 0), new Slot("a", 0), bytes));
     }
 
     @Test

@@ -1,0 +1,47 @@
+package dev.tidewater.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.plan.PaceLimits;
+import dev.tidewater.core.plan.Pacer;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class TurnstileTest {
+    private final Fixtures.HandClock clock = new Fixtures.HandClock();
+    private final Pacer pacer = new Pacer(PaceLimits.DEFAULT, _ -> 256);
+    private final Turnstile turnstile = new Turnstile(pacer, clock);
+
+    @Test
+    void smallStepsBeginFurtherApartWhileTheyShow() {
+        pacer.adjust(Map.of("a", new Pacer.Reading(10_000, 0)), false);
+        int atFirst = passedIn(10_000);
+        for (int second = 0; second < 3; second++) {
+            pacer.adjust(Map.of("a", new Pacer.Reading(30_000, 0)), true);
+        }
+        assertThat(passedIn(10_000)).isBetween(atFirst / 6, atFirst / 4);
+        assertThat(turnstile.admits("b")).isTrue();
+    }
+
+    @Test
+    void stepsThatCouldNotWaitHoldOthersBackOnlyForAWhile() {
+        for (int step = 0; step < 1_000; step++) {
+            turnstile.pass("a", 1);
+        }
+        assertThat(turnstile.takeUsed()).isTrue();
+        assertThat(turnstile.admits("a")).isFalse();
+        clock.elapsedMs += 3_000;
+        assertThat(turnstile.admits("a")).isTrue();
+        assertThat(turnstile.takeUsed()).isFalse();
+    }
+
+    private int passedIn(long durationMs) {
+        int passed = 0;
+        for (long endMs = clock.elapsedMs + durationMs; clock.elapsedMs < endMs; clock.elapsedMs += Leader.SWEEP_MS) {
+            for (; turnstile.admits("a"); passed++) {
+                turnstile.pass("a", Pacer.SMALL_STEP);
+            }
+        }
+        return passed;
+    }
+}
