@@ -7,7 +7,7 @@ final class Changes {
     private static final int CHUNK_BITS = 12;
     private static final int CHUNK = 1 << CHUNK_BITS;
 
-    private long[][] chunks = {new long[4]};
+    private long[][] chunks = {new long[8]};
     private int count;
     /// The memory that the cells take.
     long bytes;
@@ -23,7 +23,7 @@ final class Changes {
             chunks = Arrays.copyOf(chunks, chunk + 1);
             chunks[chunk] = new long[CHUNK];
         } else if (chunk == 0 && count == chunks[0].length) {
-            chunks[0] = Arrays.copyOf(chunks[0], count * 4);
+            chunks[0] = Arrays.copyOf(chunks[0], count * 2);
         }
         set(count, entry);
         return count++;

@@ -70,8 +70,14 @@ final class Download implements Jobs.Job {
 
     private PackWriter begin() throws IOException {
         List<Wanted> missing = new ArrayList<>();
+        byte[] buffer = Run.copyBuffer(wanted.stream()
+                .map(Wanted::run)
+                .filter(Run::isLocal)
+                .mapToInt(run -> run.info.length())
+                .max()
+                .orElse(1));
         for (Wanted each : wanted) {
-            if (isNeeded(each.run()) && !each.run().verifyLocal()) {
+            if (isNeeded(each.run()) && !each.run().verifyLocal(buffer)) {
                 missing.add(each);
             }
         }

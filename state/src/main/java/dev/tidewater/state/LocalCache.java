@@ -198,11 +198,12 @@ final class LocalCache {
     void tidy(int maxBytes) {
         List<Extent> moved = new ArrayList<>();
         try (PackWriter out = newPack()) {
+            byte[] bytes = {};
             for (Extent extent : stragglers(maxBytes)) {
-                byte[] bytes = new byte[extent.length];
+                bytes = bytes.length < extent.length ? new byte[extent.length] : bytes;
                 // Corrupt bytes stay corrupt: their checksums are in the manifest and in memory, not in this file.
-                if (read(extent, 0, bytes, bytes.length)) {
-                    out.write(bytes);
+                if (read(extent, 0, bytes, extent.length)) {
+                    out.write(bytes, 0, extent.length);
                     out.endRun(extent.id);
                     moved.add(extent);
                 }

@@ -167,7 +167,7 @@ record Manifest(LaneId lane, CheckpointId id, Map<Integer, Entry> bins) {
         int bits = in.getByte();
         require(bits <= Integer.SIZE, "a range is too wide");
         long from = Range.ALL.from() + ((hash - Range.ALL.from()) >> bits << bits);
-        return new Range(from, from + (1L << bits));
+        return bits == Integer.SIZE ? Range.ALL : new Range(from, from + (1L << bits));
     }
 
     private static void putPlace(ByteWriter out, StorePlace place, Map<StoreFile, Integer> files) {

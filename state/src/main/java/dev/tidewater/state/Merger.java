@@ -6,8 +6,10 @@ import dev.tidewater.core.state.DamagedCheckpointException;
 import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.state.Scheduler.Pool;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -21,9 +23,11 @@ final class Merger extends SerialJob {
             BinFiles bin, Shard<Run> inputs, @Nullable Run output) {}
 
     private static final int MAX_MERGES_PER_STEP = 2048;
+    private static final int MOST_SPARES = 8;
 
     private final Storage storage;
     private final Queue<BinFiles> queue = new ConcurrentLinkedQueue<>();
+    private final Deque<byte[]> spares = new ArrayDeque<>();
     private boolean behind;
 
     Merger(Storage storage) {
@@ -99,12 +103,13 @@ final class Merger extends SerialJob {
     }
 
     /// Writes the newest version of each cell. Cells with one hash are in no order, so their keys are compared.
-    private static void merge(Shard<Run> inputs, boolean keepRemovals, RunWriter writer) throws IOException {
+    private void merge(Shard<Run> inputs, boolean keepRemovals, RunWriter writer) throws IOException {
         long exhausted = Long.MAX_VALUE;
         RunCursor[] cursors = new RunCursor[inputs.runs().size()];
         long[] hashes = new long[cursors.length];
         for (int i = 0; i < cursors.length; i++) {
-            cursors[i] = new RunCursor(inputs.runs().get(i), inputs.range());
+            cursors[i] =
+                    new RunCursor(inputs.runs().get(i), inputs.range(), spares.isEmpty() ? new byte[0] : spares.pop());
             hashes[i] = cursors[i].next() ? cursors[i].cell.hash : exhausted;
         }
         SeenKeys seen = new SeenKeys();
@@ -114,6 +119,9 @@ final class Merger extends SerialJob {
                 lowest = Math.min(lowest, hash);
             }
             if (lowest == exhausted) {
+                for (int i = 0; i < cursors.length && spares.size() < MOST_SPARES; i++) {
+                    spares.push(cursors[i].spare());
+                }
                 return;
             }
             seen.clear();

@@ -29,6 +29,9 @@ final class Run {
     /// Set only to a place that the bin's latest checkpoint names, since nothing else keeps a file in the store.
     volatile @Nullable StorePlace stored;
 
+    /// Its place in the storage's list of runs, under the storage's lock.
+    int registeredAt;
+
     private final Storage storage;
     private final Object indexLock = new Object();
     private volatile LocalCache.@Nullable Extent local;
@@ -156,11 +159,16 @@ final class Run {
         return null;
     }
 
+    /// A buffer for copying runs, the longest of which has at most this many bytes.
+    static byte[] copyBuffer(int bytes) {
+        return new byte[Math.min(COPY_BYTES, bytes)];
+    }
+
     /// Writes out the whole run. If that throws, what was written must be thrown away.
-    void copyTo(OutputStream out) throws IOException {
+    void copyTo(OutputStream out, byte[] buffer) throws IOException {
         LocalCache.Extent extent = local;
         if (extent != null) {
-            if (copyLocal(extent, out)) {
+            if (copyLocal(extent, out, buffer)) {
                 return;
             }
             lose(extent);
@@ -173,9 +181,9 @@ final class Run {
     }
 
     /// Checks a local copy that was left by an earlier owner, and drops it if it is bad.
-    boolean verifyLocal() throws IOException {
+    boolean verifyLocal(byte[] buffer) throws IOException {
         LocalCache.Extent extent = local;
-        if (extent != null && !copyLocal(extent, OutputStream.nullOutputStream())) {
+        if (extent != null && !copyLocal(extent, OutputStream.nullOutputStream(), buffer)) {
             discard(extent);
         }
         return isLocal();
@@ -187,8 +195,7 @@ final class Run {
         return bin.markDamaged(storage.remote.describeDamage(bin.lane, place));
     }
 
-    private boolean copyLocal(LocalCache.Extent extent, OutputStream out) throws IOException {
-        byte[] buffer = new byte[Math.min(COPY_BYTES, info.length())];
+    private boolean copyLocal(LocalCache.Extent extent, OutputStream out, byte[] buffer) throws IOException {
         CRC32C checksum = new CRC32C();
         for (int at = 0; at < info.length(); at += buffer.length) {
             int length = Math.min(buffer.length, info.length() - at);

@@ -13,9 +13,15 @@ final class RunCursor {
     private final Range range;
     private final int endBlock;
     private int nextBlock;
-    private byte[] buffer = {};
+    private byte[] buffer;
 
     RunCursor(Run run, Range range) throws IOException {
+        this(run, range, new byte[0]);
+    }
+
+    /// Reads into an earlier cursor's [#spare] buffer, if that is large enough.
+    RunCursor(Run run, Range range, byte[] spare) throws IOException {
+        buffer = spare;
         this.run = run;
         this.range = range;
         index = run.index();
@@ -36,6 +42,11 @@ final class RunCursor {
             }
             load();
         }
+    }
+
+    /// Its buffer, once it is no longer used. Small runs are read by the thousand, and each would be garbage.
+    byte[] spare() {
+        return buffer.length <= BATCH_BYTES ? buffer : new byte[0];
     }
 
     private void load() throws IOException {

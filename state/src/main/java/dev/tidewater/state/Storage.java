@@ -1,8 +1,7 @@
 package dev.tidewater.state;
 
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /// One writer's files, and the background jobs that look after them.
@@ -17,7 +16,7 @@ final class Storage {
     final Copier copier;
 
     private final RandomGenerator random;
-    private final Set<Run> runs = new LinkedHashSet<>();
+    private final List<Run> runs = new ArrayList<>();
     private boolean closed;
 
     Storage(Jobs jobs, LocalCache cache, Remote remote, Memory.Account memory, Sizes sizes, RandomGenerator random) {
@@ -41,11 +40,17 @@ final class Storage {
         if (closed) {
             throw new Jobs.ClosedException();
         }
+        run.registeredAt = runs.size();
         runs.add(run);
     }
 
+    /// Once for each run.
     synchronized void unregister(Run run) {
-        runs.remove(run);
+        Run last = runs.removeLast();
+        if (!last.equals(run)) {
+            last.registeredAt = run.registeredAt;
+            runs.set(run.registeredAt, last);
+        }
     }
 
     /// Releases every run, whoever holds it, so that abandoned jobs need not.

@@ -17,12 +17,20 @@ final class Tree {
     private final long bytes;
 
     Tree(List<Shard<Run>> shards) {
-        this.shards = shards;
-        runs = shards.stream()
-                .flatMap(shard -> shard.runs().stream())
-                .distinct()
-                .toList();
-        bytes = runs.stream().mapToLong(run -> run.info.length()).sum();
+        // A small bin has one shard, and there may be 100,000 of them.
+        boolean isSmall = shards.size() == 1;
+        this.shards = isSmall ? List.of(shards.getFirst()) : shards;
+        runs = isSmall
+                ? shards.getFirst().runs()
+                : shards.stream()
+                        .flatMap(shard -> shard.runs().stream())
+                        .distinct()
+                        .toList();
+        long sum = 0;
+        for (Run run : runs) {
+            sum += run.info.length();
+        }
+        bytes = sum;
     }
 
     List<Shard<Run>> shards() {
@@ -78,6 +86,9 @@ final class Tree {
 
     /// Adds newest runs, each of which has the range of one shard.
     Tree with(List<Run> added) {
+        if (shards.size() == 1 && added.size() == 1) {
+            return new Tree(List.of(splice(shards.getFirst(), 0, 0, added.getFirst())));
+        }
         Map<Range, Run> byRange = added.stream().collect(Collectors.toMap(run -> run.info.range(), run -> run));
         return new Tree(shards.stream()
                 .map(shard -> {

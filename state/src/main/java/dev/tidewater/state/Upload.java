@@ -119,8 +119,9 @@ final class Upload {
             offset += run.info.length();
         }
         puts.add(new Put(file, out -> {
+            byte[] buffer = Run.copyBuffer(file.length());
             for (Run run : runs) {
-                run.copyTo(out);
+                run.copyTo(out, buffer);
             }
         }));
     }

@@ -56,6 +56,7 @@ final class Warmer extends SerialJob {
     private final ByteWriter batch = new ByteWriter();
     private final Deque<Section> sections = new ArrayDeque<>();
     private final CellReader cell = new CellReader();
+    private byte[] spare = {};
     private int cells;
     /// Where in the batch the first section starts, and whether the reader has begun it.
     private int start;
@@ -157,7 +158,8 @@ final class Warmer extends SerialJob {
             if (progress.level < shard.runs().size()) {
                 RunCursor cursor = progress.cursor;
                 if (cursor == null) {
-                    cursor = new RunCursor(shard.runs().get(progress.level), shard.range());
+                    cursor = new RunCursor(shard.runs().get(progress.level), shard.range(), spare);
+                    spare = new byte[0];
                     progress.cursor = cursor;
                 }
                 for (; !isFull() && cursor.next(); cells++) {
@@ -166,6 +168,7 @@ final class Warmer extends SerialJob {
                 if (isFull()) {
                     return Outcome.MORE;
                 }
+                spare = cursor.spare();
                 progress.cursor = null;
             }
         }

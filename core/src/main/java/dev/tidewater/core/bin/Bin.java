@@ -23,7 +23,7 @@ public final class Bin implements AutoCloseable {
     private final long[] produced;
     private final int[] digests;
     /// For each lane that has forwarded to this bin, the offset of the last record taken. Forwards come in order.
-    private final Map<LaneId, Long> forwarded = new TreeMap<>();
+    private Map<LaneId, Long> forwarded = Map.of();
 
     private final Consumer<Output> receiver;
 
@@ -98,7 +98,13 @@ public final class Bin implements AutoCloseable {
     }
 
     void noteCopy(Origin origin) {
-        forwarded.put(origin.lane(), origin.offset());
+        noteCopy(origin.lane(), origin.offset());
+    }
+
+    /// Most bins never get one, and so need no map.
+    private void noteCopy(LaneId lane, long offset) {
+        forwarded = forwarded.isEmpty() ? new TreeMap<>() : forwarded;
+        forwarded.put(lane, offset);
     }
 
     /// Takes all but the cells as they are now. The result gives their stored form, on any thread.
@@ -138,7 +144,7 @@ public final class Bin implements AutoCloseable {
             digests[channel] = in.getInt();
         }
         for (long left = in.getVarint(); left > 0; left--) {
-            forwarded.put(new LaneId((int) in.getVarint(), (int) in.getVarint()), in.getVarint());
+            noteCopy(new LaneId((int) in.getVarint(), (int) in.getVarint()), in.getVarint());
         }
         agenda.restore(in);
     }

@@ -80,7 +80,7 @@ final class Lane {
     }
 
     boolean hasStarted(BinSet bins) {
-        return bins.stream().allMatch(bin -> ledger().cut(bin) != null);
+        return bins.stream().allMatch(bin -> ledger().hasCut(bin));
     }
 
     void onEntry(LedgerReader.Entry entry) {

@@ -82,7 +82,7 @@ final class StatusViews {
         return (int) lane.holders().stream()
                 .filter(roster::isAlive)
                 .flatMapToInt(holder -> holder.holding(lane.id()).head().stream())
-                .filter(bin -> lane.ledger().cut(bin) != null)
+                .filter(bin -> lane.ledger().hasCut(bin))
                 .count();
     }
 

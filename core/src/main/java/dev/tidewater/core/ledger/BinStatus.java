@@ -37,7 +37,12 @@ public record BinStatus(
     }
 
     public boolean hasTenure(long writer) {
-        return tenures.stream().anyMatch(tenure -> tenure.writer().id() == writer);
+        for (int i = 0; i < tenures.size(); i++) {
+            if (tenures.get(i).writer().id() == writer) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /// Whether the checkpoint's files are safe from collection.

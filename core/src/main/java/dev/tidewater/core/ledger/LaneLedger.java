@@ -65,7 +65,7 @@ public final class LaneLedger {
     private final Checkpoint origin;
     private final BinStatus[] bins;
     /// Each bin's latest released or scanned cut.
-    private final Cut[] cuts;
+    private final Cuts cuts;
 
     private final Set<Long> evicted = new TreeSet<>();
     private final Set<Long> unfenced = new TreeSet<>();
@@ -88,8 +88,7 @@ public final class LaneLedger {
         Arrays.fill(bins, new BinStatus(List.of(), 0, Map.of(), origin, origin));
         int channels = stage.channels().size();
         Cut start = new Cut(0, Collections.nCopies(channels, 0L), Collections.nCopies(channels, 0));
-        cuts = new Cut[bins.length];
-        Arrays.fill(cuts, start);
+        cuts = new Cuts(bins.length, start);
     }
 
     /// Takes in the next record.
@@ -152,7 +151,7 @@ public final class LaneLedger {
         int[] numbers = named.toArray();
         for (int i = 0; i < numbers.length; i++) {
             if (valid.contains(numbers[i])) {
-                cuts[numbers[i]] = theirCuts.get(i);
+                cuts.set(numbers[i], theirCuts.get(i));
             }
         }
     }
@@ -254,14 +253,19 @@ public final class LaneLedger {
         return bins[bin];
     }
 
+    /// Whether the bin's head tenure has a [#cut].
+    public boolean hasCut(int bin) {
+        return !unscanned.contains(bin);
+    }
+
     /// Where the bin's head tenure starts, or null if its writer has to scan the sinks first.
     public @Nullable Cut cut(int bin) {
-        return unscanned.contains(bin) ? null : lastCut(bin);
+        return hasCut(bin) ? lastCut(bin) : null;
     }
 
     /// The bin's latest cut, which a scan never goes below: an owner may have released after its successor's fence.
     public Cut lastCut(int bin) {
-        return cuts[bin];
+        return cuts.get(bin);
     }
 
     public Checkpoint origin() {
@@ -316,7 +320,7 @@ public final class LaneLedger {
 
     public Snapshot snapshot() {
         Map<Integer, Cut> byBin = new TreeMap<>();
-        IntStream.range(0, cuts.length).forEach(bin -> byBin.put(bin, cuts[bin]));
+        IntStream.range(0, bins.length).forEach(bin -> byBin.put(bin, cuts.get(bin)));
         return new Snapshot(
                 term,
                 generation,
@@ -335,8 +339,7 @@ public final class LaneLedger {
         generation = snapshot.generation();
         snapshot.groups().forEach(group -> group.bins().stream().forEach(bin -> bins[bin] = group.status()));
         unscanned = snapshot.unscanned();
-        Map<Cut, Cut> shared = new HashMap<>();
-        snapshot.cuts().forEach((bin, cut) -> cuts[bin] = shared.computeIfAbsent(cut, first -> first));
+        snapshot.cuts().forEach(cuts::set);
         evicted.addAll(snapshot.evicted());
         unfenced.addAll(snapshot.unfenced());
         fenceOffsets = snapshot.fenceOffsets();

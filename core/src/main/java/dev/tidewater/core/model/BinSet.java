@@ -69,6 +69,11 @@ public final class BinSet {
         return bits.cardinality();
     }
 
+    /// The lowest bin that is not below this one, or -1.
+    public int firstFrom(int bin) {
+        return bits.nextSetBit(bin);
+    }
+
     /// One more than the highest bin.
     public int end() {
         return bits.length();

@@ -19,7 +19,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Takes checkpoints of a writer's bins in one lane, one cursor at a time, and publishes them.
@@ -99,9 +101,15 @@ final class Checkpointer {
                         || sinkEnds.stream().anyMatch(CompletableFuture::isCompletedExceptionally)) {
                     phase = rest();
                 } else if (cursor.isSettled()) {
-                    phase = capture(
-                            cursor,
-                            sinkEnds.stream().map(CompletableFuture::resultNow).toList());
+                    Holding first = neediest(cursor, _ -> true);
+                    phase = first == null
+                            ? rest()
+                            : capture(
+                                    cursor,
+                                    first,
+                                    sinkEnds.stream()
+                                            .map(CompletableFuture::resultNow)
+                                            .toList());
                 }
             }
             case Storing(var record, var copies, var stored, Barrier sent)
@@ -156,17 +164,28 @@ final class Checkpointer {
 
     /// The cursor with the bin that has the oldest checkpoint, among bins that a new one would help.
     private @Nullable Cursor mostDue() {
-        Holding oldest = null;
-        for (Cursor cursor : cursors.all()) {
-            for (Holding holding : cursor.members()) {
-                if ((oldest == null || holding.checkpointOffset < oldest.checkpointOffset)
-                        && canCapture(holding)
-                        && hasNews(holding)) {
-                    oldest = holding;
-                }
+        return cursors.all().stream()
+                .flatMap(cursor -> Stream.ofNullable(neediest(cursor, this::hasNews)))
+                .min(Comparator.comparingLong(holding -> holding.checkpointOffset))
+                .map(holding -> requireNonNull(holding.copy).cursor)
+                .orElse(null);
+    }
+
+    /// The first of the bins that have waited longest, stale ones before others. It ranks them by the ledger, whose
+    /// statuses are shared: a look at each of many thousand holdings would hold the thread.
+    private @Nullable Holding neediest(Cursor cursor, Predicate<Holding> isWanted) {
+        Holding neediest = null;
+        long leastRank = Long.MAX_VALUE;
+        BinSet sending = cursor.sending();
+        for (int bin = sending.firstFrom(0); bin >= 0; bin = sending.firstFrom(bin + 1)) {
+            long rank = 2 * ledger.status(bin).current().offset() + (stale.get(bin) ? 0 : 1);
+            Holding holding = rank < leastRank ? cursor.member(bin) : null;
+            if (holding != null && isWanted.test(holding) && canCapture(holding)) {
+                neediest = holding;
+                leastRank = rank;
             }
         }
-        return oldest == null ? null : requireNonNull(oldest.copy).cursor;
+        return neediest;
     }
 
     /// A bin's files are checked as they are copied. A checkpoint taken before that could build on a corrupt one, and
@@ -189,22 +208,10 @@ final class Checkpointer {
     }
 
     /// The bin that has waited longest and those that follow it, round the lane. Sorting all would hold the thread.
-    private List<Holding> turnOf(Cursor cursor) {
-        @Nullable
-        Holding[] byNumber = new Holding[host.layout().stage(lane.stage()).binsPerLane()];
-        Comparator<Holding> byNeed = Comparator.<Holding>comparingLong(holding -> holding.checkpointOffset)
-                .thenComparing(holding -> !stale.get(holding.number))
-                .thenComparingInt(holding -> holding.number);
-        Holding neediest = null;
-        for (Holding holding : cursor.members()) {
-            byNumber[holding.number] = holding;
-            if ((neediest == null || byNeed.compare(holding, neediest) < 0) && canCapture(holding)) {
-                neediest = holding;
-            }
-        }
-        int first = requireNonNull(neediest).number;
-        return IntStream.range(first, first + byNumber.length)
-                .mapToObj(number -> byNumber[number % byNumber.length])
+    private List<Holding> turnOf(Cursor cursor, int first) {
+        int bins = host.layout().stage(lane.stage()).binsPerLane();
+        return IntStream.range(first, first + bins)
+                .mapToObj(number -> cursor.member(number % bins))
                 .filter(Objects::nonNull)
                 .filter(Checkpointer::canCapture)
                 .limit(MOST_BINS)
@@ -212,8 +219,8 @@ final class Checkpointer {
                 .toList();
     }
 
-    private Phase capture(Cursor cursor, List<Long> sinkEnds) {
-        List<Holding> holdings = turnOf(cursor);
+    private Phase capture(Cursor cursor, Holding first, List<Long> sinkEnds) {
+        List<Holding> holdings = turnOf(cursor, first.number);
         Map<Holding, Holding.Copy> copies = new LinkedHashMap<>();
         Map<Lineage, IntStream.Builder> lineages = new LinkedHashMap<>();
         List<StateBackend.Capture> captures = new ArrayList<>();

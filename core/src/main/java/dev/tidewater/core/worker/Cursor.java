@@ -73,7 +73,7 @@ final class Cursor implements AutoCloseable {
         this.listener = listener;
         this.members = new Members(stage.binsPerLane());
         this.timetable = new Timetable(stage, runner, members, allowance, start.timeMs());
-        this.foresight = new Foresight(runner, members, allowance, host.settings());
+        this.foresight = new Foresight(runner, timetable, allowance, host.settings());
         this.scout = new Scout(this::open, runner, members, allowance);
         this.courier = new Courier(
                 stage,
@@ -219,6 +219,11 @@ final class Cursor implements AutoCloseable {
 
     Collection<Holding> members() {
         return members.all();
+    }
+
+    @Nullable
+    Holding member(int number) {
+        return members.get(number);
     }
 
     /// The bins whose output this writer is sending.

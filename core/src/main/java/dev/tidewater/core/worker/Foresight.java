@@ -23,7 +23,7 @@ final class Foresight {
     private static final long NONE = -1;
 
     private final BinRunner runner;
-    private final Members members;
+    private final Timetable timetable;
     private final Allowance allowance;
     private final int leastCrowd;
     private final int mostForecasts;
@@ -38,9 +38,9 @@ final class Foresight {
     private int nextToForecast;
     private boolean isRenewing;
 
-    Foresight(BinRunner runner, Members members, Allowance allowance, WorkerSettings settings) {
+    Foresight(BinRunner runner, Timetable timetable, Allowance allowance, WorkerSettings settings) {
         this.runner = runner;
-        this.members = members;
+        this.timetable = timetable;
         this.allowance = allowance;
         this.leastCrowd = settings.sliceItems();
         this.mostForecasts = settings.agendaBytes() / BYTES_PER_FORECAST;
@@ -62,7 +62,8 @@ final class Foresight {
 
     private void survey(long laneMs) {
         long throughMs = surveyedMs + HORIZON_MS;
-        for (Holding holding; laneMs < throughMs && (holding = members.from(nextToSurvey)) != null; ) {
+        for (Holding holding;
+                laneMs < throughMs && (holding = timetable.firstDueBy(throughMs, nextToSurvey)) != null; ) {
             if (!allowance.remains()) {
                 return;
             }
@@ -94,7 +95,7 @@ final class Foresight {
     }
 
     private void forecast() {
-        for (Holding holding; (holding = members.from(nextToForecast)) != null; ) {
+        for (Holding holding; (holding = timetable.firstDueBy(crowdMs, nextToForecast)) != null; ) {
             if (!allowance.remains()) {
                 return;
             }

@@ -5,9 +5,9 @@ import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.wire.ByteReader;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -61,7 +61,9 @@ final class HeldOutput {
     }
 
     private final Budget budget;
-    private final ArrayDeque<Chunk> chunks = new ArrayDeque<>(0);
+    /// An owned bin has none, and so needs no list of its own.
+    private List<Chunk> chunks = List.of();
+
     /// The last lane offset that caused output which is not here.
     private long missingThrough = -1;
 
@@ -69,8 +71,10 @@ final class HeldOutput {
         this.budget = budget;
     }
 
+    @SuppressWarnings("JdkObsolete") // It is a queue that is also a list, and most have one chunk.
     void add(Output output) {
         if (chunks.isEmpty() || chunks.getLast().bytes.length() >= CHUNK_BYTES - 256) {
+            chunks = chunks.isEmpty() ? new LinkedList<>() : chunks;
             chunks.add(new Chunk());
         }
         Chunk chunk = chunks.getLast();
@@ -107,6 +111,7 @@ final class HeldOutput {
 
     private void dropFirst() {
         Chunk chunk = chunks.removeFirst();
+        chunks = chunks.isEmpty() ? List.of() : chunks;
         budget.usedBytes -= chunk.bytes.length();
         missingThrough = Math.max(missingThrough, chunk.lastOffset);
     }

@@ -1,18 +1,12 @@
 package dev.tidewater.core.worker;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
-import java.util.AbstractCollection;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Iterator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +18,7 @@ final class Holdings implements AutoCloseable {
     private final LaneId lane;
     private final Outlet outlet;
     private final Loader loader;
-    private final @Nullable Holding[] byNumber;
-    private final BitSet numbers = new BitSet();
+    private final HoldingSet all;
     private final BitSet diverged = new BitSet();
     private int nextToCheck;
 
@@ -34,18 +27,17 @@ final class Holdings implements AutoCloseable {
         this.lane = lane;
         this.outlet = outlet;
         this.loader = loader;
-        this.byNumber = new Holding[host.layout().stage(lane.stage()).binsPerLane()];
+        this.all = new HoldingSet(host.layout().stage(lane.stage()).binsPerLane());
     }
 
     /// Takes up, keeps or drops a bin, as its pins say, and forgets a tenure that has ended.
     @Nullable
     Holding hold(int bin, BinStatus status) {
         long me = host.writer().id();
-        Holding holding = byNumber[bin];
+        Holding holding = all.get(bin);
         if (!status.pins().containsKey(me)) {
             if (holding != null) {
-                byNumber[bin] = null;
-                numbers.clear(bin);
+                all.drop(bin);
                 diverged.clear(bin);
                 loader.forget(holding);
             }
@@ -53,8 +45,7 @@ final class Holdings implements AutoCloseable {
         }
         if (holding == null) {
             holding = new Holding(bin, outlet, host.held());
-            byNumber[bin] = holding;
-            numbers.set(bin);
+            all.put(holding);
             loader.load(holding);
         }
         holding.checkpointOffset = status.current().offset();
@@ -100,34 +91,23 @@ final class Holdings implements AutoCloseable {
 
     /// In ascending order.
     Collection<Holding> all() {
-        return new AbstractCollection<>() {
-            @Override
-            public Iterator<Holding> iterator() {
-                return from(0).iterator();
-            }
-
-            @Override
-            public int size() {
-                return numbers.cardinality();
-            }
-        };
+        return all;
     }
 
     Iterable<Holding> from(int bin) {
-        return () -> IntStream.iterate(numbers.nextSetBit(bin), at -> at >= 0, at -> numbers.nextSetBit(at + 1))
-                .mapToObj(at -> requireNonNull(byNumber[at]))
-                .iterator();
+        return all.from(bin);
     }
 
     @Nullable
     Holding get(int bin) {
-        return byNumber[bin];
+        return all.get(bin);
     }
 
     @Override
     public void close() {
-        all().forEach(loader::forget);
-        numbers.clear();
-        Arrays.fill(byNumber, null);
+        for (Holding holding : all) {
+            loader.forget(holding);
+            all.drop(holding.number);
+        }
     }
 }

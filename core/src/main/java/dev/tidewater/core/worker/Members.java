@@ -6,21 +6,17 @@ import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.model.BinSet;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// The bins on one cursor, and which of them this writer sends for.
 final class Members {
-    private final @Nullable Holding[] byNumber;
-    private final Set<Holding> all = new LinkedHashSet<>();
-    private final BitSet numbers = new BitSet();
+    private final HoldingSet all;
     private final BitSet sendingBits = new BitSet();
     private final BitSet followingBits = new BitSet();
     private @Nullable BinSet sending;
 
     Members(int binsPerLane) {
-        byNumber = new Holding[binsPerLane];
+        all = new HoldingSet(binsPerLane);
     }
 
     static Bin binOf(Holding member) {
@@ -29,14 +25,13 @@ final class Members {
 
     @Nullable
     Holding get(int number) {
-        return byNumber[number];
+        return all.get(number);
     }
 
     /// The first with this number or a higher one.
     @Nullable
     Holding from(int number) {
-        int found = numbers.nextSetBit(number);
-        return found < 0 ? null : byNumber[found];
+        return all.firstFrom(number);
     }
 
     Collection<Holding> all() {
@@ -44,16 +39,12 @@ final class Members {
     }
 
     void add(Holding holding) {
-        byNumber[holding.number] = holding;
-        numbers.set(holding.number);
-        all.add(holding);
+        all.put(holding);
         ownershipChanged(holding);
     }
 
     void remove(Holding holding) {
-        byNumber[holding.number] = null;
-        numbers.clear(holding.number);
-        all.remove(holding);
+        all.drop(holding.number);
         ownershipChanged(holding);
     }
 
@@ -69,7 +60,7 @@ final class Members {
     }
 
     void ownershipChanged(Holding holding) {
-        boolean isMember = byNumber[holding.number] != null;
+        boolean isMember = all.get(holding.number) != null;
         sendingBits.set(holding.number, isMember && holding.isSending());
         followingBits.set(holding.number, isMember && holding.ownership == null);
         sending = null;

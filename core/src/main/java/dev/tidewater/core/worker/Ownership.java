@@ -4,7 +4,6 @@ import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.ledger.Cut;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /// A started tenure of one bin, as its writer sees it: how far each channel has been sent, and where to stop.
 ///
@@ -67,9 +66,12 @@ final class Ownership {
 
     /// Whether the bin has replayed all that has been sent, and has sent all that it has produced since.
     boolean isLevelWith(Bin bin) {
-        return !stopped
-                && endMs == OPEN_ENDED
-                && IntStream.range(0, next.length).allMatch(channel -> bin.produced(channel) >= next[channel]);
+        for (int channel = 0; channel < next.length; channel++) {
+            if (bin.produced(channel) < next[channel]) {
+                return false;
+            }
+        }
+        return !stopped && endMs == OPEN_ENDED;
     }
 
     /// Marks the tenure as superseded, and returns whether that is news.

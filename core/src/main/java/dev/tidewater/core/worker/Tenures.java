@@ -3,7 +3,6 @@ package dev.tidewater.core.worker;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.ledger.BinStatus;
-import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.message.WorkerMessage;
@@ -65,15 +64,14 @@ final class Tenures implements Cursor.Listener, AutoCloseable {
                 continue;
             }
             int generation = status.tenures().getFirst().generation();
-            Cut cut = ledger.cut(bin);
-            if (cut == null) {
+            if (!ledger.hasCut(bin)) {
                 if (!scanning.get(bin)) {
                     scanning.set(bin);
                     toScan.computeIfAbsent(generation, _ -> IntStream.builder()).add(bin);
                 }
                 continue;
             }
-            Ownership ownership = holding.ownership != null ? holding.ownership : start(holding, generation, cut);
+            Ownership ownership = holding.ownership != null ? holding.ownership : start(holding, generation);
             if (generation < status.newestGeneration() && ownership.beginHandoff()) {
                 long plannedMs =
                         status.tenures().size() > 1 ? status.tenures().get(1).plannedMs() : Tenure.AT_ONCE;
@@ -87,9 +85,9 @@ final class Tenures implements Cursor.Listener, AutoCloseable {
         toRelease.forEach(this::beginHandoff);
     }
 
-    private Ownership start(Holding holding, int generation, Cut cut) {
+    private Ownership start(Holding holding, int generation) {
         scanning.clear(holding.number);
-        if (!holding.start(generation, cut)) {
+        if (!holding.start(generation, ledger.lastCut(holding.number))) {
             LOG.debug(
                     "Bin {} of lane {} goes back to a checkpoint for output that it no longer holds",
                     holding.number,

@@ -6,8 +6,6 @@ import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.Turn;
 import dev.tidewater.core.model.Stage;
-import java.util.Arrays;
-import java.util.PriorityQueue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -15,34 +13,30 @@ import org.jspecify.annotations.Nullable;
 ///
 /// They are worked off by [Turn] across the bins, so that a crowd of records delays no bin's timers for their time.
 final class Timetable {
-    private record Alarm(long turn, int bin) implements Comparable<Alarm> {
-        @Override
-        public int compareTo(Alarm other) {
-            return turn != other.turn ? Long.compare(turn, other.turn) : Integer.compare(bin, other.bin);
-        }
-    }
+    /// So many timers of one time are a crowd, however few each bin has.
+    private static final int CROWD_ITEMS = 512;
 
     private final boolean isExchange;
     private final BinRunner runner;
     private final Members members;
     private final Allowance allowance;
-    private final PriorityQueue<Alarm> alarms = new PriorityQueue<>();
-    /// For each bin, the turn of the alarm that stands. Its others have lapsed.
-    private final long[] standing;
-
+    private final Alarms alarms;
     /// While work is due: each value that [#untouchedMs] has taken, with the offset of the record that brought it.
     private final TreeMap<Long, Long> triggers = new TreeMap<>();
 
     private long timeMs;
     private long frontierMs;
+    /// The time whose timers are being worked off, and how many have been.
+    private long headMs = -1;
+
+    private long headItems;
 
     Timetable(Stage stage, BinRunner runner, Members members, Allowance allowance, long startMs) {
         this.isExchange = stage.kind() == Stage.Kind.EXCHANGE;
         this.runner = runner;
         this.members = members;
         this.allowance = allowance;
-        this.standing = new long[stage.binsPerLane()];
-        Arrays.fill(standing, Turn.NEVER);
+        this.alarms = new Alarms(stage.binsPerLane());
         this.timeMs = startMs;
         this.frontierMs = startMs;
     }
@@ -59,8 +53,9 @@ final class Timetable {
 
     /// The bins have produced all their output before this time, though some may have timers left to run for it.
     long producedMs() {
-        Alarm alarm = frontierMs == timeMs ? null : nextAlarm();
-        return alarm == null ? frontierMs : Math.min(timeMs, Turn.timeMs(alarm.turn()) + (isNextSilent() ? 1 : 0));
+        return frontierMs == timeMs || alarms.firstTurn() == Turn.NEVER
+                ? frontierMs
+                : Math.min(timeMs, nextDueMs() + (isNextSilent() ? 1 : 0));
     }
 
     /// The first time of which nothing is due yet. A source's timers fire at their time, and an exchange's after it.
@@ -70,14 +65,13 @@ final class Timetable {
 
     /// The time of the bins' first timer or waiting record, or [Long#MAX_VALUE].
     long nextDueMs() {
-        Alarm alarm = nextAlarm();
-        return Turn.timeMs(alarm == null ? Turn.NEVER : alarm.turn());
+        return Turn.timeMs(alarms.firstTurn());
     }
 
     /// Whether the next work is to run timers whose output has been produced already.
     boolean isNextSilent() {
-        Alarm alarm = isExchange || frontierMs == timeMs ? null : nextAlarm();
-        return alarm != null && Turn.isSecond(alarm.turn());
+        long turn = alarms.firstTurn();
+        return !isExchange && frontierMs != timeMs && turn != Turn.NEVER && Turn.isSecond(turn);
     }
 
     /// Takes in the time of the record at `offset`.
@@ -92,8 +86,15 @@ final class Timetable {
         }
     }
 
+    /// The first bin, from this number on, with something due by a time. It touches none of the others.
+    @Nullable
+    Holding firstDueBy(long throughMs, int fromBin) {
+        int bin = alarms.dueBy(throughMs, fromBin);
+        return bin < 0 ? null : members.get(bin);
+    }
+
     boolean hasDue(Holding holding) {
-        return Turn.timeMs(standing[holding.number]) < untouchedMs();
+        return Turn.timeMs(alarms.turnOf(holding.number)) < untouchedMs();
     }
 
     /// Works off what is due, as far as the allowance and warm cells allow, and returns whether all of it is done.
@@ -101,8 +102,10 @@ final class Timetable {
         if (frontierMs == timeMs) {
             return true;
         }
-        for (Alarm alarm; (alarm = nextAlarm()) != null && Turn.timeMs(alarm.turn()) < untouchedMs(); ) {
-            if (!applySome(requireNonNull(members.get(alarm.bin())))) {
+        for (long dueMs; (dueMs = nextDueMs()) < untouchedMs(); ) {
+            headItems = dueMs == headMs ? headItems : 0;
+            headMs = dueMs;
+            if (!applySome(requireNonNull(members.get(alarms.firstBin())))) {
                 return false;
             }
         }
@@ -124,7 +127,8 @@ final class Timetable {
     /// Works off what one bin has due before its first crowd, and returns whether that was all.
     boolean applySparse(Holding holding) {
         while (hasDue(holding)) {
-            if (!Members.binOf(holding).isNextSparse() || !applySome(holding)) {
+            boolean isInCrowd = headItems >= CROWD_ITEMS && Turn.timeMs(alarms.turnOf(holding.number)) == headMs;
+            if (isInCrowd || !Members.binOf(holding).isNextSparse() || !applySome(holding)) {
                 return false;
             }
         }
@@ -138,32 +142,18 @@ final class Timetable {
         Bin bin = Members.binOf(holding);
         int done = runner.applyDue(bin, triggers.higherEntry(bin.nextDueMs()).getValue(), allowance.items());
         allowance.spend(holding, done);
+        headItems += done;
         setAlarm(holding);
         return done > 0;
     }
 
     /// Must follow anything that may have changed the time of the bin's first timer or waiting record.
     void setAlarm(Holding holding) {
-        long turn = Members.binOf(holding).nextTurn();
-        if (turn != standing[holding.number]) {
-            standing[holding.number] = turn;
-            if (turn != Turn.NEVER) {
-                alarms.add(new Alarm(turn, holding.number));
-            }
-        }
+        alarms.set(holding.number, Members.binOf(holding).nextTurn());
     }
 
     void clearAlarm(Holding holding) {
-        standing[holding.number] = Turn.NEVER;
-    }
-
-    private @Nullable Alarm nextAlarm() {
-        for (Alarm alarm; (alarm = alarms.peek()) != null; alarms.remove()) {
-            if (standing[alarm.bin()] == alarm.turn()) {
-                return alarm;
-            }
-        }
-        return null;
+        alarms.set(holding.number, Turn.NEVER);
     }
 
     /// Takes on what is due for another cursor. Both stand at the record at `offset`, which only one may have begun.

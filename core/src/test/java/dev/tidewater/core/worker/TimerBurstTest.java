@@ -121,6 +121,33 @@ class TimerBurstTest {
         assertThat(sent).containsExactly(new Sent(RINGS, job.closingMs), new Sent(ECHOES, job.closingMs));
     }
 
+    @Test
+    void anEventPassesItsBinsFewTimersIfTheyArePartOfACrowd() {
+        LaneRig wide = new LaneRig(new Ringing(), KEYS / 2);
+        for (int bin = 0; bin < KEYS / 2; bin++) {
+            wide.hold(bin, () -> false, output -> sent.add(new Sent(output.channel, output.timeMs)));
+        }
+        for (int key = 0; key < KEYS; key++) {
+            wide.append(1, ("key " + key).getBytes(UTF_8));
+        }
+        wide.cursor.advance(Long.MAX_VALUE, 2 * KEYS);
+        wide.nowMs = CLOSING_MS;
+        wide.append(CLOSING_MS, "first".getBytes(UTF_8));
+        wide.cursor.advance(Long.MAX_VALUE, KEYS / 2);
+        sent.clear();
+
+        wide.cursor.setLogCongested(true);
+        for (int key = 0; key < 100; key++) {
+            wide.append(CLOSING_MS, ("key " + key).getBytes(UTF_8));
+        }
+        wide.cursor.advance(Long.MAX_VALUE, KEYS);
+        assertThat(sent).hasSize(100).containsOnly(new Sent(ECHOES, CLOSING_MS));
+
+        wide.cursor.setLogCongested(false);
+        wide.cursor.advance(Long.MAX_VALUE, 10 * KEYS);
+        assertThat(wide.cursor.isSettled()).isTrue();
+    }
+
     private void workAt(long nowMs) {
         rig.nowMs = nowMs;
         for (int slice = 0; slice < 100; slice++) {
