@@ -145,8 +145,8 @@ final class Agenda {
         }
         int handled = 0;
         for (Moment moment : between(preparedThroughMs + 1, timeMs)) {
-            handled += moment.sortStep();
-            if (!moment.isSorted()) {
+            handled += moment.prepareStep();
+            if (!moment.isPrepared()) {
                 return handled;
             }
         }
@@ -183,14 +183,20 @@ final class Agenda {
     /// The entries for [#nextTurn], or null until they have been prepared.
     @Nullable
     Moment first() {
-        Moment moment = hasPageBy(nextMs()) ? null : moments.get(nextTurn);
+        Moment moment = next();
         return moment != null && moment.isSorted() ? moment : null;
     }
 
     /// Whether the entries for [#nextTurn] are few, and at hand.
     boolean isNextSparse() {
-        Moment moment = hasPageBy(nextMs()) ? null : momentAt(nextTurn);
+        Moment moment = next();
         return moment != null && !moment.isCrowded();
+    }
+
+    /// The entries for [#nextTurn], in any order, or null if some are not on the heap.
+    @Nullable
+    Moment next() {
+        return hasPageBy(nextMs()) ? null : momentAt(nextTurn);
     }
 
     /// The timers for a time that has been prepared, or null.

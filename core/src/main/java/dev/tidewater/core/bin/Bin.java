@@ -60,6 +60,18 @@ public final class Bin implements AutoCloseable {
         return agenda.isNextSparse();
     }
 
+    /// Loads into the processor's cache what finds a key's timer for [#nextTurn]. The result means nothing.
+    public long touchTimerSlot(int keyHash) {
+        Moment next = agenda.next();
+        return next == null ? 0 : next.touchSlot(keyHash);
+    }
+
+    /// The same for the timer itself.
+    public long touchTimer(int keyHash) {
+        Moment next = agenda.next();
+        return next == null ? 0 : next.touchTimer(keyHash);
+    }
+
     /// Adds the number of entries in its most crowded moment, between two prepared times, to the count for that time.
     public void countCrowd(long fromMs, long throughMs, Map<Long, Integer> counts) {
         Moment most = agenda.nextMs() > throughMs ? null : agenda.mostCrowded(fromMs, throughMs);

@@ -47,7 +47,7 @@ final class DueIndex {
             nextTurn = requireNonNullElse(moments.higherKey(turn), Turn.NEVER);
         }
         throughTurn = Math.max(throughTurn, turn);
-        return turn < throughTurn || sparse.contains(Entries.hashOfPrefix(prefix))
+        return turn < throughTurn || sparse.contains(Entries.keyHashOf(prefix))
                 ? moments.headMap(turn, true).values()
                 : crowded;
     }
@@ -56,7 +56,7 @@ final class DueIndex {
         if (moment.isCrowded()) {
             crowded.add(moment);
         } else {
-            moment.rest().forEach(timer -> sparse.add(Entries.hashOfTimer(timer)));
+            moment.rest().forEach(timer -> sparse.add(Entries.keyHashOf(timer)));
         }
     }
 }

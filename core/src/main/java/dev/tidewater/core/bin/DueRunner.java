@@ -51,7 +51,7 @@ final class DueRunner {
                 if (!isProduced) {
                     produce(bin, moment, output);
                 }
-            } else if (fire(bin, moment, done, isProduced ? kept : null)) {
+            } else if (fire(bin, moment, moment.place(done), isProduced ? kept : null)) {
                 light += LIGHT_PER_ITEM;
             } else {
                 rehearseIfFirst(bin, moment, done, light);
@@ -75,11 +75,11 @@ final class DueRunner {
             } else if (outcome instanceof Outcome.Ran(byte[] output)) {
                 produce(bin, moment, output);
             } else if (index == 0 || !Entries.isRepeat(moment.entry(index - 1), moment.entry(index))) {
-                if (!fire(bin, moment, index, null)) {
+                if (!fire(bin, moment, moment.place(index), null)) {
                     rehearseIfFirst(bin, moment, index, light);
                     break;
                 }
-                moment.setOutcome(index, Outcome.DONE);
+                moment.setOutcomeIn(moment.place(index), Outcome.DONE);
                 light += LIGHT_PER_ITEM - 1;
             }
         }
@@ -87,9 +87,9 @@ final class DueRunner {
     }
 
     /// Applies an entry. Its output is kept in `output`, if that is given. Returns false if a cell is cold.
-    private boolean fire(Bin bin, Moment moment, int index, @Nullable ByteWriter output) {
+    private boolean fire(Bin bin, Moment moment, long place, @Nullable ByteWriter output) {
         kept.truncate(0);
-        return committer.finish(bin, run(bin, moment.timeMs, moment.entry(index)), entry.value, output);
+        return committer.finish(bin, run(bin, moment.timeMs, moment.entryIn(place)), entry.value, output);
     }
 
     /// Returns why the entry is rejected, or null. Nothing reaches the bin yet.
@@ -144,12 +144,12 @@ final class DueRunner {
                 return false;
             }
             for (Moment moment : bin.agenda.through(throughMs, prefix)) {
-                int timer = moment.firstWaiting(prefix);
+                long timer = moment.firstWaiting(prefix);
                 if (timer >= 0) {
                     if (!fire(bin, moment, timer, kept)) {
                         return false;
                     }
-                    moment.setOutcome(timer, new Outcome.Ran(kept.toArray()));
+                    moment.setOutcomeIn(timer, new Outcome.Ran(kept.toArray()));
                     continue search; // It may have set another that is due.
                 }
             }

@@ -80,13 +80,13 @@ final class Entries {
         return differsAt < 0 || differsAt >= prefixLength(timer);
     }
 
-    static int hashOfPrefix(Slice prefix) {
-        return KeyHash.of(prefix.array(), prefix.offset(), prefix.length());
-    }
-
-    /// The hash of its prefix.
-    static int hashOfTimer(Slice timer) {
-        return KeyHash.of(timer.array(), timer.offset(), prefixLength(timer));
+    /// The [KeyHash] of the key in a timer, or in a timer's prefix.
+    static int keyHashOf(Slice timer) {
+        int lengthAt = timer.offset() + TIMER_KEY_LENGTH_AT;
+        return KeyHash.of(
+                timer.array(),
+                lengthAt + Integer.BYTES,
+                ByteBuffer.wrap(timer.array()).getInt(lengthAt));
     }
 
     static boolean startsWith(Slice timer, Slice prefix) {

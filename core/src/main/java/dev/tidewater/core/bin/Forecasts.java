@@ -67,7 +67,7 @@ final class Forecasts {
     }
 
     void add(Moment in, int index, Outcome.Forecast forecast) {
-        in.setOutcome(index, forecast);
+        in.setOutcomeIn(in.place(index), forecast);
         bytes += forecast.output.length + OVERHEAD_BYTES;
     }
 
@@ -75,8 +75,8 @@ final class Forecasts {
     void makeVoid(Slice prefix) {
         Moment current = moment;
         if (current != null) {
-            int index = current.firstWaiting(prefix);
-            if (index >= 0 && current.outcome(index) instanceof Outcome.Forecast forecast) {
+            long place = current.firstWaiting(prefix);
+            if (place >= 0 && current.outcomeIn(place) instanceof Outcome.Forecast forecast) {
                 bytes -= forecast.isVoid ? 0 : forecast.output.length + OVERHEAD_BYTES;
                 forecast.isVoid = true;
             }

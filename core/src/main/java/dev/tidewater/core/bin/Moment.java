@@ -27,8 +27,10 @@ final class Moment {
     private int size;
     private long bytes;
     private @Nullable Sorting sorting;
-    /// Made when a key is first sought, and dropped when entries change places.
+    /// Covers the first [#indexed] entries.
     private @Nullable KeyTable keys;
+
+    private int indexed;
 
     Moment(long timeMs) {
         this.timeMs = timeMs;
@@ -51,10 +53,8 @@ final class Moment {
         if (unsorted > Sorting.STEP_ENTRIES) {
             sorting = sorting == null ? new Sorting(shelf, places, sorted, size) : sorting;
             if (sorting.step()) {
-                sorted = sorting.result().length;
-                System.arraycopy(sorting.result(), 0, places, 0, sorted);
-                sorting = null;
-                keys = null;
+                System.arraycopy(sorting.result(), 0, places, 0, sorting.result().length);
+                onSorted(sorting.result().length);
             }
             return Sorting.STEP_ENTRIES;
         }
@@ -75,8 +75,37 @@ final class Moment {
                 end = at;
             }
         }
-        sorted = size;
-        keys = null;
+        onSorted(size);
+    }
+
+    private void onSorted(int count) {
+        sorted = count;
+        sorting = null;
+        if (indexed < sorted) {
+            keys = null;
+            indexed = 0;
+        }
+    }
+
+    /// Takes a step towards having its timers sorted, and quick to find by key. Returns how many it handled, or 0 if
+    /// there was nothing to do.
+    int prepareStep() {
+        int handled = 0;
+        if (!isIndexed()) {
+            keys = keys == null ? new KeyTable(size) : keys;
+            for (; indexed < size && handled < Sorting.STEP_ENTRIES; indexed++, handled++) {
+                keys.add(Entries.keyHashOf(entryAt(indexed)), places[indexed]);
+            }
+        }
+        return isIndexed() ? Math.max(handled, sortStep()) : handled;
+    }
+
+    boolean isPrepared() {
+        return isSorted() && isIndexed();
+    }
+
+    private boolean isIndexed() {
+        return indexed == size || size < LEAST_FOR_TABLE || !Entries.isTimer(entryAt(0));
     }
 
     /// The position of the first sorted entry that is greater than `sought`, or `end` if there is none before it.
@@ -145,42 +174,75 @@ final class Moment {
         return size;
     }
 
+    /// Where the entry is. Unlike its index, that never changes.
+    long place(int index) {
+        return places[next + index];
+    }
+
+    Slice entryIn(long place) {
+        return shelf.entry(place);
+    }
+
     @Nullable
-    Outcome outcome(int index) {
-        int note = outcomes == null ? 0 : shelf.note(places[next + index]);
+    Outcome outcomeIn(long place) {
+        int note = outcomes == null ? 0 : shelf.note(place);
         return note == 0 ? null : requireNonNull(outcomes).get(note - 1);
     }
 
-    void setOutcome(int index, Outcome outcome) {
+    void setOutcomeIn(long place, Outcome outcome) {
         outcomes = outcomes == null ? new ArrayList<>() : outcomes;
-        int note = shelf.note(places[next + index]);
+        int note = shelf.note(place);
         if (note == 0) {
             outcomes.add(outcome);
-            shelf.setNote(places[next + index], outcomes.size());
+            shelf.setNote(place, outcomes.size());
         } else {
             outcomes.set(note - 1, outcome);
         }
     }
 
-    /// The index of the first sorted entry that starts with `prefix` and has not run early, or -1.
-    int firstWaiting(Slice prefix) {
-        int found = positionOf(prefix);
-        int first = Math.max(found, next);
-        for (int at = first; found >= 0 && at < sorted && Entries.startsWith(entryAt(at), prefix); at++) {
-            if (!(outcome(at - next) instanceof Outcome.Ran)
+    @Nullable
+    Outcome outcome(int index) {
+        return outcomeIn(place(index));
+    }
+
+    /// The place of the first timer that starts with `prefix` and has not run early, or -1. It may overlook those that
+    /// are not sorted yet.
+    long firstWaiting(Slice prefix) {
+        long place = keys == null || indexed < sorted ? KeyTable.SEVERAL : keys.find(Entries.keyHashOf(prefix));
+        if (place == KeyTable.SEVERAL) {
+            return search(prefix);
+        }
+        boolean isWaiting = place != KeyTable.NONE
+                && Entries.startsWith(entryIn(place), prefix)
+                && !isRemoved(place)
+                && !(outcomeIn(place) instanceof Outcome.Ran);
+        return isWaiting ? place : -1;
+    }
+
+    /// For an entry that has no equal.
+    private boolean isRemoved(long place) {
+        return next > 0 && Entries.compare(entryIn(place), entryAt(next - 1)) <= 0;
+    }
+
+    private long search(Slice prefix) {
+        int first = firstAfter(prefix, sorted);
+        for (int at = first; at < sorted && Entries.startsWith(entryAt(at), prefix); at++) {
+            if (!(outcomeIn(places[at]) instanceof Outcome.Ran)
                     && (at == first || Entries.compare(entryAt(at), entryAt(at - 1)) != 0)) {
-                return at - next;
+                return places[at];
             }
         }
         return -1;
     }
 
-    /// Where a key's timers start if there are any, even if some have been removed. Otherwise any position, or -1.
-    private int positionOf(Slice prefix) {
-        if (sorted < LEAST_FOR_TABLE || sorted > KeyTable.MOST_TIMERS) {
-            return firstAfter(prefix, sorted);
-        }
-        keys = keys == null ? new KeyTable(this::entryAt, sorted) : keys;
-        return keys.find(prefix);
+    /// See [Bin#touchTimerSlot].
+    long touchSlot(int keyHash) {
+        return keys == null ? 0 : keys.touch(keyHash);
+    }
+
+    /// See [Bin#touchTimer].
+    long touchTimer(int keyHash) {
+        long place = keys == null ? KeyTable.NONE : keys.find(keyHash);
+        return place < 0 ? 0 : shelf.note(place);
     }
 }

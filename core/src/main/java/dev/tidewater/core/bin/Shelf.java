@@ -14,10 +14,15 @@ import java.util.Arrays;
 /// ```
 /// A *place* is the number of an array and an offset in it. Later entries have greater places, and none ever moves.
 final class Shelf {
+    /// Enough for more arrays than a heap holds.
+    static final int PLACE_BITS = 40;
+
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
     private static final int NOTE_AT = Integer.BYTES;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
-    private static final int LARGEST_CHUNK_BYTES = 32 << 10;
+    private static final int OFFSET_BITS = 15;
+    /// A larger entry has an array to itself.
+    private static final int LARGEST_CHUNK_BYTES = 1 << OFFSET_BITS;
 
     private byte[][] chunks;
     private int count;
@@ -46,21 +51,21 @@ final class Shelf {
         INT.set(chunk, at, entry.length());
         System.arraycopy(entry.array(), entry.offset(), chunk, at + HEADER_BYTES, entry.length());
         freeBytes -= size;
-        return (long) (count - 1) << Integer.SIZE | at;
+        return (long) (count - 1) << OFFSET_BITS | at;
     }
 
     /// A view that stays valid.
     Slice entry(long place) {
         byte[] chunk = chunkOf(place);
-        return new Slice().set(chunk, (int) place + HEADER_BYTES, (int) INT.get(chunk, (int) place));
+        return new Slice().set(chunk, offsetOf(place) + HEADER_BYTES, (int) INT.get(chunk, offsetOf(place)));
     }
 
     int note(long place) {
-        return (int) INT.get(chunkOf(place), (int) place + NOTE_AT);
+        return (int) INT.get(chunkOf(place), offsetOf(place) + NOTE_AT);
     }
 
     void setNote(long place, int note) {
-        INT.set(chunkOf(place), (int) place + NOTE_AT, note);
+        INT.set(chunkOf(place), offsetOf(place) + NOTE_AT, note);
     }
 
     /// Lets another thread read the entries that there are now, while this shelf takes more.
@@ -69,6 +74,10 @@ final class Shelf {
     }
 
     private byte[] chunkOf(long place) {
-        return chunks[(int) (place >>> Integer.SIZE)];
+        return chunks[(int) (place >>> OFFSET_BITS)];
+    }
+
+    private static int offsetOf(long place) {
+        return (int) place & (LARGEST_CHUNK_BYTES - 1);
     }
 }

@@ -32,7 +32,9 @@ final class Courier {
         this.timetable = timetable;
         this.allowance = allowance;
         this.prefetcher = prefetcher;
-        this.lookahead = new Lookahead(prefetcher, keyHash -> members.get(stage.binOf(keyHash)) != null);
+        this.lookahead = new Lookahead(
+                new TimerPrefetcher(prefetcher, stage, members, timetable),
+                keyHash -> members.get(stage.binOf(keyHash)) != null);
         this.detour = new Detour(runner, upgrades, lookahead, members, this::applyAt);
     }
 

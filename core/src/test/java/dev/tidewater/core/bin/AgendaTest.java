@@ -20,6 +20,9 @@ class AgendaTest {
     /// Entries with this bit are records, and the others timers.
     private static final int RECORD = 1 << 24;
 
+    /// Enough to be read as a timer with an empty key.
+    private static final int ENTRY_BYTES = 10;
+
     private record Due(long timeMs, int id) {}
 
     private final MapCells cells = new MapCells();
@@ -84,7 +87,7 @@ class AgendaTest {
         add(agenda, 5, 2);
         add(agenda, 5, 1);
         Consumer<ByteWriter> capture = agenda.capture();
-        agenda.add(5, Slice.of(new byte[Integer.BYTES]));
+        agenda.add(5, Slice.of(new byte[ENTRY_BYTES]));
         agenda.prepareThrough(5);
         agenda.remove(requireNonNull(agenda.first()), 2);
 
@@ -93,8 +96,7 @@ class AgendaTest {
 
     private void add(Agenda agenda, long timeMs, int id) {
         expected.add(new Due(timeMs, id));
-        agenda.add(
-                timeMs, Slice.of(ByteBuffer.allocate(Integer.BYTES).putInt(id).array()));
+        agenda.add(timeMs, Slice.of(ByteBuffer.allocate(ENTRY_BYTES).putInt(id).array()));
     }
 
     private void takeThrough(Agenda agenda, long throughMs) {

@@ -1,13 +1,19 @@
 package dev.tidewater.core.bin;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.core.log.Slice;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,9 +53,9 @@ class MomentTest {
         moment.removeFirst(2);
 
         for (int tag : new int[] {5, 9}) {
-            int waiting = moment.firstWaiting(bytes(2));
-            assertThat(moment.entry(waiting).toArray()).containsExactly(2, tag);
-            moment.setOutcome(waiting, Outcome.DONE);
+            long waiting = moment.firstWaiting(bytes(2));
+            assertThat(moment.entryIn(waiting).toArray()).containsExactly(2, tag);
+            moment.setOutcomeIn(waiting, Outcome.DONE);
         }
         assertThat(moment.firstWaiting(bytes(2))).isNegative();
         assertThat(moment.firstWaiting(bytes(1))).isNegative();
@@ -74,6 +80,42 @@ class MomentTest {
         assertThat(earlier).map(Slice::toArray).containsExactlyElementsOf(added);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {63, 64, 513, 20_000})
+    void findsEveryWaitingTimerOfAKeyHoweverSortingAndIndexingAlternate(int count) {
+        Random random = new Random(count);
+        Map<Integer, SortedSet<Integer>> tags = new TreeMap<>();
+        for (int i = 0; i < count; i++) {
+            int key = random.nextInt(2 * count);
+            int tag = random.nextInt(2);
+            tags.computeIfAbsent(key, _ -> new TreeSet<>()).add(tag);
+            moment.add(Timers.entry(key, tag));
+            for (int steps = random.nextInt(300) == 0 ? random.nextInt(8) : 0; steps > 0; steps--) {
+                var _ = random.nextBoolean() ? moment.sortStep() : moment.prepareStep();
+            }
+        }
+        while (!moment.isPrepared()) {
+            assertThat(moment.prepareStep()).isBetween(1, 512);
+        }
+        while (moment.size() > count / 2) {
+            Entries first = new Entries();
+            first.read(moment.entry(0));
+            requireNonNull(tags.get(ByteBuffer.wrap(first.key.toArray()).getInt()))
+                    .remove((int) first.tag);
+            moment.removeFirst(moment.afterRepeats(0));
+        }
+
+        for (int key = 0; key < 2 * count; key++) {
+            for (int tag : tags.getOrDefault(key, new TreeSet<>())) {
+                long place = moment.firstWaiting(Timers.prefix(key));
+                assertThat(moment.entryIn(place).toArray())
+                        .isEqualTo(Timers.entry(key, tag).toArray());
+                moment.setOutcomeIn(place, Outcome.DONE);
+            }
+            assertThat(moment.firstWaiting(Timers.prefix(key))).isNegative();
+        }
+    }
+
     @Test
     void refusesAnEntryOnceItHasBegun() {
         moment.add(bytes(1));
@@ -87,7 +129,7 @@ class MomentTest {
     private Added add(int... values) {
         Added added = new Added(bytes(values), new Outcome.Ran(new byte[0]));
         moment.add(added.entry());
-        moment.setOutcome(moment.size() - 1, added.outcome());
+        moment.setOutcomeIn(moment.place(moment.size() - 1), added.outcome());
         return added;
     }
 
