@@ -26,6 +26,7 @@ public final class Backend implements StateBackend, AutoCloseable {
     private final CellTable table;
     private final Cleaner cleaner;
     private final Warmer warmer;
+    private final Headroom headroom;
     private final ColdReads reads;
 
     Backend(long writer, Scheduler scheduler, Storage storage) {
@@ -36,6 +37,7 @@ public final class Backend implements StateBackend, AutoCloseable {
         table = new CellTable(storage.memory);
         cleaner = new Cleaner(table, jobs.clock);
         warmer = new Warmer(jobs, table, cleaner);
+        headroom = new Headroom(jobs, storage.memory);
         reads = new ColdReads(jobs, storage.cache.disk);
     }
 
@@ -117,6 +119,7 @@ public final class Backend implements StateBackend, AutoCloseable {
         }
         boolean worked = jobs.takeResults();
         reads.dispatch();
+        headroom.watch();
         worked |= spill();
         worked |= cleaner.doWork();
         worked |= warmer.doWork();
