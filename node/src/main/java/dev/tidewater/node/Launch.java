@@ -33,10 +33,11 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
             "-XX:Tier4MinInvocationThreshold=6000",
             "-XX:Tier4CompileThreshold=150000",
             "-XX:Tier4BackEdgeThreshold=400000");
-    /// Makes threads of the lowest priority give way to event loops when cores are short, and raises no others.
+    /// Makes threads of the lowest priorities give way to event loops when cores are short, and raises no others.
     private static final List<String> PRIORITIES = List.of(
             "-XX:ThreadPriorityPolicy=1",
-            "-XX:JavaPriority1_To_OSPriority=8",
+            "-XX:JavaPriority1_To_OSPriority=16",
+            "-XX:JavaPriority2_To_OSPriority=8",
             "-XX:JavaPriority9_To_OSPriority=0",
             "-XX:JavaPriority10_To_OSPriority=0");
 

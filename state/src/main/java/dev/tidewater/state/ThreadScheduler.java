@@ -33,8 +33,12 @@ final class ThreadScheduler implements Scheduler {
                 case UPLOAD -> 8;
                 case DOWNLOAD -> Math.min(4 * cores, 16);
             };
-            // Dozens of equals would leave an event loop too little of a core to send its heartbeats.
-            int priority = pool == Pool.DISK_READ ? Thread.NORM_PRIORITY : Thread.MIN_PRIORITY;
+            // Dozens of equals would leave an event loop too little of a core for its own keys.
+            int priority = switch (pool) {
+                case DISK_READ -> Thread.NORM_PRIORITY;
+                case FLUSH, UPKEEP, UPLOAD -> Thread.MIN_PRIORITY + 1;
+                case STORE_READ, DOWNLOAD -> Thread.MIN_PRIORITY;
+            };
             String name = "state-" + pool.name().toLowerCase(Locale.ROOT).replace('_', '-') + "-";
             ThreadPoolExecutor executor = new ThreadPoolExecutor(
                     threads,

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -34,6 +35,7 @@ public final class WriterLink implements Link, AutoCloseable {
     private final Runnable wakeup;
     private final List<Peer> peers;
     private volatile @Nullable Leader leader;
+    private volatile @Nullable HeartbeatEcho echo;
     private volatile boolean closed;
 
     WriterLink(LinkClient client, List<InetSocketAddress> coordinators, Hello hello, Runnable wakeup) {
@@ -42,12 +44,29 @@ public final class WriterLink implements Link, AutoCloseable {
         this.wakeup = wakeup;
         this.peers = coordinators.stream().map(Peer::new).toList();
         peers.forEach(peer -> client.later(0, peer::connect));
+        client.later(0, this::echoWhileOpen);
     }
 
     @Override
     public void sendToAll(WorkerMessage message) {
         byte[] frame = Frames.encode(message);
+        if (message instanceof WorkerMessage.Heartbeat) {
+            echo = new HeartbeatEcho(frame, System.nanoTime());
+        }
+        sendToAll(frame);
+    }
+
+    private void sendToAll(byte[] frame) {
         peers.forEach(peer -> Frames.send(peer.open, frame));
+    }
+
+    private void echoWhileOpen() {
+        if (!closed) {
+            Optional.ofNullable(echo)
+                    .flatMap(last -> last.dueAt(System.nanoTime()))
+                    .ifPresent(this::sendToAll);
+            client.later(HeartbeatEcho.INTERVAL.toMillis(), this::echoWhileOpen);
+        }
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.core.message.CoordinatorMessage.Directions;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.message.WorkerMessage.KeyState;
+import dev.tidewater.core.model.Writer;
 import dev.tidewater.node.Certificates;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Config;
@@ -20,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -66,6 +68,19 @@ class LinkTest {
         eventually(() -> inbox.contains(message(2)) && otherInbox.contains(message(2)));
         assertThat(otherInbox).contains(message(1));
         assertThat(inbox).doesNotContain(message(1));
+    }
+
+    @Test
+    void aLateLoopsHeartbeatIsRepeatedButNotForEver() {
+        WriterLink link = link(Config.empty(), server(Config.empty(), 0, inbox).port());
+        eventually(() -> greets(link, inbox));
+        WorkerMessage beat = new WorkerMessage.Heartbeat(new Writer(WRITER, "w", 0), false, 0, List.of(), List.of());
+
+        link.sendToAll(beat);
+
+        eventually(() -> Collections.frequency(inbox, beat) > 1);
+        assertThat(new HeartbeatEcho(new byte[1], 0).dueAt(HeartbeatEcho.LONGEST.toNanos()))
+                .isEmpty();
     }
 
     @Test

@@ -1,0 +1,27 @@
+package dev.tidewater.node.link;
+
+import java.time.Duration;
+import java.util.Optional;
+
+/// A writer's last heartbeat, which the link repeats for a while if the event loop is late with the next.
+///
+/// A loop is mostly late because its machine is short of processor time, as in a takeover. Evicting it would give the
+/// other workers more to take over, and make them late too. A process that is dead, paused or cut off repeats nothing.
+final class HeartbeatEcho {
+    static final Duration INTERVAL = Duration.ofMillis(300);
+    /// A loop that is stuck for good has to be evicted in the end.
+    static final Duration LONGEST = Duration.ofSeconds(10);
+
+    private final byte[] frame;
+    private final long sentNs;
+
+    HeartbeatEcho(byte[] frame, long sentNs) {
+        this.frame = frame;
+        this.sentNs = sentNs;
+    }
+
+    Optional<byte[]> dueAt(long nowNs) {
+        long ageNs = nowNs - sentNs;
+        return ageNs > INTERVAL.toNanos() && ageNs < LONGEST.toNanos() ? Optional.of(frame) : Optional.empty();
+    }
+}
