@@ -13,4 +13,17 @@ bins, and scores were up to 85 s late, a full restart included. All 5,993,987 sc
 
 The run was not repeated at that load. On the same machine with nothing else running (cebfc3d), the bins stayed evenly
 spread, all 6,002,776 scores were right, and the longest wait was 15 s, in a run that again included the full restart.
-A worker that returns still gets bins only from a rebalance or the autopilot.
+
+## A takeover starves its takers
+
+The longer limit needs three late workers first. With [15 GB on workers of one core](scaling.md#full-density), one kill
+was enough to bring down the takers one after another, in two runs of four. In the second, a profile showed the event loop of
+a cold JVM with a tenth to a quarter of its core. Twenty threads that read the store had most of the rest: each weighed
+a sixth of the loop, so together they outweighed it three times. Its turns took over a second.
+
+| Option | Verdict |
+|---|---|
+| Fewer threads for the store | Tried first, from 64 to 16. It was not enough, and the reads wait for round trips. |
+| **The lowest priority for those threads** | In the product. Together they now weigh about half as much as the loop. |
+| Heartbeats from a thread of their own | A loop that is stuck in the job's code would keep its bins for ever (reasoning). |
+| **That thread repeats the loop's last heartbeat, for up to 10 s** | In the product. A dead, paused or cut-off process is noticed as soon as before. |
