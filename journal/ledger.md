@@ -43,3 +43,36 @@ With ordinals, we thought that a scan of the sinks up to the fence made the rule
 released one" unnecessary. It does not. A owns a bin, B is assigned, B is evicted and its fence is written; A, still
 the owner, sends more and releases; only then does `Fenced(B)` reach the ledger. C scans up to B's fence, which lies
 *before* A's last output, and would send that output again. The ledger therefore keeps the last cut as a floor.
+
+## Trimming
+
+Ledgers grew for ever: 2 MB in five minutes with 50 workers. Summaries were there already, so the questions were where
+to cut, and what a reader does when the cut has passed it.
+
+| Where to cut | Verdict (reasoning) |
+|---|---|
+| Kafka's retention | It would remove the only summary of a job that is stopped or idle. |
+| At a summary that the leader has seen grow old | Leaders that restart more often than `input-retention` would never trim. |
+| At a summary found by reading the old end of each ledger | Our first plan. It is one more reader for every lane, only to hit an exact offset. |
+| **Two intervals before the retention's edge, and never past the newest summary** | Chosen. It needs no state and no reading. The price is that a ledger starts at any offset, but a reader has to cope with that anyway, since a trim can come between its question and its fetch. |
+
+The two spare intervals put a summary before the edge, so the history of the retained time is whole. They also keep a
+retention of seconds from overtaking readers that are only a few records behind.
+
+| A reader behind the cut | Verdict |
+|---|---|
+| Always jumps to a summary | A writer waits for single records: its own `Published`, and the `Released` that ends a tenure before the next begins. |
+| Always retires | A writer keeps its place in a lane that it has left. Returning a day later is routine, and would cost a takeover of all its bins. |
+| **Jumps only while it is catching up** | Chosen. A lane that a writer has left is caught up with anew. Otherwise the writer retires, and a coordinator starts afresh. |
+
+That also spares a writer that returns to a lane within the day the replay of every record since it left, which its
+takeover used to wait for. It costs one question about the ledger's end.
+
+The log's error carries the new start (`TrimmedException`), so readers need not ask for it first. Loading a summary used
+to add to the reader's state, which was right only from the initial one: a jump would have kept fenced writers as
+unfenced, and undrained workers as drained.
+
+Only two things lived in old records alone. Ended tenures go, and `verify` and `owners --history` say so. The times of
+fences, which the leader repeats for a week, were already unknown to a coordinator that started from a summary; a
+writer's `Confirmation` is what safety rests on there. A summary still grows by a number for each writer that the lane
+has had, because an evicted writer must find its own eviction however late it wakes.

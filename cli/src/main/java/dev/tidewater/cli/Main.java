@@ -1,5 +1,6 @@
 package dev.tidewater.cli;
 
+import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.tools.bench.BenchCommand;
 import dev.tidewater.tools.chaos.ChaosCommand;
@@ -87,7 +88,7 @@ public final class Main {
 
     private static int failure(Exception error, CommandLine command) {
         switch (error) {
-            case UserError _, IllegalArgumentException _, IllegalStateException _ ->
+            case UserError _, IllegalArgumentException _, IllegalStateException _, LogGapException _ ->
                 command.getErr().println(error.getMessage());
             case IOException _, UncheckedIOException _ ->
                 command.getErr().println(error + ". Check the path and its permissions.");

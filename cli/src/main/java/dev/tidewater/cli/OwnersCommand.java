@@ -1,10 +1,13 @@
 package dev.tidewater.cli;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.tidewater.core.ledger.History.Span;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.node.Operator;
 import dev.tidewater.node.config.Values;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +19,7 @@ final class OwnersCommand extends ClusterAction {
     /// What the bins on one line have in common.
     private record Line(int stage, int generation, String worker, String from, String to, String ending) {}
 
-    @Option(names = "--history", description = "Includes the tenures that have ended.")
+    @Option(names = "--history", description = "Includes the tenures that have ended, for at least input-retention.")
     boolean history;
 
     @Override
@@ -24,8 +27,28 @@ final class OwnersCommand extends ClusterAction {
         List<Span> spans = operator.owners(history);
         if (json) {
             sayJsonLines(spans);
-            return;
+        } else {
+            sayTable(spans);
         }
+        if (history) {
+            warnOfTrimmed(spans);
+        }
+    }
+
+    /// A bin's first tenure starts at time 0.
+    private void warnOfTrimmed(List<Span> spans) {
+        Collection<Long> startsMs = spans.stream()
+                .collect(toMap(span -> List.of(span.stage(), span.bin()), Span::fromMs, Math::min))
+                .values();
+        startsMs.stream()
+                .filter(startMs -> startMs > 0)
+                .max(Long::compare)
+                .ifPresent(wholeMs -> progress()
+                        .println("The ledgers have been trimmed, so some tenures that ended by " + Times.text(wholeMs)
+                                + " are not listed."));
+    }
+
+    private void sayTable(List<Span> spans) {
         Map<Line, List<Integer>> lines = new LinkedHashMap<>();
         for (Span span : spans) {
             String ending = span.ending() == null ? "" : Values.word(span.ending());

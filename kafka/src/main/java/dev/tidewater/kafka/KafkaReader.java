@@ -47,7 +47,7 @@ final class KafkaReader implements LogReader {
     private boolean inFlight;
     private boolean closed;
     private @Nullable RangeCheck rangeCheck;
-    private @Nullable String gap;
+    private @Nullable LogGapException gap;
 
     KafkaReader(Route route, Isolation isolation, FetchedRecords records, Fetcher fetcher, LoopTime time) {
         this.route = route;
@@ -68,7 +68,7 @@ final class KafkaReader implements LogReader {
             record = null;
         }
         if (record == null && gap != null) {
-            throw new LogGapException(gap);
+            throw gap;
         }
         return record;
     }
@@ -153,7 +153,7 @@ final class KafkaReader implements LogReader {
         }
         if (rangeCheck != null) {
             if (!rangeCheck.wasStaleLeader()) {
-                String verdict = rangeCheck.gap();
+                LogGapException verdict = rangeCheck.gap();
                 if (verdict != null) {
                     stop(verdict);
                 }
@@ -255,7 +255,11 @@ final class KafkaReader implements LogReader {
     }
 
     private void stop(String reason) {
-        gap = route.partition + ": " + reason;
+        stop(new LogGapException(route.partition + ": " + reason));
+    }
+
+    private void stop(LogGapException found) {
+        gap = found;
         fetcher.onGap();
     }
 }

@@ -2,6 +2,8 @@ package dev.tidewater.kafka;
 
 import static dev.tidewater.kafka.LoopTime.SECOND;
 
+import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.log.TrimmedException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -38,15 +40,18 @@ final class RangeCheck {
 
     /// What is missing, or null while that is not certain.
     @Nullable
-    String gap() {
+    LogGapException gap() {
         routes.refreshSoon();
         if (start.isDone() && offset < start.join()) {
-            return "offsets %d to %d are needed, but have been removed by retention or deletion"
-                    .formatted(offset, start.join() - 1);
+            return new TrimmedException(
+                    "%s: offsets %d to %d are needed, but have been removed by retention or deletion"
+                            .formatted(route.partition, offset, start.join() - 1),
+                    start.join());
         }
         if (start.isDone() && end.isDone() && routes.confirmedSince(settledNs)) {
-            return "the log has lost records: it ended before offset %d, which had been recorded, and now ends at %d"
-                    .formatted(offset, end.join());
+            return new LogGapException(
+                    "%s: the log has lost records: it ended before offset %d, which had been recorded, and now ends at %d"
+                            .formatted(route.partition, offset, end.join()));
         }
         return null;
     }

@@ -12,7 +12,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 
-/// Deletes input that nothing needs. It blocks and throws as [Topics] does.
+/// Deletes records that nothing needs. It blocks and throws as [Topics] does.
 public final class TopicTrimmer {
     private final Topics topics;
 
@@ -27,6 +27,11 @@ public final class TopicTrimmer {
 
     /// Trims many partitions, with the same few requests to each broker.
     public Map<Partition, Long> trim(Map<Partition, Long> neededOffsets, Duration keepAtLeast) {
+        return trim(neededOffsets, keepAtLeast, 0);
+    }
+
+    /// The same, but leaves `spareRecords` more in each partition than either limit asks for.
+    public Map<Partition, Long> trim(Map<Partition, Long> neededOffsets, Duration keepAtLeast, long spareRecords) {
         // Offsets of a topic that was made again would delete records that nobody has read.
         neededOffsets.keySet().stream().map(Partition::topic).distinct().forEach(topics::identify);
         Map<Partition, TopicPartition> names = neededOffsets.keySet().stream()
@@ -43,7 +48,8 @@ public final class TopicTrimmer {
             // Kafka reads -1 as "everything".
             cuts.put(
                     name,
-                    RecordsToDelete.beforeOffset(Math.max(0, firstRecent < 0 ? cut : Math.min(cut, firstRecent))));
+                    RecordsToDelete.beforeOffset(
+                            Math.max(0, (firstRecent < 0 ? cut : Math.min(cut, firstRecent)) - spareRecords)));
         });
         Map<Partition, Long> starts = new HashMap<>();
         topics.admin()

@@ -75,6 +75,18 @@ class TopicsTest extends OnSharedBrokers {
     }
 
     @Test
+    void trimmingLeavesSpareRecordsBeforeEitherLimit() {
+        Partition partition = rig.partition();
+        rig.write(rig.open(), partition, "a", "b", "c", "d");
+        assertThat(brokers.trimmer.trim(Map.of(partition, 4L), Duration.ofHours(1), 1))
+                .containsEntry(partition, 0L);
+        assertThat(brokers.trimmer.trim(Map.of(partition, 1L), Duration.ZERO, 2))
+                .containsEntry(partition, 0L);
+        assertThat(brokers.trimmer.trim(Map.of(partition, 3L), Duration.ZERO, 2))
+                .containsEntry(partition, 1L);
+    }
+
+    @Test
     void theFirstProposalWins() {
         WriteOnceRecord record = new WriteOnceRecord(brokers.topics, name);
         assertThat(record.read()).isEmpty();

@@ -36,12 +36,12 @@ public record Scenario(
                 .toList();
         if (dice.chance(0.02)) {
             List<Fault> faults = List.of(Fault.HIBERNATION, dice.pick(usual), dice.pick(usual));
-            return new Scenario(seed, Setup.draw(dice), workload, faults, true, durationNs);
+            return new Scenario(seed, drawSetup(seed, dice), workload, faults, true, durationNs);
         }
         List<Fault> faults = Stream.generate(() -> dice.pick(usual))
                 .limit(dice.oneOf(2, 4, 6, 20))
                 .toList();
-        Setup setup = Setup.draw(dice);
+        Setup setup = drawSetup(seed, dice);
         if (dice.chance(0.005)) {
             // Long and busy enough for ledgers to be summarised, and for new readers to start from a summary.
             return new Scenario(seed, setup.withRestlessCheckpoints(), workload, faults, true, 30 * SECOND);
@@ -51,5 +51,10 @@ public record Scenario(
             faults = List.of(Fault.FINAL_ERROR, faults.getFirst());
         }
         return new Scenario(seed, setup, workload, faults, operated, durationNs);
+    }
+
+    private static Setup drawSetup(long seed, Dice dice) {
+        Setup setup = Setup.draw(dice);
+        return seed % 4 == 1 ? setup.withSummaryInterval((int) dice.scale(4, 64)) : setup;
     }
 }

@@ -22,7 +22,9 @@ import dev.tidewater.sim.invariant.OutputEqualsReference;
 import dev.tidewater.sim.invariant.OutputHasNoGapOrRepeat;
 import dev.tidewater.sim.invariant.PlansAreObeyed;
 import dev.tidewater.sim.invariant.Progress;
+import dev.tidewater.sim.invariant.SummariesAreTrue;
 import dev.tidewater.sim.invariant.TenuresTile;
+import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.workload.Traffic;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
@@ -41,8 +43,9 @@ public final class Simulation {
             long outputs,
             long plansSteered,
             long autopilotPlans,
-            long refills) {
-        public static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0, 0, 0, 0);
+            long refills,
+            long readersOvertaken) {
+        public static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
         public Tally plus(Tally other) {
             return new Tally(
@@ -54,7 +57,8 @@ public final class Simulation {
                     outputs + other.outputs,
                     plansSteered + other.plansSteered,
                     autopilotPlans + other.autopilotPlans,
-                    refills + other.refills);
+                    refills + other.refills,
+                    readersOvertaken + other.readersOvertaken);
         }
     }
 
@@ -110,6 +114,7 @@ public final class Simulation {
         ledgers.watch(counter);
         ledgers.watch(new TenuresTile());
         ledgers.watch(new OneSender());
+        ledgers.watch(new SummariesAreTrue(layout));
         ledgers.watch(new OutputHasNoGapOrRepeat());
         ledgers.watch(outputs);
         ledgers.watch(new CheckpointsCoverTheirPast(layout, world.brokers(), ledgers));
@@ -153,6 +158,13 @@ public final class Simulation {
                 outputs.matched(),
                 plans.steered(),
                 plans.autopilotPlans(),
-                plans.refills());
+                plans.refills(),
+                world.brokers().partitions().stream()
+                        .filter(partition -> partition
+                                .name()
+                                .topic()
+                                .equals(layout.clusterLedger().topic()))
+                        .mapToLong(SimPartition::readersOvertaken)
+                        .sum());
     }
 }

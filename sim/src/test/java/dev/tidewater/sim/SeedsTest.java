@@ -16,6 +16,7 @@ class SeedsTest {
         assertThat(seeds.failures()).isEmpty();
         assertThat(seeds.tally().handoffs()).isGreaterThan(300);
         assertThat(seeds.tally().takeovers()).isGreaterThan(300);
+        assertThat(seeds.tally().readersOvertaken()).isGreaterThan(30);
     }
 
     /// It once left a bin with a corrupt file under both of its kept checkpoints.

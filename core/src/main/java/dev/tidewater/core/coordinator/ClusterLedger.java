@@ -24,19 +24,11 @@ final class ClusterLedger {
 
     ClusterLedger(Log log, Layout layout) {
         appender = log.appender(layout.clusterLedger());
-        cursor = new LedgerCursor<>(log, layout.clusterLedger(), ClusterRecord.class, new LedgerCursor.Summaries<>() {
-            @Override
-            public boolean isSummary(ClusterRecord record) {
-                return record instanceof ClusterRecord.Summary;
-            }
-
-            @Override
-            public long load(ClusterRecord record) {
-                ClusterRecord.Summary summary = (ClusterRecord.Summary) record;
-                state.load(summary.snapshot());
-                return summary.foldsTo();
-            }
-        });
+        cursor = new LedgerCursor<>(
+                log,
+                layout.clusterLedger(),
+                ClusterRecord.class,
+                summary -> state.load(((ClusterRecord.Summary) summary).snapshot()));
     }
 
     ClusterState state() {
@@ -102,8 +94,12 @@ final class ClusterLedger {
         }
     }
 
-    void maybeSummarize() {
-        if (cursor.isSummaryDue()) {
+    long summarizedTo() {
+        return cursor.summarizedTo();
+    }
+
+    void maybeSummarize(int interval) {
+        if (cursor.isSummaryDue(interval)) {
             LedgerCodec.append(appender, new ClusterRecord.Summary(cursor.summarize(), state.snapshot()));
         }
     }

@@ -1,6 +1,7 @@
 package dev.tidewater.core.coordinator;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidewater.core.ledger.LedgerCursor;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.plan.Plan;
 
@@ -16,7 +17,7 @@ sealed interface ClusterRecord {
     record Decided(long term, Decision decision) implements ClusterRecord {}
 
     /// What the records before `foldsTo` add up to. It is true whoever writes it, and changes nothing.
-    record Summary(long foldsTo, ClusterState.Snapshot snapshot) implements ClusterRecord {}
+    record Summary(long foldsTo, ClusterState.Snapshot snapshot) implements ClusterRecord, LedgerCursor.Summary {}
 
     /// Something that a later leader has to carry on with.
     @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")

@@ -153,15 +153,18 @@ final class ClusterState {
                 upgrades());
     }
 
-    /// Jumps from the initial state to a summary's.
+    /// Jumps from any earlier state to a summary's.
     void load(Snapshot snapshot) {
         leader = snapshot.leader();
+        drained.clear();
         drained.addAll(snapshot.drained());
         autopilot = snapshot.autopilot();
+        plans.clear();
         snapshot.plans().forEach(plan -> plans.put(plan.id(), plan));
         lastPlan = snapshot.lastPlan();
         handoffs = snapshot.handoffs();
         fellBack = snapshot.fellBack();
+        upgrades.clear();
         upgrades.addAll(snapshot.upgrades());
     }
 }

@@ -12,6 +12,7 @@ import dev.tidewater.core.ledger.LedgerReader;
 import dev.tidewater.core.ledger.LedgerRecord.Fenced;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.message.WorkerMessage.Heartbeat;
 import dev.tidewater.core.model.BinSet;
@@ -20,6 +21,7 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.state.Retained;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -195,6 +197,15 @@ public final class Coordinator implements AutoCloseable {
                         .computeIfAbsent(lane, _ -> new NeededInput())
                         .firstOffset(reader.ledger(), base.clock().nowMs())
                 : 0;
+    }
+
+    /// For every ledger, the offset before which a summary stands in for its records. No reader needs those, unless it
+    /// asks for their history.
+    public Map<Partition, Long> summarizedOffsets() {
+        Map<Partition, Long> offsets = new LinkedHashMap<>();
+        offsets.put(base.layout().clusterLedger(), ledger.summarizedTo());
+        base.readers().forEach((lane, reader) -> offsets.put(base.layout().ledger(lane), reader.summarizedTo()));
+        return offsets;
     }
 
     public StatusView status() {

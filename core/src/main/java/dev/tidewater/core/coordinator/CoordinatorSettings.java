@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator;
 
+import dev.tidewater.core.ledger.LedgerCursor;
 import dev.tidewater.core.plan.PaceLimits;
 
 /// A coordinator's timing and limits.
@@ -10,15 +11,17 @@ import dev.tidewater.core.plan.PaceLimits;
 /// @param standbys how many followers each bin has on other workers
 /// @param silenceMs for how long a writer may be unheard before it is evicted
 /// @param leaderTimeoutMs for how long the leader's pulse may be missing before another coordinator claims a term
+/// @param summaryInterval how many records of a ledger the leader lets pass between summaries
 public record CoordinatorSettings(
         int expectedWorkers,
         long placementWaitMs,
         int standbys,
         long silenceMs,
         long leaderTimeoutMs,
+        int summaryInterval,
         PaceLimits pace) {
     public static final CoordinatorSettings DEFAULT =
-            new CoordinatorSettings(1, 15_000, 0, 1_500, 2_000, PaceLimits.DEFAULT);
+            new CoordinatorSettings(1, 15_000, 0, 1_500, 2_000, LedgerCursor.SUMMARY_INTERVAL, PaceLimits.DEFAULT);
 
     public CoordinatorSettings {
         if (expectedWorkers < 0 || standbys < 0) {
@@ -27,10 +30,17 @@ public record CoordinatorSettings(
     }
 
     public CoordinatorSettings withExpectedWorkers(int workers) {
-        return new CoordinatorSettings(workers, placementWaitMs, standbys, silenceMs, leaderTimeoutMs, pace);
+        return new CoordinatorSettings(
+                workers, placementWaitMs, standbys, silenceMs, leaderTimeoutMs, summaryInterval, pace);
     }
 
     public CoordinatorSettings withStandbys(int followers) {
-        return new CoordinatorSettings(expectedWorkers, placementWaitMs, followers, silenceMs, leaderTimeoutMs, pace);
+        return new CoordinatorSettings(
+                expectedWorkers, placementWaitMs, followers, silenceMs, leaderTimeoutMs, summaryInterval, pace);
+    }
+
+    public CoordinatorSettings withSummaryInterval(int records) {
+        return new CoordinatorSettings(
+                expectedWorkers, placementWaitMs, standbys, silenceMs, leaderTimeoutMs, records, pace);
     }
 }

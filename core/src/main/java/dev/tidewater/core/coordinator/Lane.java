@@ -112,12 +112,12 @@ final class Lane {
     }
 
     /// Claims the lane, or takes in what has been read. Returns whether it has just settled on a new state.
-    boolean refresh() {
+    boolean refresh(int summaryInterval) {
         if (!claimed && reader.hasCaughtUp()) {
             claimed = true;
             decide(new LedgerRecord.Term(term));
         }
-        if (open && reader.isSummaryDue()) {
+        if (open && reader.isSummaryDue(summaryInterval)) {
             LedgerCodec.append(appender, reader.summary());
         }
         if (!claimed || !stale || !unread.isEmpty()) {

@@ -181,7 +181,7 @@ final class Leader {
     boolean doWork() {
         boolean worked = refreshLanes();
         worked |= fencer.doWork();
-        base.ledger().maybeSummarize();
+        base.ledger().maybeSummarize(base.settings().summaryInterval());
         long nowMs = clock.nowMs();
         if (!unopened.isEmpty() && nowMs - startMs < OPENING_MS) {
             return worked;
@@ -206,7 +206,7 @@ final class Leader {
         toRefresh.addAll(unopened);
         while (!toRefresh.isEmpty()) {
             Lane lane = lane(toRefresh.removeFirst());
-            if (lane.refresh()) {
+            if (lane.refresh(base.settings().summaryInterval())) {
                 scheduled &= !unopened.remove(lane.id());
                 fencer.onSettled(lane);
                 toPlace.add(lane.id());

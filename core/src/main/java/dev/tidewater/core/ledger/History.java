@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// Every tenure that has started in one lane, from its whole ledger. A bin's tenures tile its time.
+/// Every tenure that has started in one lane, from its ledger or what is left of it. A bin's tenures tile its time.
 public final class History {
     /// How a tenure ended.
     public enum Ending {
@@ -92,7 +92,9 @@ public final class History {
     private final int lane;
     private final LaneLedger ledger;
     private final List<List<Span>> spans;
+    private int trimmedGeneration;
 
+    /// Begins before the ledger's first record.
     public History(Layout layout, LaneId lane) {
         this.stage = layout.stage(lane.stage());
         this.lane = lane.index();
@@ -100,6 +102,14 @@ public final class History {
         this.spans = Stream.<List<Span>>generate(ArrayList::new)
                 .limit(stage.binsPerLane())
                 .toList();
+    }
+
+    /// Begins at a summary, with the tenures that last there.
+    History(Layout layout, LaneId lane, LaneLedger.Snapshot summary) {
+        this(layout, lane);
+        ledger.load(summary);
+        trimmedGeneration = summary.generation();
+        ledger.all().stream().forEach(bin -> startHead(bin, spans.get(bin)));
     }
 
     /// Only the tenures that last, by bin. They need no history, so the cost does not grow with the ledger.
@@ -115,7 +125,7 @@ public final class History {
         return spans;
     }
 
-    /// Takes in the next record, starting with the one at offset 0.
+    /// Takes in the next record.
     public void apply(LedgerRecord record) {
         for (int bin : ledger.apply(record).bins().toArray()) {
             List<Span> own = spans.get(bin);
@@ -143,10 +153,25 @@ public final class History {
     private void startHead(int bin, List<Span> own) {
         Tenure head = ledger.status(bin).head();
         Cut cut = ledger.cut(bin);
-        Long fromMs = own.isEmpty() ? Long.valueOf(0) : own.getLast().toMs();
-        if (head != null && cut != null && fromMs != null) {
-            own.add(Span.begun(stage, lane, bin, head, fromMs, cut));
+        if (head != null && cut != null) {
+            Long fromMs =
+                    own.isEmpty() ? Long.valueOf(cut.timeMs()) : own.getLast().toMs();
+            if (fromMs != null) {
+                own.add(Span.begun(stage, lane, bin, head, fromMs, cut));
+            }
         }
+    }
+
+    /// Whether tenures may be missing before the first that it shows of each bin.
+    public boolean isTrimmed() {
+        return trimmedGeneration > 0;
+    }
+
+    /// Whether a bin may have had a tenure of this generation that ended in the trimmed part of the ledger.
+    public boolean mayLack(int bin, int generation) {
+        List<Span> own = spans.get(bin);
+        return generation <= trimmedGeneration
+                && (own.isEmpty() || generation < own.getFirst().generation());
     }
 
     /// The tenures of one bin, numbered within the lane, oldest first.

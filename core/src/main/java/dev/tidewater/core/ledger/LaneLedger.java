@@ -333,7 +333,7 @@ public final class LaneLedger {
                 new TreeMap<>(published));
     }
 
-    /// Jumps from the initial state to a summary's.
+    /// Jumps from any earlier state to a summary's.
     void load(Snapshot snapshot) {
         term = snapshot.term();
         generation = snapshot.generation();
@@ -341,8 +341,10 @@ public final class LaneLedger {
         unscanned = snapshot.unscanned();
         snapshot.cuts().forEach(cuts::set);
         evicted.addAll(snapshot.evicted());
+        unfenced.clear();
         unfenced.addAll(snapshot.unfenced());
         fenceOffsets = snapshot.fenceOffsets();
+        published.clear();
         published.putAll(snapshot.published());
     }
 }

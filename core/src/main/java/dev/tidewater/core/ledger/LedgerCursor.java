@@ -4,20 +4,24 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.TrimmedException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// Reads the records of a ledger in order. It starts from a summary near the end, if there is one.
+///
+/// Until it has caught up it may jump over records, so callers act on single records only from then on. A ledger may
+/// begin at any offset, but always holds a summary and the records from the offset that it folds to.
 public final class LedgerCursor<R> {
-    /// How many records the leader lets pass between summaries.
-    private static final int SUMMARY_INTERVAL = 1024;
+    /// How many records the leader usually lets pass between summaries.
+    public static final int SUMMARY_INTERVAL = 1024;
 
-    /// What the cursor has to know about a ledger's summaries.
-    public interface Summaries<R> {
-        boolean isSummary(R record);
+    private static final int FIRST_LOOK_BACK = SUMMARY_INTERVAL * 3 / 2;
 
-        /// Jumps to a summary's state, and returns the offset that it folds to.
-        long load(R summary);
+    /// A record that says what those before an offset add up to.
+    public interface Summary {
+        long foldsTo();
     }
 
     /// A record with its place in the ledger.
@@ -26,36 +30,46 @@ public final class LedgerCursor<R> {
     private final Log log;
     private final Partition partition;
     private final Class<R> type;
-    private final Summaries<R> summaries;
-    private final CompletableFuture<Long> endAtStart;
+    private final Consumer<R> jump;
+    /// Where the ledger ended when reading began or went on, or null while it is paused.
+    private @Nullable CompletableFuture<Long> endAtStart;
+
     private @Nullable LogReader reader;
     /// How far before the end to look for a summary, or 0 once the starting point is known.
-    private long lookBack = SUMMARY_INTERVAL * 3 / 2;
+    private long lookBack = FIRST_LOOK_BACK;
+    /// The records before this offset are known to have been trimmed.
+    private long start;
 
     private long position;
     private long summaryOffset;
+    private long summarizedTo;
 
-    public LedgerCursor(Log log, Partition partition, Class<R> type, Summaries<R> summaries) {
+    /// @param jump replaces the caller's state with that of a [Summary]
+    public LedgerCursor(Log log, Partition partition, Class<R> type, Consumer<R> jump) {
         this.log = log;
         this.partition = partition;
         this.type = type;
-        this.summaries = summaries;
-        this.endAtStart = log.endOffset(partition);
+        this.jump = jump;
     }
 
-    /// The offset of the first record that has not been returned.
+    /// The offset of the first record that has been neither returned nor jumped over.
     public long position() {
         return position;
     }
 
-    /// Whether it has read all that the ledger held when it was opened.
+    /// Whether it has read all that the ledger held when it was opened, or when its last pause ended.
     public boolean hasCaughtUp() {
-        return lookBack == 0 && position >= endAtStart.join();
+        return lookBack == 0 && endAtStart != null && position >= endAtStart.join();
+    }
+
+    /// The records before this offset are covered by a summary that has been read from the ledger.
+    public long summarizedTo() {
+        return summarizedTo;
     }
 
     /// Whether enough records have passed for the leader to append a summary.
-    public boolean isSummaryDue() {
-        return position - summaryOffset >= SUMMARY_INTERVAL;
+    public boolean isSummaryDue(int interval) {
+        return position - summaryOffset >= interval;
     }
 
     /// Returns the offset that a summary made now folds to. The next one is due an interval later.
@@ -65,10 +79,23 @@ public final class LedgerCursor<R> {
     }
 
     /// The next record, or null if none has arrived.
+    ///
+    /// @throws TrimmedException if it had caught up and has since fallen behind the ledger's start, or if the
+    ///     ledger has lost its last summary
     public @Nullable Read<R> next() {
-        if (lookBack > 0 && !findStart()) {
-            return null;
+        try {
+            return lookBack == 0 || findStart() ? read() : null;
+        } catch (TrimmedException trimmed) {
+            if (hasCaughtUp() || trimmed.start() <= start) {
+                throw trimmed;
+            }
+            start = trimmed.start();
+            pause();
+            return next();
         }
+    }
+
+    private @Nullable Read<R> read() {
         LogReader records = open(position);
         LogRecord raw = records.peek();
         if (raw == null) {
@@ -78,45 +105,60 @@ public final class LedgerCursor<R> {
         Read<R> read = new Read<>(raw.offset(), raw.timestampMs(), LedgerCodec.decode(raw, type));
         records.advance();
         position = read.offset() + 1;
-        if (summaries.isSummary(read.record())) {
+        if (read.record() instanceof Summary summary) {
             summaryOffset = read.offset();
+            summarizedTo = Math.max(summarizedTo, summary.foldsTo());
         }
         return read;
     }
 
-    /// Stops fetching until [#next] is called again.
+    /// Stops fetching until [#next] is called again. It then has to catch up anew, by a summary if it is far behind.
     public void pause() {
-        if (reader != null) {
-            reader.close();
-            reader = null;
-        }
+        closeReader();
+        endAtStart = null;
+        lookBack = FIRST_LOOK_BACK;
     }
 
     private boolean findStart() {
+        if (endAtStart == null) {
+            endAtStart = log.endOffset(partition);
+        }
         if (!endAtStart.isDone()) {
             return false;
         }
         long end = endAtStart.join();
-        if (end <= lookBack) {
+        if (position >= Math.max(start, end - lookBack)) {
             lookBack = 0;
             return true;
         }
-        LogReader records = open(end - lookBack);
+        LogReader records = open(Math.max(start, end - lookBack));
         for (LogRecord raw; (raw = records.peek()) != null; records.advance()) {
-            R record = LedgerCodec.mayBeSummary(raw) ? LedgerCodec.decode(raw, type) : null;
-            if (record != null && summaries.isSummary(record)) {
-                position = summaries.load(record);
-                lookBack = 0;
-                pause();
+            if (LedgerCodec.mayBeSummary(raw) && jumpTo(LedgerCodec.decode(raw, type))) {
                 return true;
             }
         }
-        if (records.position() >= end) {
-            lookBack *= 4;
-            pause();
-            return findStart();
+        if (records.position() < end || !records.atEnd()) {
+            return false;
         }
-        return false;
+        if (end - lookBack <= start) {
+            throw new TrimmedException(
+                    partition + " has lost its records before offset " + start + ", and holds no summary of them",
+                    start);
+        }
+        lookBack *= 4;
+        closeReader();
+        return findStart();
+    }
+
+    private boolean jumpTo(R record) {
+        if (!(record instanceof Summary summary) || summary.foldsTo() < Math.max(start, position)) {
+            return false;
+        }
+        jump.accept(record);
+        position = summary.foldsTo();
+        lookBack = 0;
+        closeReader();
+        return true;
     }
 
     private LogReader open(long offset) {
@@ -124,5 +166,12 @@ public final class LedgerCursor<R> {
             reader = log.read(partition, offset, Log.Isolation.REPLICATED);
         }
         return reader;
+    }
+
+    private void closeReader() {
+        if (reader != null) {
+            reader.close();
+            reader = null;
+        }
     }
 }

@@ -5,7 +5,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import org.jspecify.annotations.Nullable;
 
-/// Keeps a [LaneLedger] up to date. It starts from a summary near the end, if there is one.
+/// Keeps a [LaneLedger] up to date, by way of a [LedgerCursor].
 public final class LedgerReader {
     /// A record that has just been applied.
     public record Entry(long offset, long timestampMs, LedgerRecord record, LaneLedger.Verdict verdict) {}
@@ -15,19 +15,11 @@ public final class LedgerReader {
 
     public LedgerReader(Log log, Layout layout, LaneId lane) {
         this.ledger = new LaneLedger(layout, lane);
-        this.cursor = new LedgerCursor<>(log, layout.ledger(lane), LedgerRecord.class, new LedgerCursor.Summaries<>() {
-            @Override
-            public boolean isSummary(LedgerRecord record) {
-                return record instanceof LedgerRecord.Summary;
-            }
-
-            @Override
-            public long load(LedgerRecord record) {
-                LedgerRecord.Summary summary = (LedgerRecord.Summary) record;
-                ledger.load(summary.snapshot());
-                return summary.foldsTo();
-            }
-        });
+        this.cursor = new LedgerCursor<>(
+                log,
+                layout.ledger(lane),
+                LedgerRecord.class,
+                summary -> ledger.load(((LedgerRecord.Summary) summary).snapshot()));
     }
 
     public LaneLedger ledger() {
@@ -39,14 +31,19 @@ public final class LedgerReader {
         return cursor.position();
     }
 
-    /// Whether it has read all that the ledger held when it was opened.
+    /// Whether it has read all that the ledger held when it was opened, or when its last pause ended.
     public boolean hasCaughtUp() {
         return cursor.hasCaughtUp();
     }
 
+    /// The records before this offset are covered by a summary that has been read from the ledger.
+    public long summarizedTo() {
+        return cursor.summarizedTo();
+    }
+
     /// Whether enough records have passed for the leader to append a [#summary].
-    public boolean isSummaryDue() {
-        return cursor.isSummaryDue();
+    public boolean isSummaryDue(int interval) {
+        return cursor.isSummaryDue(interval);
     }
 
     /// Sums up what has been read. The next one is due an interval later.
@@ -62,7 +59,7 @@ public final class LedgerReader {
                 : new Entry(read.offset(), read.timestampMs(), read.record(), ledger.apply(read.record()));
     }
 
-    /// Stops fetching until [#next] is called again.
+    /// Stops fetching until [#next] is called again. It may then jump over records until it has caught up.
     public void pause() {
         cursor.pause();
     }

@@ -51,5 +51,5 @@ public sealed interface LedgerRecord {
     record Part(BinSet bins, int generation, CheckpointId base) {}
 
     /// What the records before `foldsTo` add up to. It is true whoever writes it, and changes nothing.
-    record Summary(long foldsTo, LaneLedger.Snapshot snapshot) implements LedgerRecord {}
+    record Summary(long foldsTo, LaneLedger.Snapshot snapshot) implements LedgerRecord, LedgerCursor.Summary {}
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public interface LogReader extends AutoCloseable {
     /// The next record, or null if none has been fetched yet. It stays the same until [#advance].
     ///
-    /// @throws LogGapException if the log no longer holds what comes next
+    /// @throws LogGapException if the log no longer holds what comes next; a [TrimmedException] if it starts later
     @Nullable
     LogRecord peek();
 

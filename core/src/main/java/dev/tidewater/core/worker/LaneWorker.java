@@ -5,6 +5,7 @@ import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerReader;
 import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
@@ -65,6 +66,7 @@ final class LaneWorker implements AutoCloseable {
         return cursor;
     }
 
+    /// @throws TrimmedException if records of the ledger that it had to act on are gone
     boolean doWork(long nowMs) {
         boolean worked = readLedger();
         if (isEvicted()) {
@@ -204,8 +206,10 @@ final class LaneWorker implements AutoCloseable {
                 && cursors.all().isEmpty();
     }
 
-    /// Stops reading the ledger until [#doWork] is called again. It then goes on from the same place.
+    /// Stops reading the ledger until [#doWork] is called again. An idle lane waits for no record, so it may then jump
+    /// to a summary, as a new one does.
     void pause() {
+        isInformed = false;
         ledgerReader.pause();
     }
 

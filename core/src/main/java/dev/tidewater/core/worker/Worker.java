@@ -2,6 +2,7 @@ package dev.tidewater.core.worker;
 
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
@@ -39,7 +40,7 @@ public final class Worker implements AutoCloseable {
     private final FrontierReporter frontiers;
     private final LoadMeter meter;
     private final Stride stride;
-    /// Every lane that it has had a part in. None is forgotten, so that no ledger is ever read twice.
+    /// Every lane that it has had a part in. None is forgotten, so that it never acts on a ledger record twice.
     private final Map<LaneId, LaneWorker> known = new HashMap<>();
 
     private final List<LaneWorker> lanes = new ArrayList<>();
@@ -94,12 +95,7 @@ public final class Worker implements AutoCloseable {
         }
         String failure = host.log().failure();
         if (failure != null) {
-            retire(
-                    failure,
-                    lanes.stream()
-                            .filter(lane -> !lane.holdings().isEmpty())
-                            .map(lane -> lane.evictSelf(failure))
-                            .toList());
+            resign(failure);
         }
         boolean worked = host.state().doWork();
         stride.beginCycle(Stride.backlogs(lanes));
@@ -143,7 +139,13 @@ public final class Worker implements AutoCloseable {
     }
 
     private boolean giveTurn(LaneWorker lane, long nowMs) {
-        boolean worked = lane.doWork(nowMs);
+        boolean worked;
+        try {
+            worked = lane.doWork(nowMs);
+        } catch (TrimmedException e) {
+            resign("it fell too far behind in a ledger: " + e.getMessage());
+            return false;
+        }
         if (worked && !lane.isEvicted()) {
             stride.extend(() -> {
                 host.state().doWork();
@@ -236,6 +238,15 @@ public final class Worker implements AutoCloseable {
         }
         link.sendToLeader(new WorkerMessage.KeyState(inspection.request(), values));
         return true;
+    }
+
+    private void resign(String reason) {
+        retire(
+                reason,
+                lanes.stream()
+                        .filter(lane -> !lane.holdings().isEmpty())
+                        .map(lane -> lane.evictSelf(reason))
+                        .toList());
     }
 
     private void retire(String reason, List<Barrier> evictions) {

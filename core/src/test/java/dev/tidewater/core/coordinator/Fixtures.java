@@ -26,7 +26,7 @@ public final class Fixtures {
     }
 
     /// A clock that moves only when told to.
-    static final class HandClock implements Clock {
+    public static final class HandClock implements Clock {
         long elapsedMs;
 
         @Override

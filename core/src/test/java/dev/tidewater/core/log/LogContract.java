@@ -275,7 +275,8 @@ public abstract class LogContract {
         assertThat(readToEnd(log.read(partition, 2, Isolation.COMMITTED))).containsExactly("c");
         LogReader reader = log.read(partition, 1, Isolation.COMMITTED);
         assertThatThrownBy(() -> next(reader))
-                .isInstanceOf(LogGapException.class)
+                .isInstanceOfSatisfying(
+                        TrimmedException.class, gap -> assertThat(gap.start()).isEqualTo(2))
                 .hasMessageContaining(partition.toString());
     }
 
@@ -286,7 +287,7 @@ public abstract class LogContract {
         write(log, partition, "a");
         LogReader reader = log.read(partition, 5, Isolation.COMMITTED);
         assertThatThrownBy(() -> next(reader))
-                .isInstanceOf(LogGapException.class)
+                .isExactlyInstanceOf(LogGapException.class)
                 .hasMessageContaining(partition.toString());
     }
 

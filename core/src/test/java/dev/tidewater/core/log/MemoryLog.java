@@ -24,6 +24,8 @@ public final class MemoryLog implements Log {
     public static final class Topics {
         public final Map<Partition, List<Stored>> partitions = new HashMap<>();
         public final List<Long> fenced = new ArrayList<>();
+        /// Where each partition that has been trimmed starts.
+        public final Map<Partition, Long> starts = new HashMap<>();
 
         public List<Stored> of(Partition partition) {
             return partitions.computeIfAbsent(partition, _ -> new ArrayList<>());
@@ -67,6 +69,10 @@ public final class MemoryLog implements Log {
 
             @Override
             public LogRecord peek() {
+                long start = topics.starts.getOrDefault(partition, 0L);
+                if (next < start) {
+                    throw new TrimmedException(partition + " starts at " + start, start);
+                }
                 return cutOffMs >= 0 || atEnd() ? null : records.get(next);
             }
 

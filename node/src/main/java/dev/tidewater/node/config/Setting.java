@@ -107,7 +107,7 @@ public final class Setting<T> {
     public static final Setting<Long> CLUSTER_COPY_RATE =
             of("cluster-copy-rate", Setting::rate, null, "the same for all workers together");
     public static final Setting<Duration> INPUT_RETENTION =
-            of("input-retention", Values::duration, "1d", "how long input is kept, at least");
+            of("input-retention", Values::duration, "1d", "how long input and ledger records are kept, at least");
     public static final Setting<Duration> CLEANUP_INTERVAL =
             of("cleanup-interval", Setting::interval, "15s", "the time between rounds of collecting and trimming");
 

@@ -86,6 +86,7 @@ public final class CoordinatorNode {
                 config.get(Setting.STANDBYS),
                 config.find(Setting.WORKER_TIMEOUT).map(Duration::toMillis).orElse(usual.silenceMs()),
                 usual.leaderTimeoutMs(),
+                usual.summaryInterval(),
                 new PaceLimits(
                         config.find(Setting.WORKER_COPY_RATE).orElse(pace.workerBytesPerSecond()),
                         config.find(Setting.CLUSTER_COPY_RATE).orElse(pace.clusterBytesPerSecond()),

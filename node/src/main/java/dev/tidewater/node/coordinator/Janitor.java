@@ -1,5 +1,7 @@
 package dev.tidewater.node.coordinator;
 
+import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.ledger.LedgerCursor;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
@@ -18,10 +20,13 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Collects old checkpoints and trims lanes while its coordinator leads. Any prefix of a ledger is a safe guide to
-/// both, so a leader that has just been deposed does no harm.
+/// Collects old checkpoints and trims lanes and ledgers while its coordinator leads. Any prefix of a ledger is a safe
+/// guide to all three, so a leader that has just been deposed does no harm.
 final class Janitor implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
+    /// These put a summary before the records that retention keeps, so that the history of that time stays whole. And
+    /// however short retention is, a reader that is only a little behind loses nothing.
+    private static final long SPARE_LEDGER_RECORDS = 2L * LedgerCursor.SUMMARY_INTERVAL;
 
     private final Cluster cluster;
     private final CoordinatorLoop loop;
@@ -41,7 +46,8 @@ final class Janitor implements Runnable {
             Waits.sleep(cluster.config().get(Setting.CLEANUP_INTERVAL));
             if (loop.leads()) {
                 cluster.layout().lanes().forEach(this::collect);
-                trim();
+                trimInput();
+                trimLedgers();
             }
         }
     }
@@ -57,7 +63,7 @@ final class Janitor implements Runnable {
         }
     }
 
-    private void trim() {
+    private void trimInput() {
         try {
             Map<Partition, Long> needed = new HashMap<>();
             for (LaneId lane : cluster.layout().lanes()) {
@@ -70,6 +76,19 @@ final class Janitor implements Runnable {
             new TopicTrimmer(topics).trim(needed, cluster.config().get(Setting.INPUT_RETENTION));
         } catch (RuntimeException e) {
             LOG.warn("Old input stays until the next round: {}", e.toString());
+        }
+    }
+
+    private void trimLedgers() {
+        try {
+            Map<Partition, Long> summarized = new HashMap<>(loop.view(Coordinator::summarizedOffsets));
+            summarized.values().removeIf(offset -> offset <= SPARE_LEDGER_RECORDS);
+            if (!summarized.isEmpty()) {
+                new TopicTrimmer(topics)
+                        .trim(summarized, cluster.config().get(Setting.INPUT_RETENTION), SPARE_LEDGER_RECORDS);
+            }
+        } catch (RuntimeException e) {
+            LOG.warn("Old ledger records stay until the next round: {}", e.toString());
         }
     }
 }

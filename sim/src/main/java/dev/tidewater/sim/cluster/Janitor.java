@@ -4,12 +4,14 @@ import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 
 import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.ledger.LedgerCursor;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.Retained;
+import dev.tidewater.sim.log.SimPartition;
 import java.util.function.Consumer;
 
-/// Collects checkpoints and trims lanes as early as any coordinator, even a deposed one, says that it may, and
-/// sometimes acts on that word long afterwards.
+/// Collects checkpoints and trims lanes and ledgers as early as any coordinator, even a deposed one, says that it
+/// may, and sometimes acts on that word long afterwards.
 public final class Janitor {
     private final World world;
     private final Consumer<LaneId> onDeletion;
@@ -41,5 +43,17 @@ public final class Janitor {
                 });
             }
         }
+        coordinator.summarizedOffsets().forEach((ledger, offset) -> {
+            if (offset > 0) {
+                trim(world.brokers().partition(ledger), offset);
+            }
+        });
+    }
+
+    /// Where ledgers are summarised often, it leaves so little to spare that even readers that keep up are overtaken.
+    private void trim(SimPartition ledger, long summarizedTo) {
+        int interval = world.setup().coordinator().summaryInterval();
+        int spare = interval < LedgerCursor.SUMMARY_INTERVAL ? world.dice().between(0, interval) : 2 * interval;
+        world.scheduler().after(world.network().delayNs(), () -> ledger.trim(summarizedTo - spare));
     }
 }

@@ -47,6 +47,19 @@ public record Setup(
         return new Setup(workers, threads, coordinators, restless, coordinator, StateHabits.BRISK, 500, batchRecords);
     }
 
+    /// The same, with so few records between summaries that the ledgers are trimmed within a run.
+    public Setup withSummaryInterval(int records) {
+        return new Setup(
+                workers,
+                threads,
+                coordinators,
+                worker,
+                coordinator.withSummaryInterval(records),
+                state,
+                delayUs,
+                batchRecords);
+    }
+
     /// Any setup, down to limits so small that every input meets them.
     public static Setup draw(Dice dice) {
         int workers = dice.between(2, 4);
@@ -68,6 +81,7 @@ public record Setup(
                 dice.oneOf(0, 0, 1, 2),
                 dice.oneOf(500, 800, 1_500),
                 dice.oneOf(700, 2_000),
+                CoordinatorSettings.DEFAULT.summaryInterval(),
                 pace);
         return new Setup(
                 workers,

@@ -28,6 +28,9 @@ public interface Invariant {
         }
     }
 
+    /// A record has reached a ledger, whether it counts or not.
+    default void onRecord(LaneId lane, LedgerRecord record) {}
+
     /// A record has reached a ledger, and counts for these bins.
     default void onDecision(LaneId lane, LedgerRecord record, BinSet bins) {}
 

@@ -86,6 +86,7 @@ public final class Ledgers {
                         stored.producer(),
                         verdict.valid() ? "valid [" + verdict.bins() + "]" : "ignored",
                         text(stored)));
+        watchers.forEach(watcher -> watcher.onRecord(lane, record));
         if (verdict.valid()) {
             watchers.forEach(watcher -> watcher.onDecision(lane, record, verdict.bins()));
         }

@@ -1,7 +1,9 @@
 package dev.tidewater.sim.log;
 
 import dev.tidewater.core.log.Log.Isolation;
+import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.sim.log.Stored.Payload;
 import dev.tidewater.sim.world.Scheduler;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /// The replicated part of one partition, with what its leader knows of each producer. An append that a failover
 /// would undo looks to a client like one that never arrived, so the unreplicated tail needs no model.
@@ -31,6 +34,7 @@ public final class SimPartition {
     private LongUnaryOperator clock = LongUnaryOperator.identity();
     private long start;
     private long end;
+    private long readersOvertaken;
     private long transactionStart = NO_TRANSACTION;
 
     SimPartition(Partition name, Scheduler scheduler, long fenceMemoryNs) {
@@ -108,6 +112,25 @@ public final class SimPartition {
 
     public void trim(long offset) {
         start = Math.max(start, offset);
+    }
+
+    /// What a fetch is answered with if its offset is not in the log, or null.
+    @Nullable
+    LogGapException gapAt(long offset) {
+        if (offset >= start && offset <= end) {
+            return null;
+        }
+        String text = "%s holds offsets %d to %d, but %d is needed".formatted(name, start, end, offset);
+        if (offset > end) {
+            return new LogGapException(text);
+        }
+        readersOvertaken++;
+        return new TrimmedException(text, start);
+    }
+
+    /// How many fetches have asked for records that had been trimmed.
+    public long readersOvertaken() {
+        return readersOvertaken;
     }
 
     /// Whether the producer was ever fenced here, even if the broker has forgotten.

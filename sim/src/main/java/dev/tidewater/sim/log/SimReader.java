@@ -28,7 +28,7 @@ final class SimReader implements LogReader {
     private long overdueSinceNs = SimLog.NOT_WAITING;
     private boolean fetching;
     private boolean closed;
-    private @Nullable String gap;
+    private @Nullable LogGapException gap;
 
     SimReader(SimLog log, SimPartition partition, long offset, Isolation isolation) {
         this.log = log;
@@ -61,10 +61,9 @@ final class SimReader implements LogReader {
             return;
         }
         long end = partition.end(isolation);
-        if (fetchedTo < partition.start() || fetchedTo > partition.end()) {
-            String text = "%s holds offsets %d to %d, but %d is needed"
-                    .formatted(partition, partition.start(), partition.end(), fetchedTo);
-            log.reply(partition, this::onTimeout, () -> gap = text);
+        LogGapException found = partition.gapAt(fetchedTo);
+        if (found != null) {
+            log.reply(partition, this::onTimeout, () -> gap = found);
         } else if (end <= fetchedTo && end == reportedEnd && overdueSinceNs == SimLog.NOT_WAITING) {
             partition.park(this::serve);
         } else {
@@ -96,7 +95,7 @@ final class SimReader implements LogReader {
             return view.show(records.get(next));
         }
         if (gap != null) {
-            throw new LogGapException(gap);
+            throw gap;
         }
         position = fetchedTo;
         return null;

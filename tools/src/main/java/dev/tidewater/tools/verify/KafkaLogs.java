@@ -1,6 +1,9 @@
 package dev.tidewater.tools.verify;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.tools.StockKafka;
 import java.time.Duration;
 import java.util.List;
@@ -33,10 +36,15 @@ public record KafkaLogs(StockKafka kafka) implements Logs {
                     position = next == null ? position : next.offset();
                     return records.records(assigned);
                 } catch (OffsetOutOfRangeException e) {
-                    throw new IllegalStateException(
+                    long start = requireNonNull(
+                            consumer.beginningOffsets(List.of(assigned)).get(assigned));
+                    if (start <= position) {
+                        throw new IllegalStateException(partition + " ends before offset " + position, e);
+                    }
+                    throw new TrimmedException(
                             partition + " no longer holds offset " + position + ", and the reference needs every record"
                                     + " since the job began; start `verify --follow` before the logs are trimmed",
-                            e);
+                            start);
                 }
             }
 

@@ -60,7 +60,9 @@ final class LaneOutputs implements AutoCloseable {
         }
         Ledgers ledgers = new Ledgers(scope.layout(), scope.logs());
         History atTheEnds = ledgers.history(lane, ends.of(scope.layout().ledger(lane)));
-        tenures.judgeHandoffs(atTheEnds, scope.verdict());
+        if (atTheEnds != null) {
+            tenures.judgeHandoffs(atTheEnds, scope.verdict());
+        }
         tenures.judgeOwners(ledgers.history(lane), scope.verdict());
     }
 

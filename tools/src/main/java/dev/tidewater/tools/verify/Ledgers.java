@@ -1,6 +1,7 @@
 package dev.tidewater.tools.verify;
 
 import dev.tidewater.core.ledger.History;
+import dev.tidewater.core.ledger.HistoryReader;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.log.Partition;
@@ -8,32 +9,42 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 
 /// Reads who has owned what straight from the log, without asking a coordinator.
 public record Ledgers(Layout layout, Logs logs) {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
-    /// A lane's history up to now.
+    /// A lane's history up to now, as far back as its ledger reaches.
     public History history(LaneId lane) {
         Partition ledger = layout.ledger(lane);
-        return history(lane, logs.ends(List.of(ledger)).getOrDefault(ledger, 0L));
+        return HistoryReader.readAll(
+                layout,
+                lane,
+                (offset, records) ->
+                        read(ledger, offset, logs.ends(List.of(ledger)).getOrDefault(ledger, 0L), records));
     }
 
-    /// What the ledger's records before `end` add up to.
+    /// What the ledger's records before `end` add up to, or null if it has been trimmed too far to tell.
+    @Nullable
     History history(LaneId lane, long end) {
-        History history = new History(layout, lane);
+        return HistoryReader.read(layout, lane, (offset, records) -> read(layout.ledger(lane), offset, end, records));
+    }
+
+    private void read(Partition ledger, long offset, long end, ObjLongConsumer<LedgerRecord> records) {
         Patience patience = new Patience(PATIENCE);
-        try (Logs.Cursor cursor = logs.open(layout.ledger(lane), 0)) {
+        try (Logs.Cursor cursor = logs.open(ledger, offset)) {
             while (cursor.position() < end) {
                 for (ConsumerRecord<byte[], byte[]> record : cursor.poll(Patience.POLL)) {
                     if (record.offset() < end) {
-                        history.apply(LedgerCodec.decode(record.key(), record.value(), LedgerRecord.class));
+                        records.accept(
+                                LedgerCodec.decode(record.key(), record.value(), LedgerRecord.class), record.offset());
                     }
                 }
-                patience.demand(cursor.position(), layout.ledger(lane));
+                patience.demand(cursor.position(), ledger);
             }
         }
-        return history;
     }
 }

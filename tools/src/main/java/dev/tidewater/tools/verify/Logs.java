@@ -1,6 +1,7 @@
 package dev.tidewater.tools.verify;
 
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.TrimmedException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,8 @@ public interface Logs {
     /// Reads one partition in order, for one thread.
     interface Cursor extends AutoCloseable {
         /// The next records, or none if none came in time.
+        ///
+        /// @throws TrimmedException if the partition now starts after them
         List<ConsumerRecord<byte[], byte[]>> poll(Duration timeout);
 
         /// Every record before this offset has been returned.

@@ -103,12 +103,15 @@ final class TenureCheck {
 
     /// Judges the writers by a history that was read after the sinks, so that all their tenures are in.
     void judgeOwners(History history, Verdict.Builder verdict) {
+        if (history.isTrimmed()) {
+            verdict.trimmedLedger();
+        }
         for (int bin = 0; bin < stage.binsPerLane(); bin++) {
             List<Span> spans = history.tenures(bin);
             verdict.tenures(spans.size());
             judgeTiling(bin, spans).ifPresent(verdict::add);
             for (int sink = 0; sink < sinks.size(); sink++) {
-                judgeRuns(bin, sink, spans).ifPresent(verdict::add);
+                judgeRuns(bin, sink, history).ifPresent(verdict::add);
             }
         }
     }
@@ -134,12 +137,13 @@ final class TenureCheck {
         return Optional.empty();
     }
 
-    private Optional<Finding> judgeRuns(int bin, int sink, List<Span> spans) {
+    private Optional<Finding> judgeRuns(int bin, int sink, History history) {
         int highest = Integer.MIN_VALUE;
         for (Run run : sinks.get(sink).bins.get(bin)) {
             int generation = run.first.generation();
-            String fault =
-                    generation < highest ? "after generation " + highest + " had written" : trespass(run, sink, spans);
+            String fault = generation < highest
+                    ? "after generation " + highest + " had written"
+                    : trespass(run, bin, sink, history);
             if (fault != null) {
                 return Optional.of(new Finding(
                         Kind.TWO_OWNERS,
@@ -160,7 +164,11 @@ final class TenureCheck {
         return Optional.empty();
     }
 
-    private static @Nullable String trespass(Run run, int sink, List<Span> spans) {
+    private static @Nullable String trespass(Run run, int bin, int sink, History history) {
+        if (history.mayLack(bin, run.first.generation())) {
+            return null;
+        }
+        List<Span> spans = history.tenures(bin);
         Span span = spans.stream()
                 .filter(each -> each.generation() == run.first.generation())
                 .findAny()
@@ -175,6 +183,8 @@ final class TenureCheck {
                 .anyMatch(earlier -> earlier.generation() < span.generation()
                         && earlier.ending() == Ending.FENCED
                         && Long.valueOf(span.fromMs()).equals(earlier.toMs()));
+        // How the tenure before the first one ended has been trimmed with it.
+        fillsIn |= history.isTrimmed() && span.fromMs() == spans.getFirst().fromMs();
         if (run.first.ordinal() < span.fromOrdinals().get(sink) || (run.first.timeMs() < span.fromMs() && !fillsIn)) {
             return "but its tenure starts at #" + span.fromOrdinals().get(sink) + ", time " + span.fromMs();
         }

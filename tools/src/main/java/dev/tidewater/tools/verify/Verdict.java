@@ -14,6 +14,7 @@ import java.util.TreeMap;
 /// @param forwards the records whose copy was found in their home lane
 /// @param handoffs the tenures that were released, one for each bin
 /// @param fellBack those of them that were not cut at an agreed time
+/// @param trimmedLedgers the lanes whose older tenures could not be checked, since their ledgers no longer hold them
 /// @param findings the first fault of each bin in each sink, earliest first
 public record Verdict(
         long inputs,
@@ -22,6 +23,7 @@ public record Verdict(
         long tenures,
         long handoffs,
         long fellBack,
+        int trimmedLedgers,
         List<Finding> findings) {
     private static final int SHOWN_FINDINGS = 10;
 
@@ -36,16 +38,25 @@ public record Verdict(
         outputs.forEach((topic, count) -> text.append(String.format(Locale.ROOT, "%,14d equal in %s%n", count, topic)));
         text.append(String.format(
                 Locale.ROOT, "%,14d tenures; %,d handoffs, of which %,d fell back%n", tenures, handoffs, fellBack));
+        if (trimmedLedgers > 0) {
+            text.append(String.format(
+                    Locale.ROOT,
+                    "%,14d ledgers are trimmed, and tenures that had ended by then are not checked%n",
+                    trimmedLedgers));
+        }
         findings.stream()
                 .limit(SHOWN_FINDINGS)
                 .forEach(finding -> text.append(finding).append('\n'));
         return text
-                + (passed()
-                        ? "PASSED: "
-                                + (tenures == 0
-                                        ? "these outputs equal the reference"
-                                        : "every output equals the reference, and every bin had one owner at a time")
-                        : "FAILED: " + findings.size() + " findings, the earliest first");
+                + (passed() ? "PASSED: " + claim() : "FAILED: " + findings.size() + " findings, the earliest first");
+    }
+
+    private String claim() {
+        if (tenures == 0) {
+            return "these outputs equal the reference";
+        }
+        return "every output equals the reference, and every bin had one owner at a time"
+                + (trimmedLedgers > 0 ? " as far back as the ledgers reach" : "");
     }
 
     /// Gathers the lanes' results, from any thread.
@@ -57,6 +68,7 @@ public record Verdict(
         private long tenures;
         private long handoffs;
         private long fellBack;
+        private int trimmedLedgers;
 
         synchronized void add(Finding finding) {
             findings.add(finding);
@@ -83,12 +95,17 @@ public record Verdict(
             fellBack += asAgreed ? 0 : 1;
         }
 
+        synchronized void trimmedLedger() {
+            trimmedLedgers++;
+        }
+
         synchronized Verdict build() {
             List<Finding> ordered = findings.stream()
                     .distinct()
                     .sorted(Comparator.comparingLong(Finding::timeMs).thenComparing(Finding::where))
                     .toList();
-            return new Verdict(inputs, new TreeMap<>(outputs), forwards, tenures, handoffs, fellBack, ordered);
+            return new Verdict(
+                    inputs, new TreeMap<>(outputs), forwards, tenures, handoffs, fellBack, trimmedLedgers, ordered);
         }
     }
 }

@@ -108,6 +108,17 @@ final class FinishedRun {
                         2, BinSet.of(1), List.of(new Cut(cutMs, ordinals, Collections.nCopies(channels, 0)))));
     }
 
+    /// Leaves only a summary in the ledger of the lane with the move.
+    void trimLedger() {
+        Partition ledger = layout.ledger(MOVED);
+        long end = logs.entries(ledger).size();
+        record(
+                MOVED,
+                new LedgerRecord.Summary(
+                        end, new Ledgers(layout, logs).history(MOVED).ledger().snapshot()));
+        logs.starts.put(ledger, end);
+    }
+
     private void record(LaneId lane, LedgerRecord record) {
         LedgerCodec.append(logs.appender(layout.ledger(lane), 0), record);
     }

@@ -7,6 +7,7 @@ import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.log.TrimmedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,6 +26,9 @@ final class MemoryLogs implements Logs {
     record Entry(long timeMs, byte[] key, byte[] value, Map<String, byte[]> headers) {}
 
     private final Map<Partition, List<Entry>> partitions = new ConcurrentHashMap<>();
+
+    /// Where each partition that has been trimmed starts.
+    final Map<Partition, Long> starts = new ConcurrentHashMap<>();
 
     List<Entry> entries(Partition partition) {
         return partitions.computeIfAbsent(partition, _ -> Collections.synchronizedList(new ArrayList<>()));
@@ -79,6 +83,10 @@ final class MemoryLogs implements Logs {
 
             @Override
             public List<ConsumerRecord<byte[], byte[]>> poll(Duration timeout) {
+                long start = starts.getOrDefault(partition, 0L);
+                if (next < start) {
+                    throw new TrimmedException(partition + " starts at " + start, start);
+                }
                 List<ConsumerRecord<byte[], byte[]>> batch = new ArrayList<>();
                 for (; next < entries(partition).size() && batch.size() < 500; next++) {
                     Entry entry = entries(partition).get(next);

@@ -92,6 +92,27 @@ class VerifierTest {
                 .containsExactly(13L, 1L, 0L);
     }
 
+    @Test
+    void passesWithATrimmedLedgerAndSaysWhatItCouldNotCheck() throws InterruptedException {
+        run.trimLedger();
+
+        Verdict verdict = check();
+
+        assertThat(verdict.findings()).isEmpty();
+        assertThat(verdict.tenures()).isEqualTo(12);
+        assertThat(verdict.report()).contains("1 ledgers are trimmed").endsWith("as far back as the ledgers reach");
+    }
+
+    @Test
+    void aTrimmedLedgerDoesNotExcuseAGenerationThatItNeverAssigned() throws InterruptedException {
+        run.trimLedger();
+        List<Entry> sink = sink("scores");
+        int last = offsets(sink, 1).getLast();
+        relabel(sink, last, 3, position(sink.get(last)).ordinal());
+
+        assertThat(firstFinding().detail()).endsWith("the ledger starts no such tenure for this bin");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"scores", "vehicle-windows", "rejects", "alerts", "fleet-windows"})
     void namesALostOutput(String name) throws InterruptedException {
