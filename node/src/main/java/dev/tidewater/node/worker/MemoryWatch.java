@@ -1,5 +1,6 @@
 package dev.tidewater.node.worker;
 
+import java.lang.management.ManagementFactory;
 import dev.tidewater.state.StateHost;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,10 +33,10 @@ final class MemoryWatch implements Runnable {
     @Override
     public void run() {
         long cacheBytes = plan.cacheBytes();
+        long sharedHeapBytes = sharedHeapBytes();
         try {
             while (true) {
-                // ZGC's heap is shared memory, and is all taken from the start.
-                long others = anonymousBytes() - state.residentBytes() + (plan.usesZgc() ? plan.heapBytes() : 0);
+                long others = anonymousBytes() - state.residentBytes() + sharedHeapBytes;
                 // What was needed once will be again, so the cache takes a minute to grow back.
                 cacheBytes = Math.min(plan.cacheBytesBeside(others), cacheBytes + plan.cacheBytes() / 1024);
                 state.resize(cacheBytes);
@@ -46,6 +47,14 @@ final class MemoryWatch implements Runnable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /// ZGC's heap is shared memory, and is all taken from the start. Any other is anonymous. `java-options` may have
+    /// replaced the plan's collector and heap, so it asks the JVM.
+    private static long sharedHeapBytes() {
+        boolean isZgc = ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .anyMatch(collector -> collector.getName().startsWith("ZGC"));
+        return isZgc ? Runtime.getRuntime().maxMemory() : 0;
     }
 
     private static long anonymousBytes() throws IOException {
