@@ -71,7 +71,17 @@ public final class Coordinator implements AutoCloseable {
         ledger = new ClusterLedger(log, layout);
         election = new Election(name, settings.leaderTimeoutMs(), log, layout, ledger, roster, awake);
         base = new Leader.Base(
-                layout, settings, log, outbox, board, awake, background, ledger, readers, roster, new Fencer.Recent());
+                layout,
+                settings,
+                log,
+                outbox,
+                board,
+                awake,
+                background,
+                ledger,
+                readers,
+                roster,
+                new FenceRepeater.Recent());
     }
 
     /// Takes in a writer's message, unless it is for the [Aggregator].

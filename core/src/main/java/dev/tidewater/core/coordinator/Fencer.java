@@ -4,8 +4,6 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,48 +13,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /// Fences evicted writers on a lane's sinks, and records that once every fence has been read back.
-///
-/// Brokers forget a producer that has been idle for long, and its fence with it, so recent fences are repeated.
 final class Fencer {
     private static final long RETRY_MS = 5_000;
-    private static final long REPEAT_MS = 3_600_000;
-    /// For how long after an eviction its fence is repeated.
-    private static final long RECENT_MS = 7 * 24 * REPEAT_MS;
-
-    private static final int MAX_RECENT = 10_000;
 
     /// A writer's fence on one lane's sinks.
     record Fence(LaneId lane, long writer) {}
-
-    /// The fences that the ledgers have shown lately, oldest first, each with its wall-clock time. A standby keeps it.
-    static final class Recent {
-        private final LinkedHashMap<Fence, Long> timesMs = new LinkedHashMap<>();
-
-        void add(Fence fence, long wallMs) {
-            timesMs.put(fence, wallMs);
-            if (timesMs.size() > MAX_RECENT) {
-                timesMs.pollFirstEntry();
-            }
-        }
-    }
 
     private record Attempt(Lane lane, long startedMs, List<CompletableFuture<Long>> markers) {}
 
     private final Layout layout;
     private final Log log;
     private final Clock clock;
-    private final Recent recent;
     private final Map<Fence, Attempt> attempts = new LinkedHashMap<>();
     private final Map<Fence, String> failures = new LinkedHashMap<>();
-    private final Every repeats = new Every(REPEAT_MS);
-    private final Deque<Fence> toRepeat = new ArrayDeque<>();
-    private List<CompletableFuture<Long>> repeating = List.of();
 
-    Fencer(Layout layout, Log log, Clock clock, Recent recent) {
+    Fencer(Layout layout, Log log, Clock clock) {
         this.layout = layout;
         this.log = log;
         this.clock = clock;
-        this.recent = recent;
     }
 
     /// Starts on the evictions that a settled lane shows as unfenced, whichever leader made them.
@@ -70,7 +44,8 @@ final class Fencer {
         return new Attempt(lane, clock.nowMs(), place(fence));
     }
 
-    private List<CompletableFuture<Long>> place(Fence fence) {
+    /// Gives the offset of each marker.
+    List<CompletableFuture<Long>> place(Fence fence) {
         return layout.stage(fence.lane().stage()).sinks(fence.lane().index()).stream()
                 .map(sink -> log.fence(sink, fence.writer()))
                 .toList();
@@ -109,23 +84,11 @@ final class Fencer {
         return worked;
     }
 
-    /// Repeats at most one fence, so that a takeover's fences never queue behind many.
-    void repeatNext() {
-        if (toRepeat.isEmpty() && repeats.isDue(clock.nowMs())) {
-            long wallMs = clock.wallMs();
-            recent.timesMs.values().removeIf(timeMs -> wallMs - timeMs > RECENT_MS);
-            recent.timesMs.forEach((fence, timeMs) -> {
-                if (wallMs - timeMs > REPEAT_MS / 2) {
-                    toRepeat.add(fence);
-                }
-            });
-        }
-        if (!toRepeat.isEmpty() && attempts.isEmpty() && isDone(repeating)) {
-            repeating = place(toRepeat.remove());
-        }
+    boolean isIdle() {
+        return attempts.isEmpty();
     }
 
-    private static boolean isDone(List<CompletableFuture<Long>> markers) {
+    static boolean isDone(List<CompletableFuture<Long>> markers) {
         return markers.stream().allMatch(CompletableFuture::isDone);
     }
 

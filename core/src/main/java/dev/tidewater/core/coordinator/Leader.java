@@ -46,7 +46,7 @@ final class Leader {
             ClusterLedger ledger,
             SortedMap<LaneId, LedgerReader> readers,
             Roster roster,
-            Fencer.Recent fences) {}
+            FenceRepeater.Recent fences) {}
 
     private final Base base;
     private final Roster roster;
@@ -59,6 +59,7 @@ final class Leader {
     private final FailureDetector detector;
     private final Placer placer;
     private final Fencer fencer;
+    private final FenceRepeater repeater;
     private final Loads loads;
     private final Vitals vitals;
     private final Pacer pacer;
@@ -110,7 +111,8 @@ final class Leader {
         muster = new Muster(base.settings(), roster, clock);
         detector = new FailureDetector(base.settings(), roster, base.log(), clock);
         placer = new Placer(layout, roster, muster);
-        fencer = new Fencer(layout, base.log(), clock, base.fences());
+        fencer = new Fencer(layout, base.log(), clock);
+        repeater = new FenceRepeater(fencer, clock, base.fences());
         loads = new Loads(layout, clock);
         vitals = new Vitals(roster, loads, clock);
         pacer = new Pacer(base.settings().pace(), id -> layout.stage(id.stage()).binsPerLane());
@@ -233,7 +235,7 @@ final class Leader {
     private void sweep() {
         muster.update();
         lookups.expire();
-        fencer.repeatNext();
+        repeater.repeatNext();
         if (muster.isComplete()) {
             detector.sweep();
             caretaker.review();

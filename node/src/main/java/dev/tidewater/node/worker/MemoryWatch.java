@@ -1,9 +1,9 @@
 package dev.tidewater.node.worker;
 
-import java.lang.management.ManagementFactory;
 import dev.tidewater.state.StateHost;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,10 +1,8 @@
 package dev.tidewater.tools.bench;
 
-import dev.tidewater.core.model.Json;
 import dev.tidewater.node.config.Values;
 import dev.tidewater.node.local.Directory;
 import dev.tidewater.node.local.Ports;
-import dev.tidewater.node.worker.MemoryPlan;
 import dev.tidewater.tools.Converters;
 import dev.tidewater.tools.Unchecked;
 import dev.tidewater.tools.load.Latencies;
@@ -17,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,14 +29,10 @@ import picocli.CommandLine.Parameters;
             "The last lines are `CASE figure=value`. Exits with 1 if an output is wrong, but not if a target is missed."
         })
 public final class BenchCommand implements Callable<Integer> {
-    private static final int REPORT_VERSION = 1;
     /// The nodes take the ports below this one, counted from the base.
     private static final int BROKER_PORTS = 90;
 
     private static final String PEERS = "benchmarks/peers";
-
-    /// What `results.json` holds.
-    private record Report(int version, int processors, long memoryBytes, String java, List<Result> results) {}
 
     @Parameters(paramLabel = "CASE", defaultValue = "L1,M1,T1", split = ",", description = "Default: L1, M1 and T1.")
     private List<String> names = new ArrayList<>();
@@ -108,7 +101,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Mixin
     private TrafficOptions traffic = new TrafficOptions();
 
-    private final List<Result> results = new CopyOnWriteArrayList<>();
+    private final Results results = new Results();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -137,21 +130,15 @@ public final class BenchCommand implements Callable<Integer> {
                     keep ? "The benchmark failed." : "The benchmark failed. With --keep, the nodes' logs stay.");
             throw e;
         } finally {
-            if (!results.isEmpty()) {
-                save(cases);
-                System.out.println(Scoreboard.of(cases, results));
-            }
+            results.publish(cases, out);
         }
-        return results.stream().allMatch(result -> result.verdict().passed()) ? 0 : 1;
+        return results.passed() ? 0 : 1;
     }
 
     /// Keeps the results so far. Exiting runs the hooks that end every process and delete the data.
     private void abort(List<Case> cases, String reason) {
         System.err.println(reason);
-        if (!results.isEmpty()) {
-            Unchecked.run(() -> save(cases));
-            System.out.println(Scoreboard.of(cases, results));
-        }
+        Unchecked.run(() -> results.publish(cases, out));
         System.exit(1);
     }
 
@@ -199,11 +186,11 @@ public final class BenchCommand implements Callable<Integer> {
     private Rig rig(Brokers brokers, Path data, int base, MemoryLimit limit) throws IOException {
         brokers.reset();
         if (!keep) {
-            Directory.delete(data.resolve("run-" + (results.size() - 1)));
+            Directory.delete(data.resolve("run-" + (results.count() - 1)));
         }
         return new Rig(
                 brokers,
-                Files.createDirectory(data.resolve("run-" + results.size())),
+                Files.createDirectory(data.resolve("run-" + results.count())),
                 base,
                 traffic,
                 seconds,
@@ -243,26 +230,5 @@ public final class BenchCommand implements Callable<Integer> {
             results.add(result);
             return result;
         }
-    }
-
-    private void save(List<Case> cases) throws IOException {
-        Files.write(
-                out.resolve("results.json"),
-                Json.write(new Report(
-                        REPORT_VERSION,
-                        Runtime.getRuntime().availableProcessors(),
-                        MemoryPlan.machineBytes(),
-                        Runtime.version().toString(),
-                        results)));
-        for (Case spec : cases) {
-            List<Result> timed = results.stream()
-                    .filter(each ->
-                            each.name().equals(spec.name) && !each.phases().isEmpty())
-                    .toList();
-            if (!timed.isEmpty()) {
-                Files.writeString(out.resolve(spec.name + ".svg"), Chart.of(spec.meaning, timed));
-            }
-        }
-        System.err.println("Results and charts are in " + out + ".");
     }
 }

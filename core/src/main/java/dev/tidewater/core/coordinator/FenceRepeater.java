@@ -1,0 +1,58 @@
+package dev.tidewater.core.coordinator;
+
+import dev.tidewater.core.model.Clock;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/// Repeats recent fences. Brokers forget a producer that has been idle for long, and its fence with it.
+final class FenceRepeater {
+    private static final long REPEAT_MS = 3_600_000;
+    /// For how long after an eviction its fence is repeated.
+    private static final long RECENT_MS = 7 * 24 * REPEAT_MS;
+
+    private static final int MAX_RECENT = 10_000;
+
+    /// The fences that the ledgers have shown lately, oldest first, each with its wall-clock time. A standby keeps it.
+    static final class Recent {
+        private final LinkedHashMap<Fencer.Fence, Long> timesMs = new LinkedHashMap<>();
+
+        void add(Fencer.Fence fence, long wallMs) {
+            timesMs.put(fence, wallMs);
+            if (timesMs.size() > MAX_RECENT) {
+                timesMs.pollFirstEntry();
+            }
+        }
+    }
+
+    private final Fencer fencer;
+    private final Clock clock;
+    private final Recent recent;
+    private final Every repeats = new Every(REPEAT_MS);
+    private final Deque<Fencer.Fence> toRepeat = new ArrayDeque<>();
+    private List<CompletableFuture<Long>> repeating = List.of();
+
+    FenceRepeater(Fencer fencer, Clock clock, Recent recent) {
+        this.fencer = fencer;
+        this.clock = clock;
+        this.recent = recent;
+    }
+
+    /// Repeats at most one fence, so that a takeover's fences never queue behind many.
+    void repeatNext() {
+        if (toRepeat.isEmpty() && repeats.isDue(clock.nowMs())) {
+            long wallMs = clock.wallMs();
+            recent.timesMs.values().removeIf(timeMs -> wallMs - timeMs > RECENT_MS);
+            recent.timesMs.forEach((fence, timeMs) -> {
+                if (wallMs - timeMs > REPEAT_MS / 2) {
+                    toRepeat.add(fence);
+                }
+            });
+        }
+        if (!toRepeat.isEmpty() && fencer.isIdle() && Fencer.isDone(repeating)) {
+            repeating = fencer.place(toRepeat.remove());
+        }
+    }
+}
