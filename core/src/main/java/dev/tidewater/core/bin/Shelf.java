@@ -60,6 +60,12 @@ final class Shelf {
         return new Slice().set(chunk, offsetOf(place) + HEADER_BYTES, (int) INT.get(chunk, offsetOf(place)));
     }
 
+    /// Orders entries by their bytes, and equal ones as they were added.
+    int compare(long place, long other) {
+        int order = Entries.compare(entry(place), entry(other));
+        return order != 0 ? order : Long.compare(place, other);
+    }
+
     int note(long place) {
         return (int) INT.get(chunkOf(place), offsetOf(place) + NOTE_AT);
     }

@@ -1,6 +1,5 @@
 package dev.tidewater.core.bin;
 
-import dev.tidewater.core.log.Slice;
 import java.util.Arrays;
 import java.util.PriorityQueue;
 
@@ -9,19 +8,19 @@ import java.util.PriorityQueue;
 final class Sorting {
     static final int STEP_ENTRIES = 512;
 
-    private record Item(long place, Slice entry) implements Comparable<Item> {
-        @Override
-        public int compareTo(Item other) {
-            int order = Entries.compare(entry, other.entry);
-            return order != 0 ? order : Long.compare(place, other.place);
-        }
-    }
-
     /// What is left of a sorted stretch.
-    private record Stretch(Item first, int at, int end) implements Comparable<Stretch> {
+    private final class Stretch implements Comparable<Stretch> {
+        int at;
+        final int end;
+
+        Stretch(int at, int end) {
+            this.at = at;
+            this.end = end;
+        }
+
         @Override
         public int compareTo(Stretch other) {
-            return first.compareTo(other.first);
+            return shelf.compare(places[at], places[other.at]);
         }
     }
 
@@ -38,19 +37,30 @@ final class Sorting {
         this.places = Arrays.copyOf(places, end);
         this.merged = new long[end];
         this.stretched = sorted;
-        offer(0, sorted);
+        offer(new Stretch(0, sorted));
     }
 
-    /// Sorts a few places at once.
+    /// Sorts a few places at once. The library's sort would be shared with every other type that the process sorts, and
+    /// so be compiled again in each crowd.
     static void sort(Shelf shelf, long[] places, int from, int end) {
         if (end - from > 1) {
-            Item[] items = new Item[end - from];
-            for (int i = 0; i < items.length; i++) {
-                items[i] = new Item(places[from + i], shelf.entry(places[from + i]));
-            }
-            Arrays.sort(items);
-            for (int i = 0; i < items.length; i++) {
-                places[from + i] = items[i].place();
+            mergeSort(shelf, places, from, end, new long[(end - from) / 2]);
+        }
+    }
+
+    private static void mergeSort(Shelf shelf, long[] places, int from, int end, long[] spare) {
+        int half = (end - from) / 2;
+        if (half == 0) {
+            return;
+        }
+        int right = from + half;
+        mergeSort(shelf, places, from, right, spare);
+        mergeSort(shelf, places, right, end, spare);
+        if (shelf.compare(places[right - 1], places[right]) > 0) {
+            System.arraycopy(places, from, spare, 0, half);
+            for (int left = 0, to = from; left < half; to++) {
+                boolean takesRight = right < end && shelf.compare(places[right], spare[left]) < 0;
+                places[to] = takesRight ? places[right++] : spare[left++];
             }
         }
     }
@@ -60,19 +70,18 @@ final class Sorting {
         if (stretched < places.length) {
             int end = Math.min(places.length, stretched + STEP_ENTRIES);
             sort(shelf, places, stretched, end);
-            offer(stretched, end);
+            offer(new Stretch(stretched, end));
             stretched = end;
             return false;
         }
         for (int stop = Math.min(merged.length, count + STEP_ENTRIES); count < stop; ) {
             Stretch least = stretches.remove();
             Stretch rival = stretches.peek();
-            int at = least.at();
             // Records come in sorted runs, so one stretch often leads for long.
             do {
-                merged[count++] = places[at++];
-            } while (count < stop && at < least.end() && (rival == null || item(at).compareTo(rival.first()) < 0));
-            offer(at, least.end());
+                merged[count++] = places[least.at++];
+            } while (count < stop && least.at < least.end && (rival == null || least.compareTo(rival) < 0));
+            offer(least);
         }
         return count == merged.length;
     }
@@ -81,13 +90,9 @@ final class Sorting {
         return merged;
     }
 
-    private void offer(int at, int end) {
-        if (at < end) {
-            stretches.add(new Stretch(item(at), at, end));
+    private void offer(Stretch stretch) {
+        if (stretch.at < stretch.end) {
+            stretches.add(stretch);
         }
-    }
-
-    private Item item(int at) {
-        return new Item(places[at], shelf.entry(places[at]));
     }
 }
