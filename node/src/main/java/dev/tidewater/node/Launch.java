@@ -33,6 +33,9 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
             "-XX:Tier4MinInvocationThreshold=6000",
             "-XX:Tier4CompileThreshold=150000",
             "-XX:Tier4BackEdgeThreshold=400000");
+    /// The compiler leaves out branches that were never taken, and a closing or a move takes dozens of them at once.
+    /// The event's path would then be discarded and interpreted just when the thread has most to do.
+    private static final List<String> OPTIMISE_ONCE = List.of("-XX:PerMethodTrapLimit=0");
     /// Makes threads of the lowest priorities give way to event loops when cores are short, and raises no others.
     private static final List<String> PRIORITIES = List.of(
             "-XX:ThreadPriorityPolicy=1",
@@ -111,9 +114,7 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                 "-Dsun.net.httpserver.nodelay=true",
                 "-Dsun.net.httpserver.maxReqTime=30",
                 "-Dorg.slf4j.simpleLogger.log.dev.tidewater=info"));
-        if (Runtime.getRuntime().availableProcessors() <= NO_CORE_TO_SPARE) {
-            command.addAll(OPTIMISE_LATE);
-        }
+        command.addAll(Runtime.getRuntime().availableProcessors() <= NO_CORE_TO_SPARE ? OPTIMISE_LATE : OPTIMISE_ONCE);
         command.addAll(
                 List.of("-cp", classPath(), NodeMain.class.getName(), role.toString(), name, configFile.toString()));
         overrides.forEach((setting, value) -> command.add(setting + "=" + value));
