@@ -74,9 +74,9 @@ final class InputLaneCheck {
         long next = scope.layout().spec().startOffset(partition);
         Patience patience = new Patience(scope.patience());
         try (Logs.Cursor cursor = scope.logs().open(partition, next)) {
-            while (next < end()) {
+            while (next < scope.end(partition)) {
                 var records = cursor.poll(Patience.POLL);
-                long end = Math.max(next, end());
+                long end = Math.max(next, scope.end(partition));
                 for (ConsumerRecord<byte[], byte[]> record : records) {
                     if (record.offset() < end) {
                         onRecord(record);
@@ -90,10 +90,6 @@ final class InputLaneCheck {
             }
         }
         return next;
-    }
-
-    private long end() {
-        return scope.ends().isDone() ? scope.ends().join().of(partition) : Long.MAX_VALUE;
     }
 
     private void onRecord(ConsumerRecord<byte[], byte[]> record) {

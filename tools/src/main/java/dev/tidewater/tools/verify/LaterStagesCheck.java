@@ -2,7 +2,6 @@ package dev.tidewater.tools.verify;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -20,7 +19,6 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /// The second pass, over one group of the later stages' lanes. Their input is the reference's own exchange records,
 /// never the engine's, so an exchange that loses or repeats a record shows in the sinks.
@@ -38,6 +36,7 @@ final class LaterStagesCheck {
     private final Scope scope;
     private final Layout layout;
     private final int group;
+    private final Map<LaneId, ExchangeControls> controls;
     private final Map<LaneId, LaneOutputs> lanes = new TreeMap<>();
     private final Map<Lane, Feed> feeds = new HashMap<>();
     private final LaneTimes times;
@@ -45,10 +44,12 @@ final class LaterStagesCheck {
     /// The reference fires timers at the frontier too, but they are due only once it has moved on.
     private Queue<Output> undue = new ArrayDeque<>();
 
-    LaterStagesCheck(Scope scope, int group) {
+    /// @param controls those of each lane of the group
+    LaterStagesCheck(Scope scope, int group, Map<LaneId, ExchangeControls> controls) {
         this.scope = scope;
         this.layout = scope.layout();
         this.group = group;
+        this.controls = controls;
         times = new LaneTimes(layout.graph(), layout.spec().lanes());
         reference = new LaterStages(layout.graph(), output -> undue.add(output));
     }
@@ -56,10 +57,7 @@ final class LaterStagesCheck {
     /// @param endsAreOrdered whether this machine fixed the ends of all the input lanes
     void run(boolean endsAreOrdered) {
         try {
-            layout.lanes().stream()
-                    .filter(lane -> layout.stage(lane.stage()).kind() == Stage.Kind.EXCHANGE
-                            && scope.notes().groupOf(lane.index()) == group)
-                    .forEach(lane -> lanes.put(lane, new LaneOutputs(scope, lane)));
+            controls.keySet().forEach(lane -> lanes.put(lane, new LaneOutputs(scope, lane)));
             if (lanes.isEmpty()) {
                 return;
             }
@@ -69,7 +67,7 @@ final class LaterStagesCheck {
                         new Feed(
                                 scope.notes().exchanged(scope.spool(), new LaneId(lane.stage(), lane.index()), group)));
             }
-            lanes.forEach((lane, outputs) -> readControls(lane, outputs.tenures()));
+            lanes.forEach((lane, outputs) -> takeControls(lane, outputs.tenures()));
             merge();
             lanes.forEach((lane, outputs) -> outputs.finish(times.frontierMs(lane.stage()), endsAreOrdered));
         } finally {
@@ -120,31 +118,18 @@ final class LaterStagesCheck {
         lanes.values().forEach(LaneOutputs::keepUp);
     }
 
-    private void readControls(LaneId lane, TenureCheck tenures) {
-        Partition partition = layout.stage(lane.stage()).partition(lane.index());
-        long end = scope.ends().join().of(partition);
-        Marks marks = new Marks(layout, lane);
-        Patience patience = new Patience(scope.patience());
-        long frontierMs = 0;
-        try (Logs.Cursor cursor = scope.logs().open(partition, layout.spec().startOffset(partition))) {
-            while (cursor.position() < end) {
-                for (ConsumerRecord<byte[], byte[]> record : cursor.poll(Patience.POLL)) {
-                    Control control = marks.control(record);
-                    if (control instanceof Control.Frontier frontier) {
-                        frontierMs = Math.max(frontierMs, frontier.timeMs());
-                    } else if (control instanceof Control.Handoff handoff) {
-                        tenures.onHandoff(handoff, frontierMs);
-                    } else if (control instanceof Control.Upgrade(JobVersion version)) {
-                        reference.upgrade(
-                                new Lane(lane.stage(), lane.index()),
-                                layout.stage(lane.stage()).lanes(),
-                                Homes::lane,
-                                version.number(),
-                                Math.max(version.fromMs(), frontierMs),
-                                scope.versions().apply(version.id()));
-                    }
-                }
-                patience.demand(cursor.position(), partition);
+    private void takeControls(LaneId lane, TenureCheck tenures) {
+        for (ExchangeControls.Placed placed : requireNonNull(controls.get(lane)).found()) {
+            if (placed.control() instanceof Control.Handoff handoff) {
+                tenures.onHandoff(handoff, placed.frontierMs());
+            } else if (placed.control() instanceof Control.Upgrade(JobVersion version)) {
+                reference.upgrade(
+                        new Lane(lane.stage(), lane.index()),
+                        layout.stage(lane.stage()).lanes(),
+                        Homes::lane,
+                        version.number(),
+                        Math.max(version.fromMs(), placed.frontierMs()),
+                        scope.versions().apply(version.id()));
             }
         }
     }

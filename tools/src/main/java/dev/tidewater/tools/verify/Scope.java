@@ -1,6 +1,7 @@
 package dev.tidewater.tools.verify;
 
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Layout;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -18,4 +19,9 @@ record Scope(
         Spool spool,
         Duration patience,
         CompletableFuture<Ends> ends,
-        Verdict.Builder verdict) {}
+        Verdict.Builder verdict) {
+    /// Where the check stops in a partition, or [Long#MAX_VALUE] while that is not known.
+    long end(Partition partition) {
+        return ends.isDone() ? ends.join().of(partition) : Long.MAX_VALUE;
+    }
+}

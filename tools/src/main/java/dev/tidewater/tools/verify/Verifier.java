@@ -1,13 +1,18 @@
 package dev.tidewater.tools.verify;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.tools.Shard;
 import dev.tidewater.tools.Tasks;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -52,7 +57,7 @@ public final class Verifier {
 
     /// Keeps up with a running job until another thread calls [#endHere].
     public Verdict follow() throws InterruptedException {
-        return run(scope.notes().inputLanes().size());
+        return run(scope.layout().lanes().size());
     }
 
     /// Fixes the end of the check at what the logs hold now.
@@ -67,21 +72,27 @@ public final class Verifier {
 
     private Verdict run(int firstPassThreads) throws InterruptedException {
         List<Optional<ForwardCheck>> forwards;
+        Map<Integer, Map<LaneId, ExchangeControls>> groups = new TreeMap<>();
+        shard.lanes(scope.notes().groups()).forEach(group -> groups.put(group, controlsOf(group)));
         try (Tasks<Optional<ForwardCheck>> first = new Tasks<>("verify", firstPassThreads)) {
             for (LaneId lane : scope.notes().inputLanes()) {
                 if (shard.has(lane.index())) {
                     first.start(() -> InputLaneCheck.run(scope, lane));
                 }
             }
+            groups.values().stream()
+                    .flatMap(group -> group.values().stream())
+                    .forEach(controls -> first.start(() -> {
+                        controls.read();
+                        return Optional.empty();
+                    }));
             forwards = first.join();
         }
         try (Tasks<Boolean> second = new Tasks<>("verify", Runtime.getRuntime().availableProcessors())) {
-            for (int group : shard.lanes(scope.notes().groups())) {
-                second.start(() -> {
-                    new LaterStagesCheck(scope, group).run(shard.count() == 1);
-                    return true;
-                });
-            }
+            groups.forEach((group, controls) -> second.start(() -> {
+                new LaterStagesCheck(scope, group, controls).run(shard.count() == 1);
+                return true;
+            }));
             forwards.stream()
                     .flatMap(Optional::stream)
                     .forEach(check -> second.start(() -> {
@@ -91,5 +102,13 @@ public final class Verifier {
             second.join();
         }
         return scope.verdict().build();
+    }
+
+    private Map<LaneId, ExchangeControls> controlsOf(int group) {
+        Layout layout = scope.layout();
+        return layout.lanes().stream()
+                .filter(lane -> layout.stage(lane.stage()).kind() == Stage.Kind.EXCHANGE
+                        && scope.notes().groupOf(lane.index()) == group)
+                .collect(toMap(lane -> lane, lane -> new ExchangeControls(scope, lane)));
     }
 }

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -29,6 +30,13 @@ final class MemoryLogs implements Logs {
 
     /// Where each partition that has been trimmed starts.
     final Map<Partition, Long> starts = new ConcurrentHashMap<>();
+
+    private final Map<Partition, CompletableFuture<Void>> firstReads = new ConcurrentHashMap<>();
+
+    /// Completes when a cursor has taken records from the partition.
+    CompletableFuture<Void> firstRead(Partition partition) {
+        return firstReads.computeIfAbsent(partition, _ -> new CompletableFuture<>());
+    }
 
     List<Entry> entries(Partition partition) {
         return partitions.computeIfAbsent(partition, _ -> Collections.synchronizedList(new ArrayList<>()));
@@ -104,6 +112,9 @@ final class MemoryLogs implements Logs {
                             entry.value(),
                             headers,
                             Optional.empty()));
+                }
+                if (!batch.isEmpty()) {
+                    firstRead(partition).complete(null);
                 }
                 LockSupport.parkNanos(batch.isEmpty() ? timeout.toNanos() : 0);
                 return batch;

@@ -5,6 +5,7 @@ import static dev.tidewater.tools.verify.FinishedRun.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.OutputPosition;
@@ -309,6 +310,22 @@ class VerifierTest {
             verifier.endHere();
             Thread.sleep(300);
             sink("scores").addAll(late);
+
+            assertThat(checking.join().getFirst().findings()).isEmpty();
+        }
+    }
+
+    @Test
+    void aCheckThatFollowsOutlastsTheTrimmingOfAnExchange() throws InterruptedException {
+        Partition exchange = run.layout.stage(1).partition(0);
+        run.logs.appender(exchange, 0).append(Slice.of(new byte[1]), Slice.of(new byte[1]));
+        try (Spool spool = new FileSpool(scratch);
+                Tasks<Verdict> checking = new Tasks<>("check", 1)) {
+            Verifier verifier = new Verifier(run.layout, run.logs, spool, Shard.ALL, LONG);
+            checking.start(verifier::follow);
+            assertThat(run.logs.firstRead(exchange)).succeedsWithin(LONG);
+            run.logs.starts.put(exchange, 1L);
+            verifier.endHere();
 
             assertThat(checking.join().getFirst().findings()).isEmpty();
         }

@@ -1,0 +1,54 @@
+package dev.tidewater.tools.verify;
+
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.wire.Control;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/// The handoff and upgrade records of an exchange's lane, which are all that the second pass needs of it. They are read
+/// during the first pass, since a check that follows the job would afterwards find the lane trimmed.
+final class ExchangeControls {
+    /// A control record, and the lane's frontier where it lies.
+    record Placed(Control control, long frontierMs) {}
+
+    private final Scope scope;
+    private final Partition partition;
+    private final Marks marks;
+    private final List<Placed> found = new ArrayList<>();
+    private long frontierMs;
+
+    ExchangeControls(Scope scope, LaneId lane) {
+        this.scope = scope;
+        this.partition = scope.layout().stage(lane.stage()).partition(lane.index());
+        this.marks = new Marks(scope.layout(), lane);
+    }
+
+    /// Returns at the end of the check.
+    void read() {
+        Patience patience = new Patience(scope.patience());
+        try (Logs.Cursor cursor =
+                scope.logs().open(partition, scope.layout().spec().startOffset(partition))) {
+            while (cursor.position() < scope.end(partition)) {
+                cursor.poll(Patience.POLL).forEach(this::onRecord);
+                if (scope.ends().isDone()) {
+                    patience.demand(cursor.position(), partition);
+                }
+            }
+        }
+    }
+
+    private void onRecord(ConsumerRecord<byte[], byte[]> record) {
+        Control control = marks.control(record);
+        if (control instanceof Control.Frontier frontier) {
+            frontierMs = Math.max(frontierMs, frontier.timeMs());
+        } else if (control instanceof Control.Handoff || control instanceof Control.Upgrade) {
+            found.add(new Placed(control, frontierMs));
+        }
+    }
+
+    List<Placed> found() {
+        return List.copyOf(found);
+    }
+}
