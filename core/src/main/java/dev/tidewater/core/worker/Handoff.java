@@ -62,12 +62,15 @@ final class Handoff {
         return new Control.Handoff(bins, generation, plannedMs);
     }
 
-    /// Takes the time from a handoff record, if it is this one's, for the bins on the cursor that met it.
+    /// Takes the time from a handoff record, if it is this one's, for the bins on the cursor that met it. A copy of
+    /// the record, which a mirroring tool might append, does not change the time.
     void onRecord(Cursor cursor, Control.Handoff record) {
         if (record.generation() != generation || !record.bins().equals(bins)) {
             return;
         }
-        agreedMs = record.timeMs() == Tenure.AT_ONCE ? cursor.untouchedMs() : record.timeMs();
+        if (agreedMs == 0) {
+            agreedMs = record.timeMs() == Tenure.AT_ONCE ? cursor.untouchedMs() : record.timeMs();
+        }
         for (Holding holding : running) {
             if (cursor.members().contains(holding) && !ownershipOf(holding).endAt(agreedMs, cursor.untouchedMs())) {
                 deadlineMs = Math.min(deadlineMs, host.clock().nowMs());

@@ -82,8 +82,11 @@ final class Ownership {
     }
 
     /// Ends the tenure at an agreed time. `untouchedMs` is the first time of which the bin has applied nothing.
-    /// Returns false if the time has passed.
+    /// Returns false if the time has passed. An end never moves, since the output after it has not been sent.
     boolean endAt(long agreedMs, long untouchedMs) {
+        if (endMs != OPEN_ENDED) {
+            return true;
+        }
         if (agreedMs < Math.max(untouchedMs, timeMs)) {
             return false;
         }

@@ -1,0 +1,60 @@
+package dev.tidewater.core.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Params;
+import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.wire.Control;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/// A tool that copies a lane's records may bring a handoff record again, well signed, before the bins are released.
+class RepeatedHandoffTest {
+    private static final int SINK = 1;
+
+    private final LaneRig rig = new LaneRig(new Echo(), 1);
+
+    @Test
+    void aRepeatDoesNotMoveTheEndPastOutputThatWasLeftToTheSuccessor() {
+        Holding holding = rig.hold(0, () -> false, _ -> {});
+        holding.start(1, new Cut(0, List.of(0L, 0L, 0L), List.of(0, 0, 0)));
+        Handoff handoff = new Handoff(rig.host, rig.outlet, 1, List.of(holding), Tenure.AT_ONCE);
+        Control.Handoff record = requireNonNull(handoff.announce(rig.nowMs));
+
+        eventAt(10);
+        handoff.onRecord(rig.cursor, record);
+        eventAt(20);
+        handoff.onRecord(rig.cursor, record);
+        eventAt(20);
+        eventAt(30);
+
+        LedgerRecord.Released released = requireNonNull(handoff.advance(rig.nowMs));
+        assertThat(released.cuts().getFirst().ordinals().get(SINK)).isEqualTo(1);
+        assertThat(released.cuts().getFirst().timeMs()).isEqualTo(11);
+        assertThat(released.agreedMs()).isEqualTo(11);
+    }
+
+    private void eventAt(long timeMs) {
+        rig.append(timeMs, "key".getBytes(UTF_8));
+        rig.cursor.advance(Long.MAX_VALUE, 100);
+    }
+
+    private static final class Echo implements Job {
+        @Override
+        public String name() {
+            return "echo";
+        }
+
+        @Override
+        public void define(Flow flow, Params params) {
+            flow.source("in", Codecs.bytes(), Codecs.bytes()).sink("out", Codecs.bytes());
+        }
+    }
+}
