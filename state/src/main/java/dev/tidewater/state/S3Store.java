@@ -44,8 +44,8 @@ final class S3Store implements CheckpointStore {
     private final SdkHttpClient http;
     private final S3Client client;
     private final S3Ranges ranges;
-    /// Others' addresses are found from it, since the SDK takes long to work one out.
-    private final URI anyObject;
+    /// What every object's address starts with. The SDK takes long to work one out.
+    private final String rootUrl;
 
     private final String bucket;
     private final String prefix;
@@ -79,9 +79,10 @@ final class S3Store implements CheckpointStore {
                 .overrideConfiguration(settings -> settings.retryStrategy(AwsRetryStrategy.doNotRetry()))
                 .build();
         ranges = new S3Ranges(http, credentials, region);
-        anyObject = URI.create(client.utilities()
+        String anyUrl = client.utilities()
                 .getUrl(request -> request.bucket(bucket).key(prefix + "any"))
-                .toString());
+                .toString();
+        rootUrl = anyUrl.substring(0, anyUrl.lastIndexOf('/') + 1);
     }
 
     static CheckpointStore open(String url) {
@@ -97,7 +98,7 @@ final class S3Store implements CheckpointStore {
                 uri.getQuery() == null ? new String[0] : uri.getQuery().split("&", -1)) {
             String[] pair = parameter.split("=", 2);
             switch (pair.length == 2 ? pair[0] : "") {
-                case "endpoint" -> endpoint = URI.create(pair[1]);
+                case "endpoint" -> endpoint = endpointOf(pair[1]);
                 case "region" -> region = pair[1];
                 default ->
                     throw new IllegalArgumentException(
@@ -106,6 +107,13 @@ final class S3Store implements CheckpointStore {
         }
         String path = uri.getPath().replaceAll("^/+|/+$", "");
         return new S3Store(bucket, path.isEmpty() ? "" : path + "/", Region.of(region), endpoint);
+    }
+
+    private static URI endpointOf(String url) {
+        if (!url.matches("(?i)https?://.+")) {
+            throw new IllegalArgumentException("an S3 store's endpoint starts with http:// or https://");
+        }
+        return URI.create(url);
     }
 
     @Override
@@ -153,7 +161,7 @@ final class S3Store implements CheckpointStore {
 
     boolean readCheaply(String folder, String name, long offset, byte[] into, int length) throws IOException {
         try {
-            return ranges.read(anyObject.resolve(folder + "/" + name), offset, into, length);
+            return ranges.read(URI.create(rootUrl + folder + "/" + name), offset, into, length);
         } catch (IOException | SdkException e) {
             // A connection that ends must not look like a file that does.
             throw new IOException(e.getMessage(), e);

@@ -67,7 +67,15 @@ class CheckpointStoreTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "gs://bucket", "s3:///prefix", "s3://key:secret@bucket/x", "s3://bucket/x?colour=red"})
+    @ValueSource(
+            strings = {
+                "",
+                "gs://bucket",
+                "s3:///prefix",
+                "s3://key:secret@bucket/x",
+                "s3://bucket/x?colour=red",
+                "s3://bucket/x?endpoint=localhost:9000"
+            })
     void aBadUrlIsRefused(String url) {
         assertThatThrownBy(() -> CheckpointStore.open(url))
                 .isInstanceOf(IllegalArgumentException.class)

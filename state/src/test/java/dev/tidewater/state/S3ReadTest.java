@@ -1,0 +1,91 @@
+package dev.tidewater.state;
+
+import static java.net.HttpURLConnection.HTTP_PARTIAL;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Ranged reads from a server that misbehaves. A store that fails must never look like a file that is damaged.
+class S3ReadTest {
+    private static final int LENGTH = 8;
+
+    private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    private final List<String> paths = new CopyOnWriteArrayList<>();
+
+    S3ReadTest() throws IOException {}
+
+    @BeforeAll
+    static void logIn() {
+        System.setProperty("aws.disableEc2Metadata", "true");
+        System.setProperty("aws.accessKeyId", "test");
+        System.setProperty("aws.secretAccessKey", "testsecret");
+    }
+
+    @AfterEach
+    void stop() {
+        server.stop(0);
+    }
+
+    private void answer(int status, int promisedBytes, int sentBytes) {
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                paths.add(exchange.getRequestURI().getPath());
+                exchange.sendResponseHeaders(status, promisedBytes);
+                exchange.getResponseBody().write(new byte[sentBytes]);
+                exchange.getResponseBody().flush();
+            }
+        });
+        server.start();
+    }
+
+    private void read(String prefix) throws IOException {
+        String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
+        try (CheckpointStore store = CheckpointStore.open("s3://bucket/" + prefix + "?endpoint=" + endpoint)) {
+            store.read("lane", "file", 100, new byte[LENGTH], LENGTH);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"job", "odd%20job", "jobs//one", "jobs/../one"})
+    void theKeyIsAskedForAsItWasWritten(String prefix) throws IOException {
+        answer(HTTP_PARTIAL, LENGTH, LENGTH);
+        read(prefix);
+
+        assertThat(paths).containsExactly("/bucket/" + URI.create(prefix).getPath() + "/lane/file");
+    }
+
+    @Test
+    void aBrokenConnectionIsNoShortFile() {
+        answer(HTTP_PARTIAL, LENGTH, LENGTH / 2);
+
+        assertThatThrownBy(() -> read("job")).isExactlyInstanceOf(IOException.class);
+    }
+
+    @Test
+    void anErrorsBodyIsNotTakenForTheFile() {
+        answer(HTTP_UNAVAILABLE, LENGTH, LENGTH);
+
+        assertThatThrownBy(() -> read("job")).isExactlyInstanceOf(IOException.class);
+    }
+
+    @Test
+    void aShortAnswerIsAShortFile() {
+        answer(HTTP_PARTIAL, LENGTH / 2, LENGTH / 2);
+
+        assertThatThrownBy(() -> read("job")).isInstanceOf(EOFException.class);
+    }
+}
