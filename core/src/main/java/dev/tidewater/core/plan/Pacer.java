@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
@@ -19,7 +20,10 @@ public final class Pacer {
     private static final double GROWTH = 1.5;
     /// At rest a share returns to its start only slowly, so that a move learns from the harm of the last.
     private static final double RECOVERY = 1.05;
-    /// At half of the top pace, this is how far apart a worker's steps of full weight begin.
+    /// How far apart a worker's steps of full weight begin at the top pace. Latency is known a second late, and dozens
+    /// of small steps that began together would be over by then.
+    private static final double LEAST_GAP_MS = 400;
+    /// What half of the top pace adds to that.
     private static final double GAP_MS = 200;
     /// By how much p99 may exceed its usual value: this share of it, or twice its usual swing, or a millisecond.
     private static final double ALLOWANCE = 0.25;
@@ -146,7 +150,11 @@ public final class Pacer {
 
     /// How long after the start of a step of this weight the worker's next may start.
     public long gapMs(String worker, double weight) {
-        return Math.round(GAP_MS * weight * (1 / share(worker) - 1));
+        return Math.round(weight * fullGapMs(share(worker)));
+    }
+
+    private static double fullGapMs(double share) {
+        return LEAST_GAP_MS + GAP_MS * (1 / share - 1);
     }
 
     /// What a step counts as against the limits on steps.
@@ -175,15 +183,18 @@ public final class Pacer {
     /// The pace grows as [#adjust] would have it, unless moves are hurting the worker now.
     private double expectedSeconds(String worker, List<Step> steps, long topRate) {
         double copying = steps.stream().mapToLong(Step::bytes).sum() / (double) Math.max(1, topRate);
-        double rounds = steps.stream().mapToDouble(this::weightOf).sum() / limits.workerSteps();
-        double leftAtTopPace = Math.max(copying, rounds * STEP_SECONDS);
+        double weight = steps.stream().mapToDouble(this::weightOf).sum();
+        double working = Math.max(copying, weight / limits.workerSteps() * STEP_SECONDS);
+        DoubleUnaryOperator secondsAt = share -> Math.max(working / share, weight * fullGapMs(share) / 1000);
         Gauge gauge = gauges.get(worker);
+        boolean grows = gauge == null || !gauge.wasHurt;
         double seconds = STEP_SECONDS;
         double share = share(worker);
-        for (; share < 1 && leftAtTopPace > share && (gauge == null || !gauge.wasHurt); seconds++) {
-            leftAtTopPace -= share;
+        double left = 1;
+        for (; grows && share < 1 && left * secondsAt.applyAsDouble(share) > 1; seconds++) {
+            left -= 1 / secondsAt.applyAsDouble(share);
             share = next(share, false, true);
         }
-        return seconds + leftAtTopPace / share;
+        return seconds + left * secondsAt.applyAsDouble(share);
     }
 }

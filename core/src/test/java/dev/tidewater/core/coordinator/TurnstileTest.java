@@ -19,8 +19,17 @@ class TurnstileTest {
         for (int second = 0; second < 3; second++) {
             pacer.adjust(Map.of("a", new Pacer.Reading(30_000, 0)), true);
         }
-        assertThat(passedIn(10_000)).isBetween(atFirst / 6, atFirst / 4);
+        assertThat(passedIn(10_000)).isBetween(atFirst / 4, atFirst / 3);
         assertThat(turnstile.admits("b")).isTrue();
+    }
+
+    @Test
+    void smallStepsAreSpreadOutEvenAtTheTopPace() {
+        for (int second = 0; second < 10; second++) {
+            pacer.adjust(Map.of("a", new Pacer.Reading(10_000, 0)), true);
+        }
+        assertThat(pacer.bytesPerSecond("a", 1)).isEqualTo(PaceLimits.DEFAULT.workerBytesPerSecond());
+        assertThat(passedIn(1_000)).isBetween(10, 12);
     }
 
     @Test
@@ -38,7 +47,7 @@ class TurnstileTest {
     private int passedIn(long durationMs) {
         int passed = 0;
         for (long endMs = clock.elapsedMs + durationMs; clock.elapsedMs < endMs; clock.elapsedMs += Leader.SWEEP_MS) {
-            for (; turnstile.admits("a"); passed++) {
+            for (; turnstile.admits("a") && passed < 1_000; passed++) {
                 turnstile.pass("a", Pacer.SMALL_STEP);
             }
         }

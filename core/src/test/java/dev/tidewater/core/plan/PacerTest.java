@@ -82,6 +82,14 @@ class PacerTest {
         assertThat(pacer.expectedMs(gibibyte)).isBetween(64_000L, 66_000L);
     }
 
+    @Test
+    void expectedTimeCountsTheGapsBetweenSmallSteps() {
+        Step step = new Step(new LaneId(0, 0), BinSet.range(0, 64), new Slot("b", 0), new Slot("a", 0), 1 << 20);
+        seconds(10, false, 10, 10, 10);
+        seconds(4, true, 10, 10, 10);
+        assertThat(pacer.expectedMs(Collections.nCopies(100, step))).isBetween(10_000L, 12_000L);
+    }
+
     private void seconds(int count, boolean moving, long aMs, long bMs, long cMs) {
         for (int second = 0; second < count; second++) {
             pacer.adjust(
