@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 ///                  ├─ by group ─ mix ─┬───────────┴─ by region ─ mix ─► order.third
 /// outside ─── mix ─┤                  └─► order.second
 ///                  └─► order.bridged
+/// order.in ── by chance ─► order.untimed
 /// ```
+/// No timer feeds the last exchange, so its frontier runs ahead of timers that events have passed.
 final class OrderJob {
     static final String BRIDGED = "outside";
 
@@ -45,7 +47,9 @@ final class OrderJob {
                         new Node.Sink(9, 8, "order.second", values),
                         new Node.Exchange(10, List.of(feed(2, 3), feed(8, 3)), "regions", keys, values),
                         new Node.Keyed(11, 10, "third", new Mix()),
-                        new Node.Sink(12, 11, "order.third", values)));
+                        new Node.Sink(12, 11, "order.third", values),
+                        new Node.Exchange(13, List.of(feed(0, 3)), "untimed", keys, values),
+                        new Node.Sink(14, 13, "order.untimed", values)));
     }
 
     static byte[] value(Dice dice, long wallMs) {

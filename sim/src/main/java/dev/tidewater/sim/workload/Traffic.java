@@ -29,6 +29,9 @@ import java.util.Map;
 /// @param lullShare of the bursts that a long silence follows
 public record Traffic(Layout layout, Values values, int keys, int perSecond, double oddShare, double lullShare)
         implements Workload {
+    /// The runs with enough keys for crowds of timers. They take ten times as long as the others.
+    private static final double BUSY_SHARE = 0.03;
+
     /// Makes a valid value for one of a job's sources.
     @FunctionalInterface
     public interface Values {
@@ -49,11 +52,12 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
                 exchangeLanes * dice.oneOf(1, 3),
                 "secret",
                 fleet ? Map.of() : Map.of(OrderJob.BRIDGED, Collections.nCopies(dice.between(1, 2), 0L)));
+        boolean busy = dice.chance(BUSY_SHARE);
         return new Traffic(
                 new Layout(graph, spec),
                 fleet ? FleetValues::next : OrderJob::value,
-                dice.oneOf(1, 3, 10, 30),
-                (int) dice.scale(3, 80),
+                busy ? 300 : dice.oneOf(1, 3, 10, 30),
+                (int) (busy ? dice.scale(150, 600) : dice.scale(3, 80)),
                 dice.oneOf(0, 5, 30) / 100.0,
                 0.01);
     }
@@ -64,6 +68,11 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
         List<Stage> sources = layout.stages().stream()
                 .filter(stage -> stage.kind() != Stage.Kind.EXCHANGE && !isFedByBridge(stage))
                 .toList();
+        if (oddShare > 0) {
+            layout.lanes().stream()
+                    .filter(lane -> layout.stage(lane.stage()).kind() != Stage.Kind.BRIDGE)
+                    .forEach(lane -> echo(world, world.input(lane), dice.split()));
+        }
         for (long atNs = 0; atNs < durationNs; ) {
             int burst = (int) dice.scale(1, 8);
             world.scheduler().after(atNs, () -> {
@@ -75,6 +84,15 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
                     ? dice.scale(100 * MS, 2 * SECOND)
                     : dice.between(0, 2 * burst) * SECOND / perSecond;
         }
+    }
+
+    /// Repeats some of Tidewater's own records at once, while what they began may still be under way.
+    private void echo(World world, SimPartition lane, Dice dice) {
+        lane.observe(record -> {
+            if (record.producer() != Stored.OUTSIDER && dice.chance(oddShare)) {
+                world.scheduler().after(dice.scale(1, 100) * MS, () -> lane.produce(record.payload()));
+            }
+        });
     }
 
     private boolean isFedByBridge(Stage source) {
