@@ -20,12 +20,9 @@ public final class TopicTrimmer {
         this.topics = topics;
     }
 
-    /// Deletes the records that are both before `neededOffset` and older than `keepAtLeast`. Returns the new start.
-    public long trim(Partition partition, long neededOffset, Duration keepAtLeast) {
-        return requireNonNull(trim(Map.of(partition, neededOffset), keepAtLeast).get(partition));
-    }
-
-    /// Trims many partitions, with the same few requests to each broker.
+    /// Deletes the records that are both before their partition's needed offset and older than `keepAtLeast`, with a
+    /// few
+    /// requests to each broker. Returns the new starts.
     public Map<Partition, Long> trim(Map<Partition, Long> neededOffsets, Duration keepAtLeast) {
         return trim(neededOffsets, keepAtLeast, 0);
     }

@@ -1,6 +1,9 @@
 package dev.tidewater.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.broker.LocalBrokers;
+import dev.tidewater.core.log.Partition;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,6 +38,12 @@ final class Brokers implements AutoCloseable {
         trimmer = new TopicTrimmer(topics);
         admin = Admin.create(config.clientProperties());
         setup.awaitBrokers(count);
+    }
+
+    /// Returns the partition's new start.
+    long trim(Partition partition, long neededOffset, Duration keepAtLeast) {
+        return requireNonNull(
+                trimmer.trim(Map.of(partition, neededOffset), keepAtLeast).get(partition));
     }
 
     @Override

@@ -65,13 +65,13 @@ class TopicsTest extends OnSharedBrokers {
     void trimmingSparesWhatIsNeededOrRecent() {
         Partition partition = rig.partition();
         rig.write(rig.open(), partition, "a", "b", "c", "d");
-        assertThat(brokers.trimmer.trim(partition, 3, Duration.ofHours(1))).isZero();
-        assertThat(brokers.trimmer.trim(partition, -1, Duration.ZERO)).isZero();
+        assertThat(brokers.trim(partition, 3, Duration.ofHours(1))).isZero();
+        assertThat(brokers.trim(partition, -1, Duration.ZERO)).isZero();
         rig.runFor(Duration.ofMillis(20));
-        assertThat(brokers.trimmer.trim(partition, 3, Duration.ofMillis(1))).isEqualTo(3);
-        assertThat(brokers.trimmer.trim(partition, 1, Duration.ZERO)).isEqualTo(3);
+        assertThat(brokers.trim(partition, 3, Duration.ofMillis(1))).isEqualTo(3);
+        assertThat(brokers.trim(partition, 1, Duration.ZERO)).isEqualTo(3);
         assertThat(brokers.topics.startOffsets(partition.topic())).containsExactly(3L);
-        assertThat(brokers.trimmer.trim(partition, 99, Duration.ZERO)).isEqualTo(4);
+        assertThat(brokers.trim(partition, 99, Duration.ZERO)).isEqualTo(4);
     }
 
     @Test

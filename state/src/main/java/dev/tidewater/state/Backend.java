@@ -50,15 +50,15 @@ public final class Backend implements StateBackend, AutoCloseable {
     public CompletableFuture<List<Restored>> restore(LaneId lane, CheckpointId from, BinSet bins, Urgency urgency) {
         CompletableFuture<List<Restored>> result = new CompletableFuture<>();
         jobs.start(Pool.STORE_READ, new Restore(storage, lane, from, bins, result, (files, extras) -> {
-            List<Bin> opened =
+            List<CachedBin> opened =
                     files.stream().map(each -> table.open(each, reads)).toList();
-            copyAndWarm(opened.stream().filter(Bin::isWarming).toList(), urgency);
+            copyAndWarm(opened.stream().filter(CachedBin::isWarming).toList(), urgency);
             List<Restored> restored = IntStream.range(0, opened.size())
                     .mapToObj(i -> new Restored(files.get(i).bin, opened.get(i), extras.get(i)))
                     .toList();
             jobs.post(() -> {
                 if (!result.complete(restored)) {
-                    opened.forEach(Bin::close);
+                    opened.forEach(CachedBin::close);
                 }
             });
         }));
@@ -68,7 +68,7 @@ public final class Backend implements StateBackend, AutoCloseable {
     /// The bins that were restored along with it share its files, and are hurried too.
     @Override
     public void hurry(BinState state) {
-        Copier.Copy copy = ((Bin) state).files.copy;
+        Copier.Copy copy = ((CachedBin) state).files.copy;
         if (copy != null) {
             copy.hurry();
         }
@@ -83,12 +83,12 @@ public final class Backend implements StateBackend, AutoCloseable {
         List<Capture> captures = List.copyOf(bins);
         List<Flusher.Frozen> frozen = new ArrayList<>();
         for (Capture capture : captures) {
-            ((Bin) capture.state()).freezeInto(frozen);
+            ((CachedBin) capture.state()).freezeInto(frozen);
         }
         flush(frozen, () -> {
             List<Upload.Snapshot> snapshots = new ArrayList<>();
             for (Capture capture : captures) {
-                BinFiles files = ((Bin) capture.state()).files;
+                BinFiles files = ((CachedBin) capture.state()).files;
                 snapshots.add(new Upload.Snapshot(files, files.heldTree(), capture.extra()));
             }
             new Upload(storage, lane, id, snapshots, done).start();
@@ -155,13 +155,13 @@ public final class Backend implements StateBackend, AutoCloseable {
         }
     }
 
-    private void copyAndWarm(List<Bin> bins, Urgency urgency) {
+    private void copyAndWarm(List<CachedBin> bins, Urgency urgency) {
         if (bins.isEmpty()) {
             return;
         }
         Copier.Copy copy =
                 storage.copier.plan(bins.stream().map(bin -> bin.files).toList(), urgency == Urgency.NOW, () -> {
-                    for (Bin bin : bins) {
+                    for (CachedBin bin : bins) {
                         if (bin.damage() == null) {
                             bin.files.copy = null;
                             warmer.warm(bin);
@@ -189,7 +189,7 @@ public final class Backend implements StateBackend, AutoCloseable {
         }
         List<Flusher.Frozen> frozen = new ArrayList<>();
         for (int i = 0; i < BINS_PER_SPILL && !table.changedBins.isEmpty(); i++) {
-            Bin bin = table.changedBins.removeFirst();
+            CachedBin bin = table.changedBins.removeFirst();
             if (bin.onUnlisted()) {
                 bin.freezeInto(frozen);
             }

@@ -22,7 +22,7 @@ final class CellTable {
     final Spill spill;
 
     /// The bins that may have changed cells, oldest first.
-    final Deque<Bin> changedBins = new ArrayDeque<>();
+    final Deque<CachedBin> changedBins = new ArrayDeque<>();
     long changedCells;
     long frozenBytes;
     long pinnedBytes;
@@ -32,7 +32,7 @@ final class CellTable {
     long flushesDone;
 
     /// Restores add bins from other threads. Numbers are never reused, since a closed bin's cells linger.
-    private final Map<Integer, Bin> bins = new ConcurrentHashMap<>();
+    private final Map<Integer, CachedBin> bins = new ConcurrentHashMap<>();
     private final AtomicInteger lastNumber = new AtomicInteger();
 
     CellTable(Memory.Account memory) {
@@ -43,25 +43,25 @@ final class CellTable {
         habits = new Habits(pages, limit());
     }
 
-    Bin open(BinFiles files, ColdReads reads) {
-        Bin bin = new Bin(lastNumber.incrementAndGet(), files, this, reads);
+    CachedBin open(BinFiles files, ColdReads reads) {
+        CachedBin bin = new CachedBin(lastNumber.incrementAndGet(), files, this, reads);
         bins.put(bin.number, bin);
         return bin;
     }
 
     /// Null once the bin is closed.
     @Nullable
-    Bin bin(int number) {
+    CachedBin bin(int number) {
         return bins.get(number);
     }
 
-    void forget(Bin bin) {
+    void forget(CachedBin bin) {
         bins.remove(bin.number);
         staleBytes += bin.memoryBytes;
     }
 
     void disownBins() {
-        bins.values().forEach(Bin::disown);
+        bins.values().forEach(CachedBin::disown);
     }
 
     long limit() {
@@ -69,7 +69,7 @@ final class CellTable {
     }
 
     /// Adds a clean cell in place of `old`, which may be 0, and returns its reference.
-    int add(Bin bin, int hash, Slice key, Slice value, int old) {
+    int add(CachedBin bin, int hash, Slice key, Slice value, int old) {
         int size = Cell.size(key.length(), value.length());
         int reference = pages.allocate(size);
         long cell = pages.address(reference);
@@ -86,26 +86,26 @@ final class CellTable {
     }
 
     /// Takes a cell out of the index, and returns its size.
-    int drop(@Nullable Bin bin, int reference) {
+    int drop(@Nullable CachedBin bin, int reference) {
         long cell = pages.address(reference);
         index.remove(Cell.hashOf(cell), reference);
         return kill(bin, cell);
     }
 
     /// Copies a cell to the open page, and leaves the old bytes for any flush that is reading them.
-    void move(Bin bin, int reference) {
+    void move(CachedBin bin, int reference) {
         move(bin, reference, pages.allocate(Cell.size(pages.address(reference))));
     }
 
     /// Copies a changed cell to the batch that is to be spilled next.
-    void moveOut(Bin bin, int reference) {
+    void moveOut(CachedBin bin, int reference) {
         int moved = spill.allocate(Cell.size(pages.address(reference)));
         move(bin, reference, moved);
         Cell.setFlags(pages.address(reference), Cell.DEAD);
         bin.spill(moved);
     }
 
-    private void move(Bin bin, int reference, int moved) {
+    private void move(CachedBin bin, int reference, int moved) {
         long cell = pages.address(reference);
         MemorySegment.copy(Memory.ALL, cell, Memory.ALL, pages.address(moved), Cell.size(cell));
         index.replace(Cell.hashOf(cell), reference, moved);
@@ -135,7 +135,7 @@ final class CellTable {
         memory.close();
     }
 
-    private int kill(@Nullable Bin bin, long cell) {
+    private int kill(@Nullable CachedBin bin, long cell) {
         int size = Cell.size(cell);
         mark(cell, Cell.DEAD);
         if (bin != null) {

@@ -79,7 +79,7 @@ final class Cleaner {
             int reference = page.reference(offset);
             long cell = pages.address(reference);
             size = Cell.size(cell);
-            Bin bin = table.bin(Cell.bin(cell));
+            CachedBin bin = table.bin(Cell.bin(cell));
             mayBeRead |= bin == null || bin.isFrozen(cell);
             if (Cell.flags(cell) == Cell.DEAD) {
                 continue;
@@ -116,7 +116,7 @@ final class Cleaner {
         }
     }
 
-    private boolean stays(Bin bin, long cell, boolean evict, int nowMs) {
+    private boolean stays(CachedBin bin, long cell, boolean evict, int nowMs) {
         int flags = Cell.flags(cell);
         if (flags == Cell.PENDING || flags == Cell.PINNED) {
             if (flags == Cell.PINNED && nowMs - Cell.note(cell) > PIN_MS) {

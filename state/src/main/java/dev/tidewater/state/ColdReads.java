@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /// Fetches cells that are not in memory. Local reads gather for a duty cycle and go to the disk in batches, since
 /// waking a thread costs more than a read; a read that needs the store gets a thread to itself.
 final class ColdReads {
-    private record Read(Bin bin, int hash, Slice key, int ticket) {}
+    private record Read(CachedBin bin, int hash, Slice key, int ticket) {}
 
     /// A read's way through the runs of one tree, newest first.
     private record Search(Read read, Iterator<Run> runs) {
@@ -64,8 +64,8 @@ final class ColdReads {
         this.jobs = jobs;
     }
 
-    /// Returns the ticket with which the answer comes to [Bin#onFetched].
-    int start(Bin bin, int hash, byte[] key) {
+    /// Returns the ticket with which the answer comes to [CachedBin#onFetched].
+    int start(CachedBin bin, int hash, byte[] key) {
         Read read = new Read(bin, hash, Slice.of(key), ++lastTicket);
         Copier.Copy copy = bin.files.copy;
         if (copy != null && waitsFor(copy)) {

@@ -16,7 +16,7 @@ import java.util.function.IntToLongFunction;
 /// Writes frozen cells to local runs, strictly in the order in which they were frozen. It never needs the store.
 final class Flusher extends SerialJob {
     /// One bin's changes up to the end of an epoch, or with epoch 0, some that are spilled.
-    record Frozen(Bin bin, Changes changes, int epoch) {}
+    record Frozen(CachedBin bin, Changes changes, int epoch) {}
 
     private record Flush(Deque<Frozen> left, IntToLongFunction addresses, Runnable then) {}
 
@@ -66,7 +66,7 @@ final class Flusher extends SerialJob {
             }
             batch.finish();
             for (Output output : outputs) {
-                Bin bin = output.frozen().bin();
+                CachedBin bin = output.frozen().bin();
                 if (!output.runs().isEmpty()) {
                     bin.files.update(tree -> tree.with(output.runs()));
                     storage.merger.consider(bin.files);

@@ -26,7 +26,7 @@ final class Preload {
 
     private static final int CELLS_PER_SLICE = 256;
 
-    private record Piece(Bin bin, Run run, StorePlace place) {
+    private record Piece(CachedBin bin, Run run, StorePlace place) {
         int end() {
             return place.offset() + run.info.length();
         }
@@ -41,7 +41,7 @@ final class Preload {
 
     /// Takes no more than `maxBytes` of the bins' runs, which must be as they were restored. It runs `then` when it
     /// ends, however that is.
-    Preload(Storage storage, CellTable table, List<Bin> bins, long maxBytes, Runnable then) {
+    Preload(Storage storage, CellTable table, List<CachedBin> bins, long maxBytes, Runnable then) {
         this.storage = storage;
         this.then = then;
         this.table = table;
@@ -49,7 +49,7 @@ final class Preload {
                 bins.stream().mapToLong(bin -> bin.files.tree().shards().size()).sum();
         for (int level = 0; level < LEVELS; level++) {
             List<Piece> pieces = new ArrayList<>();
-            for (Bin bin : bins) {
+            for (CachedBin bin : bins) {
                 for (Shard<Run> shard : bin.files.tree().shards()) {
                     if (isWorthLoading(shard, level, maxBytes / shards)) {
                         Run run = shard.runs().get(level);

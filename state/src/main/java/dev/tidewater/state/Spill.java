@@ -41,7 +41,7 @@ final class Spill {
     }
 
     /// Starts a bin's part of the batch.
-    Changes join(Bin bin) {
+    Changes join(CachedBin bin) {
         Changes cells = new Changes();
         bins.add(new Flusher.Frozen(bin, cells, 0));
         return cells;

@@ -21,7 +21,7 @@ final class Warmer extends SerialJob {
 
     /// How far one bin has got.
     private static final class Progress {
-        final Bin bin;
+        final CachedBin bin;
         final Tree tree;
         final int levels;
         int level;
@@ -30,7 +30,7 @@ final class Warmer extends SerialJob {
         @Nullable
         RunCursor cursor;
 
-        Progress(Bin bin) {
+        Progress(CachedBin bin) {
             this.bin = bin;
             tree = bin.files.heldTree();
             levels = tree.shards().stream()
@@ -47,7 +47,7 @@ final class Warmer extends SerialJob {
     }
 
     /// One bin's cells in the batch, which end at the offset `end`.
-    private record Section(Bin bin, int end, Outcome outcome) {}
+    private record Section(CachedBin bin, int end, Outcome outcome) {}
 
     private final Jobs jobs;
     private final CellTable table;
@@ -71,7 +71,7 @@ final class Warmer extends SerialJob {
         this.cleaner = cleaner;
     }
 
-    void warm(Bin bin) {
+    void warm(CachedBin bin) {
         if (bin.isWarming()) {
             queue.addLast(new Progress(bin));
             signal();

@@ -1,7 +1,5 @@
 package dev.tidewater.core.coordinator;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidewater.core.coordinator.view.KeyView;
 import dev.tidewater.core.coordinator.view.LatencySample;
 import dev.tidewater.core.coordinator.view.MoveView;
@@ -12,7 +10,6 @@ import dev.tidewater.core.ledger.LedgerReader;
 import dev.tidewater.core.ledger.LedgerRecord.Fenced;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogGapException;
-import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.message.WorkerMessage.Heartbeat;
 import dev.tidewater.core.model.BinSet;
@@ -20,8 +17,6 @@ import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
-import dev.tidewater.core.state.Retained;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -45,7 +40,7 @@ public final class Coordinator implements AutoCloseable {
     private final Leader.Base base;
     private final ClusterLedger ledger;
     private final Election election;
-    private final Map<LaneId, NeededInput> neededInput = new TreeMap<>();
+    private final Needs needs;
     private final Every minutes = new Every(60_000);
     private final Every ledgerPolls = new Every(1);
     private boolean pollDue;
@@ -82,6 +77,7 @@ public final class Coordinator implements AutoCloseable {
                 readers,
                 roster,
                 new FenceRepeater.Recent());
+        needs = new Needs(base);
     }
 
     /// Takes in a writer's message, unless it is for the [Aggregator].
@@ -193,29 +189,8 @@ public final class Coordinator implements AutoCloseable {
         return gap != null ? gap : base.log().failure();
     }
 
-    /// What the store must keep for a lane, or null until its ledger has been read.
-    public @Nullable Retained retained(LaneId lane) {
-        LedgerReader reader = requireNonNull(base.readers().get(lane));
-        return reader.hasCaughtUp() ? reader.ledger().retained() : null;
-    }
-
-    /// The first offset of a lane that recovery may need, or 0 until its ledger has been read.
-    public long neededOffset(LaneId lane) {
-        LedgerReader reader = requireNonNull(base.readers().get(lane));
-        return reader.hasCaughtUp()
-                ? neededInput
-                        .computeIfAbsent(lane, _ -> new NeededInput())
-                        .firstOffset(reader.ledger(), base.clock().nowMs())
-                : 0;
-    }
-
-    /// For every ledger, the offset before which a summary stands in for its records. No reader needs those, unless it
-    /// asks for their history.
-    public Map<Partition, Long> summarizedOffsets() {
-        Map<Partition, Long> offsets = new LinkedHashMap<>();
-        offsets.put(base.layout().clusterLedger(), ledger.summarizedTo());
-        base.readers().forEach((lane, reader) -> offsets.put(base.layout().ledger(lane), reader.summarizedTo()));
-        return offsets;
+    public Needs needs() {
+        return needs;
     }
 
     public StatusView status() {

@@ -1,6 +1,5 @@
 package dev.tidewater.node.coordinator;
 
-import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.ledger.LedgerCursor;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.LaneId;
@@ -20,8 +19,9 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Collects old checkpoints and trims lanes and ledgers while its coordinator leads. Any prefix of a ledger is a safe
-/// guide to all three, so a leader that has just been deposed does no harm.
+/// Collects old checkpoints and trims lanes and ledgers while its coordinator leads. It goes by [Needs], so a leader
+/// that
+/// has just been deposed does no harm.
 final class Janitor implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
     /// These put a summary before the records that retention keeps, so that the history of that time stays whole. And
@@ -31,13 +31,13 @@ final class Janitor implements Runnable {
     private final Cluster cluster;
     private final CoordinatorLoop loop;
     private final CheckpointStore store;
-    private final Topics topics;
+    private final TopicTrimmer trimmer;
 
     Janitor(Cluster cluster, CoordinatorLoop loop) throws IOException {
         this.cluster = cluster;
         this.loop = loop;
         this.store = cluster.openStore();
-        this.topics = Topics.open(cluster.kafka());
+        this.trimmer = new TopicTrimmer(Topics.open(cluster.kafka()));
     }
 
     @Override
@@ -54,7 +54,8 @@ final class Janitor implements Runnable {
 
     private void collect(LaneId lane) {
         try {
-            Optional<Retained> retained = loop.view(leader -> Optional.ofNullable(leader.retained(lane)));
+            Optional<Retained> retained =
+                    loop.view(leader -> Optional.ofNullable(leader.needs().checkpoints(lane)));
             if (retained.isPresent()) {
                 Collector.collect(store, lane, retained.get());
             }
@@ -70,10 +71,12 @@ final class Janitor implements Runnable {
                 Stage stage = cluster.layout().stage(lane.stage());
                 if (stage.kind() != Stage.Kind.BRIDGE) {
                     needed.merge(
-                            stage.partition(lane.index()), loop.view(leader -> leader.neededOffset(lane)), Math::min);
+                            stage.partition(lane.index()),
+                            loop.view(leader -> leader.needs().inputFrom(lane)),
+                            Math::min);
                 }
             }
-            new TopicTrimmer(topics).trim(needed, cluster.config().get(Setting.INPUT_RETENTION));
+            trimmer.trim(needed, cluster.config().get(Setting.INPUT_RETENTION));
         } catch (RuntimeException e) {
             LOG.warn("Old input stays until the next round: {}", e.toString());
         }
@@ -81,11 +84,11 @@ final class Janitor implements Runnable {
 
     private void trimLedgers() {
         try {
-            Map<Partition, Long> summarized = new HashMap<>(loop.view(Coordinator::summarizedOffsets));
+            Map<Partition, Long> summarized =
+                    new HashMap<>(loop.view(leader -> leader.needs().ledgersFrom()));
             summarized.values().removeIf(offset -> offset <= SPARE_LEDGER_RECORDS);
             if (!summarized.isEmpty()) {
-                new TopicTrimmer(topics)
-                        .trim(summarized, cluster.config().get(Setting.INPUT_RETENTION), SPARE_LEDGER_RECORDS);
+                trimmer.trim(summarized, cluster.config().get(Setting.INPUT_RETENTION), SPARE_LEDGER_RECORDS);
             }
         } catch (RuntimeException e) {
             LOG.warn("Old ledger records stay until the next round: {}", e.toString());

@@ -3,7 +3,7 @@ package dev.tidewater.sim.cluster;
 import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 
-import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.coordinator.Needs;
 import dev.tidewater.core.ledger.LedgerCursor;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.Retained;
@@ -28,13 +28,13 @@ public final class Janitor {
         world.scheduler()
                 .every(
                         world.dice().scale(100 * MS, SECOND),
-                        () -> cluster.leaders().forEach(node -> node.run(janitor::sweep)));
+                        () -> cluster.leaders().forEach(node -> node.run(leader -> janitor.sweep(leader.needs()))));
     }
 
-    private void sweep(Coordinator coordinator) {
+    private void sweep(Needs needs) {
         for (LaneId lane : world.layout().lanes()) {
-            Retained retained = coordinator.retained(lane);
-            long neededOffset = coordinator.neededOffset(lane);
+            Retained retained = needs.checkpoints(lane);
+            long neededOffset = needs.inputFrom(lane);
             if (retained != null) {
                 world.scheduler().after(world.network().delayNs(), () -> {
                     world.store().collect(lane, retained);
@@ -43,7 +43,7 @@ public final class Janitor {
                 });
             }
         }
-        coordinator.summarizedOffsets().forEach((ledger, offset) -> {
+        needs.ledgersFrom().forEach((ledger, offset) -> {
             if (offset > 0) {
                 trim(world.brokers().partition(ledger), offset);
             }

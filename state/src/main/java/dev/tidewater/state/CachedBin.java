@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Invariant: a cell that is not in memory has its latest value in `files.tree()`. So only clean cells are evicted,
 /// and a flush raises `flushedEpoch` only after it has changed the tree.
-final class Bin implements BinState {
+final class CachedBin implements BinState {
     private static final Slice NO_VALUE = new Slice();
 
     final int number;
@@ -40,7 +40,7 @@ final class Bin implements BinState {
     /// while none of the bin's cells has left memory.
     private volatile boolean warming;
 
-    Bin(int number, BinFiles files, CellTable table, ColdReads reads) {
+    CachedBin(int number, BinFiles files, CellTable table, ColdReads reads) {
         this.number = number;
         this.files = files;
         this.table = table;
