@@ -22,6 +22,9 @@ import picocli.CommandLine.Option;
                     + " every output with a single-machine run, and prints the latency of each phase."
         })
 final class DemoCommand extends Action {
+    private static final String LEGEND = "Latency up to the consumer, on cores that all nodes share."
+            + " 'moved' is for keys whose bin has changed owner.";
+
     @Option(names = "--base-port", paramLabel = "P", description = "Default: any that is free.")
     @Nullable
     Integer basePort;
@@ -46,7 +49,8 @@ final class DemoCommand extends Action {
         Runtime.getRuntime().addShutdownHook(onInterrupt);
         try {
             Demo.Outcome outcome = new Demo(local, size, this::tell).run(ports);
-            say("\n" + outcome.latencies() + "\n" + outcome.verdict().report());
+            say("\n" + LEGEND + "\n" + outcome.latencies() + "\n"
+                    + outcome.verdict().report());
             if (!outcome.verdict().passed()) {
                 throw new UserError(
                         "The output is wrong. That is a fault in Tidewater; please report it with these logs.");

@@ -8,6 +8,8 @@ import dev.tidewater.tools.load.LoadCommand;
 import dev.tidewater.tools.verify.VerifyCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.Callable;
 import org.apache.kafka.common.KafkaException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -77,7 +79,7 @@ public final class Main {
         CommandLine command = error.getCommandLine();
         command.getErr().println(error.getMessage());
         UnmatchedArgumentException.printSuggestions(error, command.getErr());
-        if (command.getSubcommands().isEmpty()) {
+        if (command.getCommand() instanceof Runnable || command.getCommand() instanceof Callable) {
             command.getErr()
                     .printf("See `%s --help`.%n", command.getCommandSpec().qualifiedName());
         } else {
@@ -90,6 +92,7 @@ public final class Main {
         switch (error) {
             case UserError _, IllegalArgumentException _, IllegalStateException _, LogGapException _ ->
                 command.getErr().println(error.getMessage());
+            case NoSuchFileException absent -> command.getErr().println("There is no file " + absent.getFile() + ".");
             case IOException _, UncheckedIOException _ ->
                 command.getErr().println(error + ". Check the path and its permissions.");
             case KafkaException _ ->

@@ -25,9 +25,14 @@ final class PlanText {
         }
         String title = plan.id() == 0 ? "Dry run" : "Plan %d (%s)".formatted(plan.id(), word(plan.state()));
         String start = plan.startAtMs() == 0 ? "" : ", from " + Times.text(plan.startAtMs());
-        String heading = "%s: %d bins, %s, in %d steps, about %s%s."
+        String heading = "%s: %s, %s, in %s, about %s%s."
                 .formatted(
-                        title, plan.bins(), sizeText(plan.bytes()), stepCount(plan), seconds(plan.expectedMs()), start);
+                        title,
+                        count(plan.bins(), "bin"),
+                        sizeText(plan.bytes()),
+                        count(stepCount(plan), "step"),
+                        seconds(plan.expectedMs()),
+                        start);
         Table loads = new Table("WORKER", "BINS", "STATE", "BUSY");
         for (Plan.LoadChange change : plan.loads()) {
             Plan.Load before = change.before();
@@ -48,12 +53,12 @@ final class PlanText {
                 ? "about " + seconds(plan.expectedMs()) + " left"
                 : word(plan.state());
         String rolledBack = plan.stepsRolledBack() == 0 ? "" : " (" + plan.stepsRolledBack() + " rolled back)";
-        return "[%s%s] %d of %d steps%s, %s of %s, %s"
+        return "[%s%s] %d of %s%s, %s of %s, %s"
                 .formatted(
                         "#".repeat(filled),
                         ".".repeat(BAR_WIDTH - filled),
                         ended,
-                        stepCount(plan),
+                        count(stepCount(plan), "step"),
                         rolledBack,
                         sizeText(plan.bytesDone()),
                         sizeText(plan.bytes()),
@@ -77,6 +82,10 @@ final class PlanText {
                     step.fellBack() ? "not at the agreed time" : step.detail());
         }
         return table;
+    }
+
+    static String count(int number, String noun) {
+        return number + " " + noun + (number == 1 ? "" : "s");
     }
 
     static String percent(double share) {

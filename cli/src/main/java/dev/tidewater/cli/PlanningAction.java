@@ -35,8 +35,8 @@ abstract class PlanningAction extends ClusterAction {
     final void see(Operator operator, PlanView plan) {
         PlanView latest = follow(operator, plan);
         if (waits && latest.stepsRolledBack() > 0) {
-            throw new UserError("%d steps rolled back. `tidewater plan show %d` says why."
-                    .formatted(latest.stepsRolledBack(), plan.id()));
+            throw new UserError("%s rolled back. `tidewater plan show %d` says why."
+                    .formatted(PlanText.count(latest.stepsRolledBack(), "step"), plan.id()));
         }
     }
 }

@@ -17,7 +17,10 @@ final class StartOptions {
     String start;
 
     Start start(PlanningAction command) {
-        if (save && (dryRun || command.waits || start != null)) {
+        if (save && dryRun) {
+            throw command.misuse("Give --save or --dry-run, not both. Neither moves anything.");
+        }
+        if (save && (command.waits || start != null)) {
             throw command.misuse("--save only stores the plan. Give --start and --wait to `tidewater plan apply`.");
         }
         long atMs = start == null ? 0 : command.parse("--start", start, Times::parse);

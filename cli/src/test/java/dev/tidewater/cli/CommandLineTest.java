@@ -1,8 +1,12 @@
 package dev.tidewater.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +46,9 @@ class CommandLineTest {
             up --dir D --worker-memory lots     | a size such as 300m
             up --dir D --param window=soon      | positive duration
             worker --config D --name a --set kafka.ssl.key.password=x | every user of the machine
+            load --rate 0                       | See `tidewater load --help`
+            load report absent.hlog             | There is no file absent.hlog
+            plan                                | Commands:
             create --config D                   | Cannot read the configuration
             """)
     void aMistakeIsExplained(String command, String advice, @TempDir Path dir) {
@@ -51,5 +58,24 @@ class CommandLineTest {
 
         assertThat(run.status()).isNotZero();
         assertThat(run.err()).contains(advice).doesNotContain("\tat ");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            status                 | There is no cluster in
+            status --api no-scheme | api: expected http://HOST:PORT
+            """)
+    void theEnvironmentsDirectoryIsReadOnlyWithoutAnApi(String command, String error, @TempDir Path dir)
+            throws IOException {
+        List<String> words = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+        words.addAll(List.of(command.split(" ")));
+        ProcessBuilder builder = new ProcessBuilder(words);
+        builder.environment().put("TIDEWATER_DIR", dir.toString());
+
+        assertThat(builder.start().getErrorStream()).asString(UTF_8).contains(error);
     }
 }

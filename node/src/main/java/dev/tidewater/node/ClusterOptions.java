@@ -4,7 +4,6 @@ import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.ConfigFile;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
-import dev.tidewater.node.local.Directory;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -16,7 +15,6 @@ public final class ClusterOptions {
     @Option(
             names = "--dir",
             paramLabel = "D",
-            defaultValue = "${env:TIDEWATER_DIR}",
             description = "The directory of a local cluster. Default: $TIDEWATER_DIR.")
     private @Nullable Path dir;
 
@@ -38,15 +36,7 @@ public final class ClusterOptions {
             description = "Overrides a setting, such as tls-ca=ca.pem. Repeatable.")
     private final Map<String, String> overrides = new LinkedHashMap<>();
 
-    /// Whether the command line names a cluster at all.
-    public boolean isGiven() {
-        return dir != null || file != null || api != null || overrides.containsKey(Setting.KAFKA.name());
-    }
-
     public Cluster open() {
-        if (!isGiven()) {
-            throw new UserError("Say which cluster: --dir D, --config FILE, or --api URL with --token-file FILE.");
-        }
         Map<String, String> given = new LinkedHashMap<>(overrides);
         if (api != null) {
             given.put(Setting.API.name(), api);
@@ -57,10 +47,21 @@ public final class ClusterOptions {
         return new Cluster(base().with(given));
     }
 
+    /// `$TIDEWATER_DIR` yields to `--api`. Otherwise one cluster's token and Kafka would go with another's address.
     private Config base() {
         if (file != null) {
             return ConfigFile.read(file).config(ConfigFile.ALL);
         }
-        return dir == null ? Config.empty() : new Directory(dir).readConfig().config(ConfigFile.ALL);
+        if (dir != null) {
+            return Cluster.at(dir).config();
+        }
+        String usualDir = System.getenv("TIDEWATER_DIR");
+        if (api == null && usualDir != null) {
+            return Cluster.at(Path.of(usualDir)).config();
+        }
+        if (api == null && !overrides.containsKey(Setting.KAFKA.name())) {
+            throw new UserError("Say which cluster: --dir D, --config FILE, or --api URL with --token-file FILE.");
+        }
+        return Config.empty();
     }
 }

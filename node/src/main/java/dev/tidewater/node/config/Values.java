@@ -68,8 +68,13 @@ public final class Values {
     }
 
     public static BinSet bins(String text) {
-        return BinSet.parse(match(Pattern.compile("\\d[\\d,-]*+"), text, "bins such as 0-63,70")
-                .group());
+        String what = "bins such as 0-63,70";
+        try {
+            return BinSet.parse(
+                    match(Pattern.compile("\\d[\\d, -]*+"), text, what).group());
+        } catch (NumberFormatException e) {
+            throw expected(what, text);
+        }
     }
 
     public static int port(String text) {
