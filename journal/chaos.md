@@ -65,3 +65,42 @@ lasted more than 3 s, the longest wait for a score fell from 4.4 s to 3.3 s on a
 - **No output for two minutes.** The machine ran out of memory, and its load average reached 1,670. Two clusters missed
   the limit at the same moment, one of them before its first fault. Their records were right, with 52,062 sends in doubt.
   A third got through with waits of up to 142 s and 98,107 sends in doubt. Both failed seeds passed when repeated.
+
+## Runs
+
+On one 32-core machine that other work overloaded (load average about 100), with `synced` durability and
+`--faults 200 --full-disks --rate 3000`. Each run had all 28 kinds of fault, and kept every promise.
+
+| Seed | Set-up | Inputs acknowledged | Outputs checked | Tenures | Handoffs |
+|---|---|---|---|---|---|
+| 11 | A directory store | 1,573,408 | 2,377,876 | 4,579 | 1,818 |
+| 12 | S3, on SeaweedFS | 2,155,948 | 3,274,069 | 4,438 | 1,806 |
+| 14 | `standbys=1`, `threads=2`, `worker-memory=512m` | 2,339,688 | 3,638,662 | 5,494 | 2,808 |
+
+These runs of later code had `--faults 100 --rate 2000`, on the same machine. All kept promises 1, 2, 3 and 5.
+
+| Seed | Commit and set-up | Inputs acknowledged | Outputs checked | Tenures | Handoffs | Run |
+|---|---|---|---|---|---|---|
+| 70419 | `dbfdea2` | 547,719 | 885,998 | 1,793 | 914 | Failed: a paused coordinator exited when the calling shell ended |
+| 70419 | `dbfdea2`, under `setsid` | 339,305 | 546,340 | 1,552 | 685 | Passed |
+| 88231 | `dbfdea2`, set up as seed 14 | 485,701 | 782,744 | 2,189 | 1,137 | Passed |
+| 51977 | `c90adf5` | 336,693 | 543,641 | 1,560 | 727 | Passed |
+
+With `--at-once 1`, output resumes between faults, so each outage is one fault's own. These are the longest waits for
+a score, from `--seed 13 --faults 28` on the same machine, with some tens of MB of state. The samples are small.
+
+| Fault | Samples | Longest wait |
+|---|---|---|
+| A worker killed, also in mid-move or with a damaged disk or checkpoint | 9 | 1.7 to 2.5 s, and once 3.5 s |
+| A worker paused, isolated or cut off from the coordinators | 3 | 1.7 to 2.0 s |
+| A worker cut off from Kafka alone (`--seed 20 --only worker-from-kafka`) | 12 | At most 3.3 s |
+| A worker stopped with SIGTERM | 1 | 0.6 s |
+| The leading coordinator killed, paused or cut off | 4 | 0.2 to 0.6 s |
+| A broker killed or paused | 2 | 2.3 to 2.9 s |
+| Everything killed and started again | 1 | 18 s |
+
+The same seed at `23f3949` is in [the manual](../docs/guarantees.md#results), and its slowest takeovers are slower. It was
+run a second time to read the leader's log. Three killed workers were evicted only when they had been restarted, 5 to 6 s
+later, and a paused one after 4 s. The three kills came within 30 s of a fault that cut the leader off. We take it that
+all workers then look late at once, which stretches the time-out as on a starved machine. That was not confirmed, and the
+pause came later than that. The machine was busy too.

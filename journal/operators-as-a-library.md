@@ -1,6 +1,6 @@
 # Windows, joins and expiry are a library
 
-This entry is reasoning. Nothing in it was timed.
+The choice is reasoning. Its options were not timed.
 
 **Problem.** Job authors need sliding and session windows, joins, ordering by an event's own time and expiring state.
 Anything that the engine has to know about must also be moved, checkpointed, simulated and written a second time in the
@@ -25,3 +25,8 @@ but would double the timers of every healthy job.
 **A rule that the golden vectors taught.** The reference first treated every record in the wrong lane as one to forward.
 Two expected rejects went missing: keys that are not UTF-8, in lanes that their bytes do not hash to. A key that does not
 decode is now rejected where it is found.
+
+**NEXMark on an overloaded machine.** The first run of `examples/nexmark/run` had a load average above 100. Queries 3, 5
+and 8 had a p99 of 181, 87 and 114 ms steady, and 94, 196 and 88 ms moving, which mostly shows waiting for a core. A
+second was cut short in query 3, at 169 ms steady and 1,319 ms moving, when the load average passed 400 and the producer
+timed out. [The manual](../docs/jobs.md#nexmark) has the present figures.
