@@ -76,3 +76,9 @@ Only two things lived in old records alone. Ended tenures go, and `verify` and `
 fences, which the leader repeats for a week, were already unknown to a coordinator that started from a summary; a
 writer's `Confirmation` is what safety rests on there. A summary still grows by a number for each writer that the lane
 has had, because an evicted writer must find its own eviction however late it wakes.
+
+**On real brokers.** A cluster of the first release ran for 90 s under load, and was then upgraded one node at a time,
+workers first, with 45 s of retention and ten checkpoints a second. A worker and the standby coordinator were paused for
+200 s. Trims overtook both, and they retired and started afresh as planned. A drained worker came back, and then the
+leader and a worker were killed. All 1,440,694 scores and all other output equalled the reference. In a first run the
+job did the same, but `verify --follow` could not finish: it read the exchanges only after they had been trimmed.

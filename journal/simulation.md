@@ -24,18 +24,23 @@ described below came afterwards; the 378 seeds below 6,000 that have them passed
 At `cebfc3d`, with those faults, upgrades and all the work on speed, the same 100,000 seeds passed again: 1,543,424
 faults, 812,005 handoffs, 858,786 scans and 36,792,404 outputs.
 
+At `6992d8d`, one of the 60,000 seeds from 7,000,000 failed; it is the first bug below. At `a3c47f6`, with the changes
+under [What it could not reach](#what-it-could-not-reach), the 40,000 from 10,000,000 passed: 726,494 faults, 383,506
+handoffs, 466,523 scans and 23,902,345 outputs.
+
 ## Bugs found
 
 | Bug | How it showed | Fix |
 |---|---|---|
+| **A copy of a handoff record could lose output.** A handoff "at once" takes its time from where its record lands, so a copy moved the end later. Output between the two ends had been left to the successor, but the cut counted it as sent. The first release has this fault. | Seed 7045613, after some 250,000 others had passed. Another producer has to copy the record before the bins stop, with an event between the two. | The first record sets the time, and a tenure's end never moves. |
 | **A successor could bury the last good checkpoint.** It published before it had copied its files. If one was corrupt, the current and previous checkpoints both named it, and the bin was lost. | Seeds 7674 and 25081, of about 25,000. It takes a corrupt file, a takeover and a copy that is slower than a checkpoint. | A bin is captured only when all its files are local, and so checked. The price: after a takeover, a bin has no new checkpoint until its copy ends. |
 | A checkpoint that failed because one of its bins was damaged stopped the whole writer. | 4 of the first 200 seeds. | The attempt is dropped, and the bin is loaded again. |
 | Every move of a bridge counted as a handoff that fell back, since a bridge's lane takes no handoff record. | 4 of the first 200 seeds. | Its one bin's own time is the agreed time. |
 | The engine forwarded a misplaced record whose key does not decode, and the reference rejected it in place, so the two rejects had different lanes and times. | The golden vectors. | The engine rejects it in place too. |
 
-No seed gave a wrong, doubled or reordered output.
+No other seed gave a lost, wrong, doubled or reordered output.
 
-**A wrong guess.** The first bug was suspected from reading the code, and then dismissed when 12,000 seeds passed: the
+**A wrong guess.** The buried checkpoint was suspected from reading the code, and then dismissed when 12,000 seeds passed: the
 newest file is copied first, so the damage nearly always shows in time. It took runs with checkpoints back to back.
 
 **A limit found.** A corrupt file is also inherited when a living worker has a good copy and builds on it (seed 3131 of
@@ -46,6 +51,14 @@ and the manual states the limit.
 **False alarms.** The model's collector took a manifest that was already deleted to name no files, which let a
 coordinator that woke with an old view delete live ones. The real collector deletes nothing then, and that refusal is
 needed for safety. An operator named two times for one bin in the wrong order, which no engine could keep.
+
+## What it could not reach
+
+| Hole | Change | Result |
+|---|---|---|
+| A copied record was picked from a lane's whole past, so it hardly ever fell within the handoff that it began. | Tidewater's own records are also copied within 100 ms. | Without the fix, seed 125 failed, and seed 3826 once the job below had changed. That is still rare, so the rule has a test of its own. |
+| With at most 30 keys, no bin had the 64 timers of one time that are indexed by key, or the 512 that are sorted in steps. | `sim/shrink` lowers such thresholds to two or three, and makes keys collide in the index. A few seeds have 300 keys. | No fault in 28,000 seeds, of which 8,000 had 300 keys in two runs of five. |
+| Timers fed every exchange of the order job, so no frontier of its ran ahead of them. | It has an exchange that no timer feeds. | We had hoped that this would catch a frontier past a handoff. It did not, in 3,000 seeds, nor in 1,500 with low thresholds and many keys. |
 
 ## Does it notice a missing rule?
 
@@ -106,6 +119,11 @@ Six were not caught. Why, by reasoning:
 
 Five rules of [forecasts](forecasts.md) were removed at `02439cb`, and seeds 1 to 87 caught them all. None of 600 caught
 a frontier past a handoff, which has a test of its own.
+
+At `a3c47f6` all 69 rules were removed again, with 2,000 seeds each, and 58 were caught. The others are the six above,
+the rule on checked files, the frontier past a handoff, the copied handoff record, a summary that replaces its reader's
+state, and capturing a bin only when it has sent all that it has produced. That last one used to be caught and now
+survives 10,000 seeds, so it got a test of its own.
 
 Two more rules have no mutation. Only a started tenure releases or publishes, because a worker has nothing to release
 or capture before it starts. That no batch is skipped is the log client's rule, which `LogContract` tests.

@@ -4,10 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.Codecs;
-import dev.tidewater.api.Flow;
-import dev.tidewater.api.Job;
-import dev.tidewater.api.Params;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
@@ -17,8 +13,6 @@ import org.junit.jupiter.api.Test;
 
 /// A tool that copies a lane's records may bring a handoff record again, well signed, before the bins are released.
 class RepeatedHandoffTest {
-    private static final int SINK = 1;
-
     private final LaneRig rig = new LaneRig(new Echo(), 1);
 
     @Test
@@ -36,7 +30,7 @@ class RepeatedHandoffTest {
         eventAt(30);
 
         LedgerRecord.Released released = requireNonNull(handoff.advance(rig.nowMs));
-        assertThat(released.cuts().getFirst().ordinals().get(SINK)).isEqualTo(1);
+        assertThat(released.cuts().getFirst().ordinals().get(Echo.SINK)).isEqualTo(1);
         assertThat(released.cuts().getFirst().timeMs()).isEqualTo(11);
         assertThat(released.agreedMs()).isEqualTo(11);
     }
@@ -44,17 +38,5 @@ class RepeatedHandoffTest {
     private void eventAt(long timeMs) {
         rig.append(timeMs, "key".getBytes(UTF_8));
         rig.cursor.advance(Long.MAX_VALUE, 100);
-    }
-
-    private static final class Echo implements Job {
-        @Override
-        public String name() {
-            return "echo";
-        }
-
-        @Override
-        public void define(Flow flow, Params params) {
-            flow.source("in", Codecs.bytes(), Codecs.bytes()).sink("out", Codecs.bytes());
-        }
     }
 }

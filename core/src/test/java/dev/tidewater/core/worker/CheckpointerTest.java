@@ -1,0 +1,37 @@
+package dev.tidewater.core.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Tenure;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/// The simulation seldom has a checkpoint fall due while a new owner is still replaying, so that is checked here.
+class CheckpointerTest {
+    private final WorkerRig rig = new WorkerRig(new Echo());
+
+    /// A later takeover would scan the sinks from the checkpoint on, miss that output, and send it again.
+    @Test
+    void aBinIsNotCapturedBeforeItHasReplayedAllThatWasSent() {
+        rig.assign(1, WorkerRig.OTHER, Tenure.AT_ONCE);
+        rig.assign(2, WorkerRig.SELF, Tenure.AT_ONCE);
+        Cut afterFive = new Cut(3, List.of(0L, 5L, 0L), List.of(0, 0, 0));
+        rig.record(new LedgerRecord.Released(1, WorkerRig.BIN, 3, List.of(afterFive)));
+
+        rig.append(1, 4);
+        workForAnInterval();
+        assertThat(rig.state.checkpoints).isZero();
+
+        rig.append(2, 1);
+        workForAnInterval();
+        assertThat(rig.state.checkpoints).isOne();
+    }
+
+    private void workForAnInterval() {
+        rig.work();
+        rig.time.nowMs += WorkerSettings.DEFAULT.checkpointMs();
+        rig.work();
+    }
+}

@@ -1,0 +1,153 @@
+package dev.tidewater.core.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.core.bin.MapCells;
+import dev.tidewater.core.ledger.LedgerCodec;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.log.MemoryLog;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.message.CoordinatorMessage;
+import dev.tidewater.core.message.Link;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.state.BinState;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.StateBackend;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/// A whole worker on a job with one bin in each stage, driven by hand. It reads the source's ledger.
+final class WorkerRig {
+    static final LaneId LANE = new LaneId(0, 0);
+    static final BinSet BIN = BinSet.of(0);
+    static final Writer SELF = new Writer(1, "self", 0);
+    static final Writer OTHER = new Writer(2, "other", 0);
+
+    final Layout layout;
+    final Time time = new Time();
+    final MemoryLog.Topics topics = new MemoryLog.Topics();
+    final Leader leader = new Leader();
+    final HeapState state = new HeapState();
+    private final MemoryLog log = new MemoryLog(topics, SELF.id(), time);
+    private final Worker worker;
+
+    WorkerRig(Job job) {
+        layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, 1, 1, 1, "secret", Map.of()));
+        worker = new Worker(SELF, layout, _ -> null, WorkerSettings.DEFAULT, log, state, leader, time);
+        record(new LedgerRecord.Term(1));
+        leader.messages.add(new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0));
+    }
+
+    void record(LedgerRecord record) {
+        LedgerCodec.append(log.appender(layout.ledger(LANE)), record);
+    }
+
+    void assign(int generation, Writer writer, long plannedMs) {
+        record(new LedgerRecord.Assign(1, BIN, new Tenure(generation, writer, plannedMs)));
+    }
+
+    void append(long timeMs, int keys) {
+        time.wallMs = timeMs;
+        for (int key = 0; key < keys; key++) {
+            Slice name = Slice.of((timeMs + "/" + key).getBytes(UTF_8));
+            log.appender(layout.stage(0).partition(0)).append(name, name);
+        }
+    }
+
+    void work() {
+        for (int cycle = 0; cycle < 100; cycle++) {
+            worker.doWork();
+        }
+    }
+
+    static final class Time implements Clock {
+        long nowMs;
+        long wallMs;
+
+        @Override
+        public long nowNs() {
+            return nowMs * 1_000_000;
+        }
+
+        @Override
+        public long wallMs() {
+            return wallMs;
+        }
+    }
+
+    static final class Leader implements Link {
+        final Queue<CoordinatorMessage> messages = new ArrayDeque<>();
+        final List<WorkerMessage.Frontier> frontiers = new ArrayList<>();
+
+        @Override
+        public void sendToAll(WorkerMessage message) {}
+
+        @Override
+        public void sendToLeader(WorkerMessage message) {
+            if (message instanceof WorkerMessage.Frontiers report) {
+                frontiers.addAll(report.frontiers());
+            }
+        }
+
+        @Override
+        public @Nullable CoordinatorMessage poll() {
+            return messages.poll();
+        }
+    }
+
+    /// It has no store, so its checkpoints never complete.
+    static final class HeapState implements StateBackend {
+        int checkpoints;
+
+        @Override
+        public BinState empty(LaneId lane, int bin) {
+            return new MapCells();
+        }
+
+        @Override
+        public CompletableFuture<List<Restored>> restore(LaneId lane, CheckpointId from, BinSet bins, Urgency urgency) {
+            return new CompletableFuture<>();
+        }
+
+        @Override
+        public void hurry(BinState state) {}
+
+        @Override
+        public CompletableFuture<Void> checkpoint(LaneId lane, CheckpointId id, List<Capture> bins) {
+            checkpoints++;
+            return new CompletableFuture<>();
+        }
+
+        @Override
+        public void setCopyRate(long bytesPerSecond) {}
+
+        @Override
+        public boolean doWork() {
+            return false;
+        }
+
+        @Override
+        public boolean isFull() {
+            return false;
+        }
+
+        @Override
+        public @Nullable String trouble() {
+            return null;
+        }
+    }
+}
