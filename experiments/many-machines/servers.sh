@@ -66,9 +66,20 @@ CONF
     until garage bucket allow --read --write tidewater --key test; do sleep 1; done
 } >>"$RESULTS/store-setup.txt" 2>&1
 
+# Garage holds the end of a small answer back until its start is acknowledged, which Linux delays by 40 ms.
+acknowledge_stores_at_once() {
+    local store address
+    for store in "${stores[@]}"; do
+        address=$(getent ahostsv4 "$store" | awk '{print $1; exit}')
+        # shellcheck disable=SC2046
+        [ "$store" = "$HOST" ] || ip route replace "$address" $(ip -o route get "$address" | grep -oE '(via|dev) \S+') quickack 1
+    done
+}
+
 start() {
     local index began=$SECONDS
     configure
+    acknowledge_stores_at_once
     if index=$(place "${brokers[@]}"); then node broker "broker-$index" --set "broker-id=$index"; fi
     if index=$(place "${coordinators[@]}"); then node coordinator "coordinator-$index"; fi
     for index in $(own_workers); do node worker "$(worker "$index")"; done
