@@ -217,6 +217,7 @@ final class Run {
             lose(extent);
         }
         StorePlace place = storedOrDamaged();
+        storage.copier.onSingleRead();
         if (!storage.remote.read(bin.lane, place.file(), place.offset() + offset, into, length)
                 || !verifies.getAsBoolean()) {
             requireHeld();
