@@ -25,18 +25,12 @@ final class Copier {
     /// A store takes about as long over a cell as over a chunk, and a replay asks for thousands of cells. So up to
     /// this size, the quickest way to them is to copy everything.
     private static final long SMALL_BYTES = 64 << 20;
-    /// A copy of more packs than this comes too late for the replay at any speed. So it keeps to one slot while events
-    /// wait for single reads, which would otherwise queue behind its chunks.
-    private static final int LARGE_PACKS = 16;
-
-    private static final long YIELD_MS = 250;
 
     /// The runs that one restore needs, grouped by file, newest first.
     final class Copy {
         private final Deque<List<Download.Wanted>> left;
         private final Runnable then;
         private final boolean goesFirst;
-        private final boolean isLarge;
 
         private volatile boolean urgent;
         private volatile boolean started;
@@ -49,9 +43,8 @@ final class Copier {
                     .toList();
             Stream<List<Download.Wanted>> files = Spans.byFile(wanted, Download.Wanted::place).stream();
             left = (urgent ? files.flatMap(Copier::inParts) : files).collect(Collectors.toCollection(ArrayDeque::new));
-            long bytes = runs.stream().mapToLong(run -> run.info.length()).sum();
-            goesFirst = urgent && bytes <= SMALL_BYTES;
-            isLarge = !goesFirst && bytes > (long) LARGE_PACKS * storage.sizes.packBytes();
+            goesFirst =
+                    urgent && runs.stream().mapToLong(run -> run.info.length()).sum() <= SMALL_BYTES;
             this.urgent = urgent;
             this.then = then;
         }
@@ -67,13 +60,6 @@ final class Copier {
             return goesFirst ? !ended : !started;
         }
 
-        private int slots() {
-            if (!urgent) {
-                return PACED_SLOTS;
-            }
-            return isLarge && storage.jobs.clock.nowMs() < yieldsUntilMs ? 1 : URGENT_SLOTS;
-        }
-
         void hurry() {
             if (!urgent) {
                 urgent = true;
@@ -87,7 +73,6 @@ final class Copier {
     private final Storage storage;
     private final SequencedSet<Copy> waiting = new LinkedHashSet<>();
     private final List<Copy> running = new ArrayList<>();
-    private volatile long yieldsUntilMs = Long.MIN_VALUE;
 
     Copier(Storage storage) {
         this.storage = storage;
@@ -117,11 +102,6 @@ final class Copier {
                 .flatMap(span -> span.split(PART_BYTES, Download.Wanted::place, Download.Wanted::end));
     }
 
-    /// Hears that a run is being read from the store because it has not been copied yet.
-    void onSingleRead() {
-        yieldsUntilMs = storage.jobs.clock.nowMs() + YIELD_MS;
-    }
-
     /// Replaces a local copy that turned out bad.
     void refetch(Run run) {
         new Copy(List.of(run), true, () -> storage.merger.consider(run.bin)).start();
@@ -144,7 +124,7 @@ final class Copier {
                     && running.stream()
                                     .filter(other -> other.urgent == copy.urgent)
                                     .count()
-                            < copy.slots()) {
+                            < (copy.urgent ? URGENT_SLOTS : PACED_SLOTS)) {
                 copy.running++;
                 running.add(copy);
                 storage.jobs.start(

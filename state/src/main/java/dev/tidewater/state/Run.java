@@ -217,7 +217,6 @@ final class Run {
             lose(extent);
         }
         StorePlace place = storedOrDamaged();
-        storage.copier.onSingleRead();
         if (!storage.remote.read(bin.lane, place.file(), place.offset() + offset, into, length)
                 || !verifies.getAsBoolean()) {
             requireHeld();

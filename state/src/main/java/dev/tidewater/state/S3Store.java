@@ -37,16 +37,11 @@ final class S3Store implements CheckpointStore {
 
     private static final long HEAP_PER_BODY = 6L * Sizes.DEFAULT.packBytes();
 
-    private static final Duration SILENCE = Duration.ofSeconds(15);
-    /// A takeover waits for the slowest of hundreds of reads, and a second request is seldom as unlucky as the first.
-    private static final Duration FIRST_READ_SILENCE = Duration.ofSeconds(1);
-
     private interface Call<T> {
         T run() throws IOException;
     }
 
     private final SdkHttpClient http;
-    private final SdkHttpClient hastyHttp;
     private final S3Client client;
     private final S3Ranges ranges;
     /// What every object's address starts with. The SDK takes long to work one out.
@@ -65,8 +60,12 @@ final class S3Store implements CheckpointStore {
                 SystemPropertyCredentialsProvider.create(),
                 EnvironmentVariableCredentialsProvider.create(),
                 ProfileCredentialsProvider.create());
-        http = httpClient(SILENCE);
-        hastyHttp = httpClient(FIRST_READ_SILENCE);
+        http = Apache5HttpClient.builder()
+                .maxConnections(MAX_CONNECTIONS)
+                .expectContinueEnabled(false)
+                .connectionTimeout(Duration.ofSeconds(3))
+                .socketTimeout(Duration.ofSeconds(15))
+                .build();
         client = S3Client.builder()
                 .region(region)
                 .endpointOverride(endpoint)
@@ -79,20 +78,11 @@ final class S3Store implements CheckpointStore {
                 // Callers retry for ever, and report the trouble meanwhile.
                 .overrideConfiguration(settings -> settings.retryStrategy(AwsRetryStrategy.doNotRetry()))
                 .build();
-        ranges = new S3Ranges(hastyHttp, credentials, region);
+        ranges = new S3Ranges(http, credentials, region);
         String anyUrl = client.utilities()
                 .getUrl(request -> request.bucket(bucket).key(prefix + "any"))
                 .toString();
         rootUrl = anyUrl.substring(0, anyUrl.lastIndexOf('/') + 1);
-    }
-
-    private static SdkHttpClient httpClient(Duration longestSilence) {
-        return Apache5HttpClient.builder()
-                .maxConnections(MAX_CONNECTIONS)
-                .expectContinueEnabled(false)
-                .connectionTimeout(Duration.ofSeconds(3))
-                .socketTimeout(longestSilence)
-                .build();
     }
 
     static CheckpointStore open(String url) {
@@ -169,11 +159,12 @@ final class S3Store implements CheckpointStore {
         }
     }
 
-    boolean readCheaply(String folder, String name, long offset, byte[] into, int length) {
+    boolean readCheaply(String folder, String name, long offset, byte[] into, int length) throws IOException {
         try {
             return ranges.read(URI.create(rootUrl + folder + "/" + name), offset, into, length);
         } catch (IOException | SdkException e) {
-            return false;
+            // A connection that ends must not look like a file that does.
+            throw new IOException(e.getMessage(), e);
         }
     }
 
@@ -214,7 +205,6 @@ final class S3Store implements CheckpointStore {
     public void close() {
         client.close();
         http.close();
-        hastyHttp.close();
     }
 
     @Override

@@ -129,7 +129,7 @@ final class Cursor implements AutoCloseable {
         if (isWarm || presentMs - timeMs() < FRESH_MS) {
             scout.close();
         } else if (isPrompt && isMidRecord && allowance.remains()) {
-            scout.repeatIfOver(position, presentMs);
+            scout.repeatIfOver(presentMs);
             scout.rehearseAgendas(presentMs + LONGEST_DEFERRAL_MS);
             if (stage.kind() == Stage.Kind.SOURCE) {
                 scout.rehearseEvents(position, timeMs());

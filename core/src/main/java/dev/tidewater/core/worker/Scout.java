@@ -30,8 +30,6 @@ final class Scout implements AutoCloseable {
     private @Nullable LogReader reader;
     private int nextBin;
     private long passEndMs = NEVER;
-    private long restMs = PASS_INTERVAL_MS;
-    private long repeatedAt = -1;
 
     Scout(LongFunction<LogReader> open, BinRunner runner, Members members, Allowance allowance) {
         this.open = open;
@@ -41,16 +39,13 @@ final class Scout implements AutoCloseable {
     }
 
     /// Starts again from the cursor, if the last pass is over and has had time to bring its cells. Which cells an input
-    /// needs can depend on what it finds in others, so one pass does not find them all. Each fetches the lane anew, so
-    /// they grow rarer while the cursor stays at one `position`.
-    void repeatIfOver(long position, long nowMs) {
+    /// needs can depend on what it finds in others, so one pass does not find them all.
+    void repeatIfOver(long nowMs) {
         boolean isOver =
                 members.from(nextBin) == null && (reader == null || reader.atEnd() || ahead.size() >= MOST_AHEAD);
         if (isOver && passEndMs == NEVER) {
             passEndMs = nowMs;
-        } else if (nowMs - passEndMs >= (position == repeatedAt ? restMs : PASS_INTERVAL_MS)) {
-            restMs = 2 * (position == repeatedAt ? restMs : PASS_INTERVAL_MS);
-            repeatedAt = position;
+        } else if (nowMs - passEndMs >= PASS_INTERVAL_MS) {
             passEndMs = NEVER;
             close();
             ahead.clear();
