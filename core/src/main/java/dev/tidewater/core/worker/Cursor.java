@@ -62,6 +62,7 @@ final class Cursor implements AutoCloseable {
     private boolean isLogCongested;
     private boolean isWarm;
     private boolean isPrompt;
+    private boolean isReplaying = true;
     private @Nullable String gap;
 
     Cursor(Host host, LaneId lane, BinRunner runner, Listener listener, Checkpoint start) {
@@ -107,6 +108,7 @@ final class Cursor implements AutoCloseable {
             gap = e.getMessage();
         }
         boolean worked = allowance.isUsed();
+        isReplaying = isReplaying && !isAtEnd();
         hasFreshEventsWaiting = mayDefer && !isMidRecord && !allowance.remains();
         if (mayDefer ? isMidRecord || !isLogCongested : !isMidRecord) {
             // Timers that may be passed get less while events are waiting too, or if no output waits for them.
@@ -211,6 +213,7 @@ final class Cursor implements AutoCloseable {
         timetable.absorb(other.timetable, Math.max(position, other.position));
         isMidRecord |= other.isMidRecord;
         isPrompt |= other.isPrompt;
+        isReplaying &= other.isReplaying;
         courier.absorb(other.courier);
         upgrades.absorb(other.upgrades);
         other.members().forEach(this::add);
@@ -259,6 +262,11 @@ final class Cursor implements AutoCloseable {
 
     boolean isPrompt() {
         return isPrompt;
+    }
+
+    /// Whether it has yet to reach the lane's end for the first time.
+    boolean isReplaying() {
+        return isReplaying;
     }
 
     boolean isWarm() {

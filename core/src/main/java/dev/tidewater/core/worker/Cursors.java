@@ -20,6 +20,7 @@ final class Cursors implements AutoCloseable {
     private long missingBytes;
     private int turn;
     private boolean givesWay;
+    private boolean replaysGiveWay;
 
     Cursors(Host host, Outlet outlet) {
         this.host = host;
@@ -50,8 +51,7 @@ final class Cursors implements AutoCloseable {
             Cursor cursor = cursors.get((turn + i) % cursors.size());
             cursor.setLogCongested(isCongested);
             if (cursor.isPrompt()) {
-                worked |=
-                        advance(cursor, Math.ceilDiv(host.settings().sliceItems(), givesWay ? GIVING_WAY_DIVISOR : 1));
+                worked |= advance(cursor, sliceOf(cursor));
             } else if (canMerge(cursor) && (rearmost == null || cursor.position() < rearmost.position())) {
                 rearmost = cursor;
             }
@@ -64,6 +64,11 @@ final class Cursors implements AutoCloseable {
             }
         }
         return worked;
+    }
+
+    private int sliceOf(Cursor cursor) {
+        boolean isShort = givesWay || (replaysGiveWay && cursor.isReplaying());
+        return Math.ceilDiv(host.settings().sliceItems(), isShort ? GIVING_WAY_DIVISOR : 1);
     }
 
     private boolean catchUp(Cursor cursor) {
@@ -136,9 +141,20 @@ final class Cursors implements AutoCloseable {
         return false;
     }
 
-    /// Whether to take short slices from now on.
-    void giveWay(boolean isWanted) {
-        givesWay = isWanted;
+    /// Whether it sends the output of the present, which somebody may be waiting for.
+    boolean sendsFreshOutput() {
+        for (Cursor cursor : cursors) {
+            if (!cursor.isReplaying() && !cursor.isBehind() && !cursor.sending().isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /// Which cursors are to take short slices from now on.
+    void giveWay(boolean all, boolean replays) {
+        givesWay = all;
+        replaysGiveWay = replays;
     }
 
     int sendingCount() {

@@ -128,13 +128,16 @@ public final class Worker implements AutoCloseable {
 
     /// A closing brings a later stage as many records as there are keys, and events must not queue behind those. If
     /// the thread is overloaded, its events soon stop being fresh, and the stages share it evenly again.
+    /// Nor must events queue behind the replay of a lost writer's bins, which gets the time that they leave.
     private void favourFreshEvents() {
         boolean areWaiting = false;
+        boolean areServed = false;
         for (LaneWorker lane : lanes) {
             areWaiting |= lane.cursors.hasFreshEventsWaiting();
+            areServed |= lane.stage.kind() != Stage.Kind.EXCHANGE && lane.cursors.sendsFreshOutput();
         }
         for (LaneWorker lane : lanes) {
-            lane.cursors.giveWay(areWaiting && lane.stage.kind() == Stage.Kind.EXCHANGE);
+            lane.cursors.giveWay(areWaiting && lane.stage.kind() == Stage.Kind.EXCHANGE, areServed);
         }
     }
 

@@ -91,6 +91,16 @@ class TimerBurstTest {
     }
 
     @Test
+    void aCursorThatFallsBehindAfterItsReplayIsNotReplaying() {
+        rig.append(CLOSING_MS + 1, "first".getBytes(UTF_8));
+        rig.append(CLOSING_MS + 1, "second".getBytes(UTF_8));
+        rig.nowMs = CLOSING_MS + 5_000;
+        rig.cursor.advance(Long.MAX_VALUE, 1);
+        assertThat(rig.cursor.isBehind()).isTrue();
+        assertThat(rig.cursor.isReplaying()).isFalse();
+    }
+
+    @Test
     void aCrowdWaitsForACongestedLogWhileEventsGoOn() {
         rig.append(CLOSING_MS - 1, "first".getBytes(UTF_8));
         workAt(CLOSING_MS - 1);
