@@ -126,8 +126,6 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
         List<String> flags = new ArrayList<>(List.of(
                 "-Xms" + (memory.heapBytes() >> 20) + "m",
                 "-Xmx" + (memory.heapBytes() >> 20) + "m",
-                // The C library would keep what the compiler has freed, which is a tenth of a small worker.
-                "-XX:TrimNativeHeapInterval=1000",
                 "-XX:MaxDirectMemorySize=" + memory.totalBytes(),
                 // For jobs that use it. The JVM notes this in one line of the log.
                 "--add-modules=jdk.incubator.vector"));
@@ -139,10 +137,15 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
         }
         flags.addAll(
                 memory.usesZgc()
-                        ? List.of("-XX:+UseZGC")
+                        ? List.of(
+                                "-XX:+UseZGC",
+                                // Otherwise a closing's garbage goes to fresh pages, with a fault for each.
+                                "-XX:+AlwaysPreTouch")
                         : List.of(
                                 "-XX:+UseG1GC",
                                 "-XX:MaxGCPauseMillis=5",
+                                // The C library would keep what the compiler has freed: a tenth of a small worker.
+                                "-XX:TrimNativeHeapInterval=1000",
                                 // In smaller regions each fetch is a huge object, and starts a marking of the heap.
                                 "-XX:G1HeapRegionSize=4m",
                                 "-XX:ParallelGCThreads=2",
