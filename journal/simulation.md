@@ -32,7 +32,7 @@ handoffs, 466,523 scans and 23,902,345 outputs.
 
 | Bug | How it showed | Fix |
 |---|---|---|
-| **A copy of a handoff record could lose output.** A handoff "at once" takes its time from where its record lands, so a copy moved the end later. Output between the two ends had been left to the successor, but the cut counted it as sent. The first release has this fault. | Seed 7045613, after some 250,000 others had passed. Another producer has to copy the record before the bins stop, with an event between the two. | The first record sets the time, and a tenure's end never moves. |
+| **A copy of a handoff record could lose output.** A handoff "at once" takes its time from where its record lands, so a copy moved the end later. Output between the two ends had been left to the successor, but the cut counted it as sent. The first release has this fault. | Seed 7045613, alone among 60,000. Another producer has to copy the record before the bins stop, with an event between the two. | The first record sets the time, and a tenure's end never moves. |
 | **A successor could bury the last good checkpoint.** It published before it had copied its files. If one was corrupt, the current and previous checkpoints both named it, and the bin was lost. | Seeds 7674 and 25081, of about 25,000. It takes a corrupt file, a takeover and a copy that is slower than a checkpoint. | A bin is captured only when all its files are local, and so checked. The price: after a takeover, a bin has no new checkpoint until its copy ends. |
 | A checkpoint that failed because one of its bins was damaged stopped the whole writer. | 4 of the first 200 seeds. | The attempt is dropped, and the bin is loaded again. |
 | Every move of a bridge counted as a handoff that fell back, since a bridge's lane takes no handoff record. | 4 of the first 200 seeds. | Its one bin's own time is the agreed time. |
@@ -57,7 +57,7 @@ needed for safety. An operator named two times for one bin in the wrong order, w
 | Hole | Change | Result |
 |---|---|---|
 | A copied record was picked from a lane's whole past, so it hardly ever fell within the handoff that it began. | Tidewater's own records are also copied within 100 ms. | Without the fix, seed 125 failed, and seed 3826 once the job below had changed. That is still rare, so the rule has a test of its own. |
-| With at most 30 keys, no bin had the 64 timers of one time that are indexed by key, or the 512 that are sorted in steps. | `sim/shrink` lowers such thresholds to two or three, and makes keys collide in the index. A few seeds have 300 keys. | No fault in 28,000 seeds, of which 8,000 had 300 keys in two runs of five. |
+| With at most 30 keys, a bin hardly ever had the 64 timers of one time that are indexed by key, or the 512 that are sorted in steps. | `sim/shrink` lowers such thresholds to two or three, and makes keys collide in the index. A few seeds have 300 keys. | No fault in 28,000 seeds, of which 8,000 had 300 keys in two runs of five. |
 | Timers fed every exchange of the order job, so no frontier of its ran ahead of them. | It has an exchange that no timer feeds. | We had hoped that this would catch a frontier past a handoff. It did not, in 3,000 seeds, nor in 1,500 with low thresholds and many keys. |
 
 ## Does it notice a missing rule?
