@@ -37,7 +37,7 @@ final class Member {
     private long shunnedUntilMs;
 
     Member(Writer writer) {
-        heartbeat = new Heartbeat(writer, false, 0, List.of(), List.of());
+        heartbeat = new Heartbeat(writer, false, false, 0, List.of(), List.of());
     }
 
     /// A pin names only the writer's id.
@@ -62,7 +62,7 @@ final class Member {
     }
 
     void name(Writer writer) {
-        heartbeat = new Heartbeat(writer, false, 0, List.of(), List.of());
+        heartbeat = new Heartbeat(writer, false, false, 0, List.of(), List.of());
     }
 
     Heartbeat heartbeat() {

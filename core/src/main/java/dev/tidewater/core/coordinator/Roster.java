@@ -56,7 +56,9 @@ final class Roster {
         if (member.firstHeardMs() == Member.NEVER) {
             lastArrivalMs = nowMs;
         }
-        noteSilence(slots.get(member.slot()), nowMs);
+        if (!heartbeat.first() || member.firstHeardMs() != Member.NEVER) {
+            noteSilence(slots.get(member.slot()), nowMs);
+        }
         member.onHeartbeat(heartbeat, nowMs);
         Member other = slots.get(member.slot());
         if (other == null
@@ -69,7 +71,8 @@ final class Roster {
         return member;
     }
 
-    /// A writer that was evicted for its silence comes back as another, so the silence is its thread's.
+    /// A writer that was evicted for its silence comes back as another, so the silence is its thread's. One that
+    /// ends with a new process was a death, and no sign of starvation.
     private void noteSilence(@Nullable Member latest, long nowMs) {
         if (latest != null
                 && latest.lastHeardMs() >= hearingSinceMs

@@ -13,10 +13,17 @@ import org.jspecify.annotations.Nullable;
 public sealed interface WorkerMessage {
     /// Goes to every coordinator at a steady pace, and at once when more bins are ready.
     ///
+    /// @param first its thread has had no other writer since the process started
     /// @param leaving the process wants to stop, as soon as its bins have been moved away
     /// @param logStalledMs see [dev.tidewater.core.log.Log#stalledMs]
     /// @param followed its bins that other writers own, for each lane that has some
-    record Heartbeat(Writer writer, boolean leaving, long logStalledMs, List<Followed> followed, List<Problem> problems)
+    record Heartbeat(
+            Writer writer,
+            boolean first,
+            boolean leaving,
+            long logStalledMs,
+            List<Followed> followed,
+            List<Problem> problems)
             implements WorkerMessage {}
 
     /// A follower's progress in one lane.

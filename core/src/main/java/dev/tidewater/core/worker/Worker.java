@@ -36,6 +36,7 @@ public final class Worker implements AutoCloseable {
     private record Retirement(String reason, List<Barrier> evictions, long deadlineMs) {}
 
     private final Host host;
+    private final boolean isFirst;
     private final Link link;
     private final FrontierReporter frontiers;
     private final LoadMeter meter;
@@ -54,8 +55,10 @@ public final class Worker implements AutoCloseable {
     private volatile boolean leaving;
     private @Nullable Retirement retirement;
 
+    /// @param isFirst see [WorkerMessage.Heartbeat#first]
     public Worker(
             Writer writer,
+            boolean isFirst,
             Layout layout,
             VersionLoader versions,
             WorkerSettings settings,
@@ -73,6 +76,7 @@ public final class Worker implements AutoCloseable {
                 clock,
                 new Signer(layout.spec()),
                 new HeldOutput.Budget(settings.heldBytes()));
+        this.isFirst = isFirst;
         this.link = link;
         this.frontiers = new FrontierReporter(link);
         this.meter = new LoadMeter(host);
@@ -207,7 +211,7 @@ public final class Worker implements AutoCloseable {
             heartbeatMs = nowMs;
             announcedReady = ready;
             link.sendToAll(new WorkerMessage.Heartbeat(
-                    host.writer(), leaving, host.log().stalledMs(), followed, problems()));
+                    host.writer(), isFirst, leaving, host.log().stalledMs(), followed, problems()));
         }
         WorkerMessage.Load load = meter.report(lanes, nowMs);
         if (load != null) {

@@ -29,6 +29,7 @@ import java.util.TreeMap;
 final class StubWriter {
     final Writer writer;
     boolean running = true;
+    boolean first;
     boolean leaving;
     boolean copies = true;
     boolean releases = true;
@@ -78,7 +79,7 @@ final class StubWriter {
                 problems.add(new Problem(lane, held, "the disk is full"));
             }
         }
-        return new Heartbeat(writer, leaving, logStalledMs, followed, problems);
+        return new Heartbeat(writer, first, leaving, logStalledMs, followed, problems);
     }
 
     WorkerMessage.Load load() {

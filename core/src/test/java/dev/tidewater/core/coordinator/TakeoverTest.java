@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TakeoverTest {
     @Test
@@ -220,6 +222,20 @@ class TakeoverTest {
         rig.run(31_000);
         silence(rig, "w3", 2_000);
         assertThat(rig.worker("w3").bins()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void workersThatComeBackAsNewProcessesAreNoSignOfStarvation(boolean areNew) {
+        Rig rig = Rig.running(8, 0);
+        for (String worker : List.of("w0", "w1", "w2")) {
+            rig.writer(worker).running = false;
+            rig.run(3_000);
+            rig.startWriter(worker).first = areNew;
+            rig.run(400);
+        }
+        silence(rig, "w3", 2_000);
+        assertThat(rig.worker("w3").bins() == 0).isEqualTo(areNew);
     }
 
     private static void silence(Rig rig, String worker, long durationMs) {

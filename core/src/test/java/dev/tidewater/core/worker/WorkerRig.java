@@ -47,7 +47,7 @@ final class WorkerRig {
 
     WorkerRig(Job job) {
         layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, 1, 1, 1, "secret", Map.of()));
-        worker = new Worker(SELF, layout, _ -> null, WorkerSettings.DEFAULT, log, state, leader, time);
+        worker = new Worker(SELF, true, layout, _ -> null, WorkerSettings.DEFAULT, log, state, leader, time);
         record(new LedgerRecord.Term(1));
         leader.messages.add(new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0));
     }

@@ -49,9 +49,9 @@ final class EventLoop implements Runnable {
 
     @Override
     public void run() {
-        while (!leaving) {
+        for (boolean isFirst = true; !leaving; isFirst = false) {
             long startNs = System.nanoTime();
-            runWriter();
+            runWriter(isFirst);
             if (System.nanoTime() - startNs < SHORT_LIFE.toNanos()) {
                 Retries.pause();
             }
@@ -59,13 +59,14 @@ final class EventLoop implements Runnable {
         vacated = true;
     }
 
-    private void runWriter() {
+    private void runWriter(boolean isFirst) {
         try (KafkaLog log = Retries.untilKafkaAnswers(() -> KafkaLog.open(shared.kafka))) {
             Writer writer = new Writer(log.producerId(), shared.name, thread);
             try (WriterLink opened = shared.links.open(writer.id(), log::wakeup);
                     Backend state = shared.state.backend(writer.id(), log::wakeup);
                     Worker worker = new Worker(
                             writer,
+                            isFirst,
                             shared.layout,
                             shared.versions,
                             shared.settings,

@@ -74,7 +74,8 @@ class LinkTest {
     void aLateLoopsHeartbeatIsRepeatedButNotForEver() {
         WriterLink link = link(Config.empty(), server(Config.empty(), 0, inbox).port());
         eventually(() -> greets(link, inbox));
-        WorkerMessage beat = new WorkerMessage.Heartbeat(new Writer(WRITER, "w", 0), false, 0, List.of(), List.of());
+        WorkerMessage beat =
+                new WorkerMessage.Heartbeat(new Writer(WRITER, "w", 0), true, false, 0, List.of(), List.of());
 
         link.sendToAll(beat);
 

@@ -40,7 +40,7 @@ public final class WorkerNode implements Node {
     @Override
     public void start() {
         while (threads.size() < cluster.world().setup().threads()) {
-            threads.add(new WriterThread(cluster, this, threads.size()));
+            threads.add(new WriterThread(cluster, this, threads.size(), true));
         }
     }
 
@@ -63,7 +63,7 @@ public final class WorkerNode implements Node {
     }
 
     void replace(int index) {
-        threads.set(index, new WriterThread(cluster, this, index));
+        threads.set(index, new WriterThread(cluster, this, index, false));
         if (leaving) {
             leave();
         }

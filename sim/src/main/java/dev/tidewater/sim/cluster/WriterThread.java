@@ -25,7 +25,7 @@ public final class WriterThread implements Link {
     private long term;
     private boolean leaving;
 
-    WriterThread(Cluster cluster, WorkerNode node, int index) {
+    WriterThread(Cluster cluster, WorkerNode node, int index, boolean isFirst) {
         this.cluster = cluster;
         this.node = node;
         World world = cluster.world();
@@ -35,6 +35,7 @@ public final class WriterThread implements Link {
         backend = node.drive().open(writer.id(), actor);
         worker = new Worker(
                 writer,
+                isFirst,
                 world.layout(),
                 new SlowVersions(world, writer.id()),
                 world.setup().worker(),
