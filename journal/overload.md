@@ -27,3 +27,13 @@ a sixth of the loop, so together they outweighed it three times. Its turns took 
 | **The lowest priority for those threads** | In the product. Together they now weigh about half as much as the loop. |
 | Heartbeats from a thread of their own | A loop that is stuck in the job's code would keep its bins for ever (reasoning). |
 | **That thread repeats the loop's last heartbeat, for up to 10 s** | In the product. A dead, paused or cut-off process is noticed as soon as before. |
+
+In the next four runs at that density, only the killed worker was evicted.
+
+## A restart is no sign of starvation
+
+In two chaos runs with one fault at a time, at least five of 18 killed workers were evicted only after 6 s. We first blamed a leader that
+had been cut off just before, but the roster ignores silences that span its own deafness. It did count the silence of a
+worker that had been killed and started again. Three of those in 30 s looked like starvation, and stretched the limit for
+the next failure. `TakeoverTest` shows that. A heartbeat now says whether its writer is the first of its process, and such a
+silence is not counted. Pauses of three workers still are, since nothing tells them from starvation.

@@ -45,6 +45,7 @@ the scores.
 | 50 | Four readers for each lane of an exchange, and twice the lanes; little state | 40 | **80** | 1,004 |
 | 50 | The same with all the state, in six later runs | 33 to 72 | 85 to 131 | 885 to 1,090 in the three that we kept |
 | 400 | The same, with a window that doubles while nothing queues | 43 | 223 | 1,851 |
+| 50 | Cheaper timers and bins (a3c47f6), in four runs on hosts that grew busier | 16 to 23 | 41, 46, 65, 95 | 313 to 668 |
 
 **Pacing was not enough, and the reason was our placement.** Each exchange's bins had been spread over all workers, so 25
 of them read each lane. A closing put 10 MB in that lane, and its broker sent 250 MB. With four readers the fetches that
@@ -85,7 +86,7 @@ seconds, with 50 workers of 250 MB:
 - The takers are the emptiest workers, which in this trial are also being filled by the second move. Their one core was
   saturated before any fault.
 
-A standby avoids the store altogether, and was not tried at this size.
+[Further attempts](takeovers-at-scale.md) have an entry of their own.
 
 ## Too many lanes on one worker
 
@@ -130,7 +131,7 @@ Four workers of one core and 4 GiB, with 14 to 17 GB and 5,000 events/s each.
 
 In the first run, a taker's 64 threads for reading the store left its event loop so little of the one core that it was
 evicted in turn. Each eviction then gave the survivors more to copy. There are now fewer such threads where cores are few,
-and they give way to the event loop.
+and they give way to the event loop. That [was not the end of it](overload.md#a-takeover-starves-its-takers).
 
 ## Likely next
 
