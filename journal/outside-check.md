@@ -5,7 +5,8 @@ So the claims of the README and the manual were listed without reading the engin
 [a harness](../experiments/outside-check) that has none of Tidewater's classes on its class path.
 
 No acknowledged input was lost, and no output was wrong. The check found a crash and a false report of moves, both now
-fixed, and a gap in the manual. **Promise 4 failed in three of eleven runs, and that is open.**
+fixed, and a gap in the manual. **Promise 4 failed in three of eleven runs.** Two of those have since been
+[explained and fixed](small-moves.md); the third did not recur.
 
 ## Method
 
@@ -86,7 +87,7 @@ Every calm phase that was recorded:
 Where the steady p99 is hundreds of milliseconds, a pass says little. In the failure on disk, the producer's own wait for
 acknowledgements had a p99 of 84, 78 and 185 ms in the steady spans, and 89, 90 and 344 ms in the moving ones. So the
 log itself was slow in the third round. The record cannot tell whether the moves' copying or other work slowed the disk.
-The cause with tight settings is not known; the three settings were not tried apart.
+The cause with tight settings, and later runs, have [an entry of their own](small-moves.md).
 
 ## What turned up
 

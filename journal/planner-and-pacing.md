@@ -98,6 +98,8 @@ usual value, and halves otherwise.
   stuck source holds its own bins and nothing else.
 - **Usual latency is learned five times more slowly during moves**, or their harm would soon look usual.
 - **A step under 32 MiB counts as a quarter.** Its cost is its replay, and steps that run together share one.
+- **Steps begin some time apart even at the top pace**, since [a burst of small ones](small-moves.md) is over before its
+  harm is known.
 
 A plan's expected time was its bytes at the starting pace, and so two to three times too long: 5 to 7 s for drains that
 took 3 to 5, and 11 to 14 s for refills that took 3 or 4 (partly from files that were still on the disk).
