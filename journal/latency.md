@@ -45,7 +45,7 @@ crowded one, so slow events meant more moments, and slower events. This was foun
 profile. `DueIndex` makes the search independent of their number. Timers also get an eighth of a slice, not half,
 while events are waiting.
 
-Moves have [an entry of their own](move-latency.md).
+Moves have [an entry of their own](move-latency.md), and so has [later work on closings](closings.md).
 
 ## Still missed
 

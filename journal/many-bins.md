@@ -44,3 +44,29 @@ objects for each of 112,500 bins. Releasing bins and merging cursors, our suspec
 **This is not cured.** The larger heap did not help, and was not kept. That run's steady phase also began in a backlog,
 for a reason that we did not find. Two threads, which also get the larger heap, halve the steady p99 and had the lowest
 maximum, but their windows' ratios were 2.2 and 2.6. Fewer objects for each bin would be the next attempt (reasoning).
+
+## Cheaper bins, and shorter slices
+
+5b1db41 made that attempt. Reading a small run makes less garbage, and neither a checkpoint nor a survey of timers looks
+at every bin. Two more were then tried:
+
+- *Shrinking slices:* while input is fresh, slices shrink, to a quarter at least, until a duty cycle takes 2 ms.
+- *Longer deferral:* events pass due timers for 10 s, not 5, before they have to wait for all of them.
+
+Each row is one run of `M3 --seconds 10` on a quiet 32-core VM, with every output checked. All but the first have the
+JVM's flags and short replay slices of [the entry on closings](closings.md), except where noted.
+
+| | Done, s | Steady p99 | With the move | Moved keys | Max | Handoffs that fell back |
+|---|--:|--:|--:|--:|--:|--:|
+| b9fcce8, before 5b1db41: stopped after 230 s, with no result | | | | | | |
+| 2d66cc8 | 84 | 129 | 893 | 73 | 1,700 | 1,024 |
+| Shrinking slices, without those flags or replay slices | 59 | 4,550 | 467 | 561 | 848 | 256 |
+| Shrinking slices and longer deferral, on 23f3949 | 61 | 27 | 516 | 76 | 2,290 | 0 |
+
+**M3 is missed, and so is the promise of 2x.** These runs are far worse than those on the shared machine above. Whether
+the machine or the code made that difference is not known, since the run before the change gave no figures.
+
+The writer is 94 to 100% busy in the steady phase, and a closing's windows take 3 to 7 s. In the second and the last
+row, the worst seconds came with a closing that lasted about as long as the deferral or longer. The last row has the
+best steady p99, but the run with shrinking slices alone spent its steady phase in a backlog. Neither change cured the
+move, so neither was kept. The next attempt would be the cost of a timer where each bin has only a few (reasoning).

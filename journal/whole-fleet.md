@@ -50,9 +50,26 @@ through a drain. These are single runs at c82bdf3 with a steady phase of 10 s, a
 | 125,000 | 9.2 | 19.8 | 15.1 | 51.5 | 827 |
 | 250,000 | 11.9 | 19.6 | 22.8 | 33.5 | 1,970 |
 
+## Sixteen workers and a spare
+
+Each row is one run of `T3 --seconds 10` on a 32-core VM that ran nothing else. The last two are at 8be2ca0, after
+[the work on closings](closings.md), and had every output checked. *Wait* is the seconds that the processors waited for
+the host's, and above about 10 the host shows in the figures.
+
+| Events/s | Drain, s | Steady p99 | With the move | Max | Writers' cores | Compilers' cores | Wait |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 500,000, before that work | | 61 | 94 | | | | Disturbed |
+| 500,000 | 21.6 | 324 | 4,130 | 5,180 | 7.9 | 3.5 | 37 |
+| 250,000, with 15 s more of warm-up | 12.3 | 52 | 324 | 557 | 5.8 | 3.5 | 535 |
+
+None holds, and none was undisturbed. The second is far worse than the first, and we did not find out why. Seventeen
+JVMs were still compiling in its steady phase. Since cc329eb and 6992d8d each of them sees 32 cores, and so compiles
+early and with every branch, although together they have no core to spare. That is a guess, and the first thing to try.
+
 ## Where it stands
 
-**T3 is missed, and the highest rate that holds was not found.** It is below 1M events/s. The workers do keep up with 2M
-events/s, one to three seconds behind, because an event costs less in a backlog. In the steady phase they used 15 cores
-with their compilers and collectors, and the brokers 9. The same load for each thread took a third more processor time
-there than with most cores idle. A drain is paced by latency, so it crawls when the latency is bad before it starts.
+**T3 is missed, and the highest rate that holds was not found.** It is below 1M events/s, and no run of the whole fleet
+has held at any rate. The workers do keep up with 2M events/s, one to three seconds behind, because an event costs less
+in a backlog. In the steady phase they used 15 cores with their compilers and collectors, and the brokers 9. The same
+load for each thread took a third more processor time there than with most cores idle. A drain is paced by latency, so
+it crawls when the latency is bad before it starts.
