@@ -8,7 +8,7 @@ import org.apache.kafka.common.utils.Utils;
 /// `Check FOLDER` holds a recorded run against the promises. It lists each fault in `FOLDER/faults`, and exits with 1
 /// if there is one.
 final class Check {
-    enum Claim { SAVED_ONCE, EQUALS_REFERENCE, LIVE_EQUALS_LOG, ONE_OWNER, MOVES_END, MOVE_LATENCY }
+    enum Claim { SAVED_ONCE, EQUALS_REFERENCE, LIVE_EQUALS_LOG, ONE_OWNER, MOVES_END, HELD_AT_CUT, MOVE_LATENCY }
 
     /// `calm` has the spans without faults: `fromMs`, `toMs`, and whether bins were `moving`.
     record Run(List<Row> sent, List<Row> live, List<Row> log, List<JsonNode> owners, List<JsonNode> moves,
@@ -33,13 +33,13 @@ final class Check {
 
     final Map<Claim, List<String>> broken = new TreeMap<>();
     final Map<String, Long> counts = new TreeMap<>();
-    final List<String> latencies = new ArrayList<>();
+    final List<String> notes = new ArrayList<>();
     private final Map<Bin, TreeMap<Long, JsonNode>> tenures = new HashMap<>();
 
     static void main(String[] args) throws IOException {
         var check = new Check(Run.read(Path.of(args[0])));
         check.counts.forEach((what, count) -> System.out.printf("%,12d %s%n", count, what));
-        check.latencies.forEach(IO::println);
+        check.notes.forEach(IO::println);
         for (Claim claim : Claim.values()) {
             var faults = check.broken.getOrDefault(claim, List.of());
             IO.println(claim + (faults.isEmpty() ? ": no fault" : ": BROKEN " + faults.size() + " times"));
@@ -58,7 +58,7 @@ final class Check {
         live(run.live, output);
         tenures(run.owners);
         positions(output);
-        run.moves.forEach(this::move);
+        moves(run.moves);
         latency(run.live, run.calm);
     }
 
@@ -149,7 +149,12 @@ final class Check {
         }
         tenures.forEach((bin, history) -> {
             long endMs = 0;
+            JsonNode before = null;
             for (JsonNode tenure : history.values()) {
+                if (before != null && !before.get("toOrdinals").equals(tenure.get("fromOrdinals"))) {
+                    fail(Claim.ONE_OWNER, tenure + " does not begin with the output that follows " + before);
+                }
+                before = tenure;
                 if (number(tenure, "fromMs") != endMs || toMs(tenure) < endMs) {
                     fail(Claim.ONE_OWNER, "after a tenure that ends at " + endMs + " comes " + tenure);
                 }
@@ -180,10 +185,12 @@ final class Check {
             JsonNode tenure = history.get(at.generation);
             if (tenure == null || at.timeMs > toMs(tenure) || at.timeMs == toMs(tenure) && endedAsAgreed(tenure)) {
                 fail(Claim.ONE_OWNER, row.topic() + ": " + at + " is past " + tenure);
+            } else if (!holds(tenure, row.topic(), at.ordinal)) {
+                fail(Claim.ONE_OWNER, row.topic() + ": " + at + " is outside the ordinals of " + tenure);
             } else if (at.timeMs < number(tenure, "fromMs")) {
                 // The manual's two exceptions: filling in after a fence, and timers that a late owner left.
                 var since = history.headMap(at.generation).values().stream().filter(t -> toMs(t) >= at.timeMs).toList();
-                boolean late = since.stream().anyMatch(t -> t.get("fellBack").asBoolean());
+                boolean late = since.stream().anyMatch(Check::fellBack);
                 if (since.stream().anyMatch(Check::fenced)) count("outputs filled in after a fence");
                 else if (late && row.topic().endsWith("windows")) count("outputs of timers left to a successor");
                 else fail(Claim.ONE_OWNER, row.topic() + ": " + at + " is before " + tenure);
@@ -191,27 +198,71 @@ final class Check {
         }
     }
 
-    /// A completed step's destination got its bins, and had them at its cut unless it fell back.
-    private void move(JsonNode step) {
-        String state = step.get("state").asText();
-        boolean fellBack = step.get("fellBack").asBoolean();
-        count("steps " + state.toLowerCase(Locale.ROOT) + (fellBack ? ", fallen back" : ""));
-        if (state.equals("ROLLED_BACK")) return;
-        if (!state.equals("COMPLETED")) {
-            fail(Claim.MOVES_END, "never ended: " + step);
-            return;
+    /// Where two tenures share a millisecond, their ordinals still give each output to one of them. A bin numbers its
+    /// rejects first, then its stage's sinks. A fenced tenure's `toOrdinals` can be too low, so they are not held to.
+    private static boolean holds(JsonNode tenure, String topic, long ordinal) {
+        int channel = topic.equals(Row.REJECTS) ? 0 : topic.equals(Row.VEHICLE_WINDOWS) ? 2 : 1;
+        if (ordinal < tenure.get("fromOrdinals").get(channel).asLong()) return false;
+        return tenure.get("toMs").isNull() || fenced(tenure) || ordinal < tenure.get("toOrdinals").get(channel).asLong();
+    }
+
+    private void moves(List<JsonNode> steps) {
+        var ended = new HashMap<Bin, List<JsonNode>>();
+        for (JsonNode step : steps) {
+            String state = step.get("state").asText();
+            count("steps " + state.toLowerCase(Locale.ROOT) + (fellBack(step) ? ", fallen back" : ""));
+            if (state.equals("COMPLETED")) arrivals(step);
+            else if (!state.equals("ROLLED_BACK")) fail(Claim.MOVES_END, "never ended: " + step);
+            bins(step).forEach(bin -> ended.computeIfAbsent(bin, _ -> new ArrayList<>()).add(step));
         }
+        if (steps.stream().anyMatch(step -> number(step, "plan") == 1)) {
+            tenures.forEach((bin, history) -> releases(history, ended.getOrDefault(bin, new ArrayList<>())));
+        } else notes.add("The oldest plans are no longer listed, so releases are not matched with steps.");
+    }
+
+    /// Every bin of a completed step reached its destination by the cut, and one did exactly then. Unless the step fell
+    /// back, the destination still had them all at the cut.
+    private void arrivals(JsonNode step) {
         long cutMs = number(step, "cutMs");
-        for (String range : step.get("bins").asText().split(",")) {
-            String[] ends = range.split("-");
-            for (long bin = Long.parseLong(ends[0]); bin <= Long.parseLong(ends[ends.length - 1]); bin++) {
-                if (tenures.get(new Bin(number(step, "stage"), bin)).values().stream().noneMatch(tenure ->
-                        tenure.get("worker").equals(step.get("to"))
-                                && (fellBack || number(tenure, "fromMs") <= cutMs && cutMs <= toMs(tenure)))) {
-                    fail(Claim.MOVES_END, "bin " + bin + " has no tenure for " + step);
-                }
+        boolean exact = false;
+        for (Bin bin : bins(step).toList()) {
+            var stays = tenures.get(bin).values().stream()
+                    .filter(t -> t.get("worker").equals(step.get("to")) && number(t, "fromMs") <= cutMs).toList();
+            exact |= stays.stream().anyMatch(tenure -> number(tenure, "fromMs") == cutMs);
+            if (stays.isEmpty()) fail(Claim.MOVES_END, bin + " did not arrive in " + step);
+            else if (!fellBack(step) && toMs(stays.getLast()) < cutMs) {
+                fail(Claim.HELD_AT_CUT, stays.getLast() + " ends before the cut of " + step);
             }
         }
+        if (!exact) fail(Claim.MOVES_END, "no bin arrived at the cut of " + step);
+    }
+
+    /// Each release has a step of its own. It completed, unless its destination was evicted and a takeover sent the
+    /// bins elsewhere. So no other step that rolled back has moved anything.
+    private void releases(TreeMap<Long, JsonNode> history, List<JsonNode> unused) {
+        unused.sort(Comparator.comparingLong(step -> number(step, "cutMs")));
+        history.forEach((generation, tenure) -> {
+            var next = history.higherEntry(generation);
+            if (next == null || fenced(tenure)) return;
+            var completed = unused.stream().filter(step -> step.get("state").asText().equals("COMPLETED")
+                    && step.get("to").equals(next.getValue().get("worker")) && number(step, "cutMs") >= toMs(tenure))
+                    .findFirst();
+            var diverted = unused.stream().filter(step -> step.get("detail").asText().endsWith(" was evicted")
+                    && step.get("from").equals(tenure.get("worker"))
+                    && number(tenure, "fromMs") <= number(step, "startedMs") && number(step, "startedMs") <= toMs(tenure))
+                    .findFirst();
+            var cause = completed.filter(step -> number(step, "cutMs") == toMs(tenure))
+                    .or(() -> diverted).or(() -> completed);
+            cause.ifPresentOrElse(unused::remove, () -> fail(Claim.MOVES_END, "no step released " + tenure));
+            if (cause.isPresent() && cause.equals(diverted)) count("bins of rolled-back steps that a takeover diverted");
+        });
+    }
+
+    private static Stream<Bin> bins(JsonNode step) {
+        return Arrays.stream(step.get("bins").asText().split(","))
+                .map(range -> Arrays.stream(range.split("-")).map(Long::valueOf).toList())
+                .flatMapToLong(ends -> LongStream.rangeClosed(ends.getFirst(), ends.getLast()))
+                .mapToObj(bin -> new Bin(number(step, "stage"), bin));
     }
 
     private void latency(List<Row> live, List<JsonNode> calm) {
@@ -226,14 +277,14 @@ final class Check {
                 (span.get("moving").asBoolean() ? moving : steady).add(row.seenUs() - dueUs);
             }
         }
-        if (calm.isEmpty()) latencies.add("No calm span was recorded, so latency is not judged.");
+        if (calm.isEmpty()) notes.add("No calm span was recorded, so latency is not judged.");
         else if (p99("moving", moving) > 2 * p99("steady", steady)) fail(Claim.MOVE_LATENCY, "p99 more than doubled");
     }
 
     private long p99(String phase, LongStream.Builder waits) {
         long[] us = waits.build().sorted().toArray();
         long p99 = us[(int) (us.length * 0.99)];
-        latencies.add("%s: %,d scores, p50 %.1f ms, p99 %.1f ms, max %.1f ms"
+        notes.add("%s: %,d scores, p50 %.1f ms, p99 %.1f ms, max %.1f ms"
                 .formatted(phase, us.length, us[us.length / 2] / 1e3, p99 / 1e3, us[us.length - 1] / 1e3));
         return p99;
     }
@@ -256,7 +307,11 @@ final class Check {
     }
 
     private static boolean endedAsAgreed(JsonNode tenure) {
-        return !fenced(tenure) && !tenure.get("fellBack").asBoolean();
+        return !fenced(tenure) && !fellBack(tenure);
+    }
+
+    private static boolean fellBack(JsonNode tenureOrStep) {
+        return tenureOrStep.get("fellBack").asBoolean();
     }
 
     private static long toMs(JsonNode tenure) {

@@ -1,5 +1,6 @@
 import module java.base;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.CodedOutputStream;
 import java.time.Duration;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -7,12 +8,16 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /// `Clients KAFKA FOLDER RATE SEED` sends with Kafka's own producer until `FOLDER/stop` exists. It writes `sent`
 /// (acknowledgements), `live` (what a consumer got at the time) and `log` (every topic, read again at the end).
+/// A fifth argument says that the input is trimmed. It is then copied to `log` as it comes, and `starts` has the first
+/// offset of each ledger and input lane, once a second.
 class Clients {
+    static final List<String> SINKS = Row.TOPICS.subList(1, Row.TOPICS.size());
     static final int VEHICLES = 20_000;
     /// Longer than a window and its grace, so that every window has closed.
     static final long QUIET_US = 16_000_000;
@@ -28,15 +33,53 @@ class Clients {
         kafka = args[0];
         folder = Path.of(args[1]);
         random = new Random(Long.parseLong(args[3]));
-        var watching = new FutureTask<>(this::watch);
-        Thread.ofPlatform().daemon().start(watching);
-        send(Integer.parseInt(args[2]));
-        stoppedUs = nowUs();
-        watching.get();
-        try (var consumer = consumer(Row.TOPICS); var out = create("log")) {
-            var ends = consumer.endOffsets(consumer.assignment());
-            while (ends.keySet().stream().anyMatch(partition -> consumer.position(partition) < ends.get(partition))) {
-                consumer.poll(Duration.ofMillis(100)).forEach(record -> row(record).write(out));
+        boolean trimmed = args.length > 4;
+        try (var log = create("log")) {
+            Future<?> watching = start(this::watch);
+            Future<?> copying = trimmed ? start(() -> copyInput(log, watching)) : watching;
+            if (trimmed) start(this::noteStarts);
+            send(Integer.parseInt(args[2]));
+            stoppedUs = nowUs();
+            watching.get();
+            copying.get();
+            try (var consumer = consumer(trimmed ? SINKS : Row.TOPICS)) {
+                readToEnd(consumer, log);
+            }
+        }
+    }
+
+    static Future<?> start(Callable<?> work) {
+        var task = new FutureTask<>(work);
+        Thread.ofPlatform().daemon().start(task);
+        return task;
+    }
+
+    static void readToEnd(KafkaConsumer<byte[], byte[]> consumer, DataOutputStream out) {
+        var ends = consumer.endOffsets(consumer.assignment());
+        while (ends.keySet().stream().anyMatch(partition -> consumer.position(partition) < ends.get(partition))) {
+            consumer.poll(Duration.ofMillis(100)).forEach(record -> row(record).write(out));
+        }
+    }
+
+    Void copyInput(DataOutputStream out, Future<?> watching) {
+        try (var consumer = consumer(List.of(Row.INPUT))) {
+            while (!watching.isDone()) consumer.poll(Duration.ofMillis(100)).forEach(record -> row(record).write(out));
+            readToEnd(consumer, out);
+        }
+        return null;
+    }
+
+    Void noteStarts() throws IOException, InterruptedException {
+        try (var consumer = consumer(List.of("fleet.ledger", Row.INPUT))) {
+            for (; ; Thread.sleep(1000)) {
+                var starts = new TreeMap<String, Long>();
+                try {
+                    consumer.beginningOffsets(consumer.assignment()).forEach((p, at) -> starts.put(p.toString(), at));
+                } catch (RetriableException _) {
+                    continue;
+                }
+                Files.writeString(folder.resolve("starts"), new ObjectMapper().writeValueAsString(starts) + "\n",
+                        StandardOpenOption.CREATE, StandardOpenOption.APPEND);
             }
         }
     }
@@ -92,7 +135,7 @@ class Clients {
     }
 
     Void watch() throws IOException {
-        try (var consumer = consumer(Row.TOPICS.subList(1, Row.TOPICS.size())); var out = create("live")) {
+        try (var consumer = consumer(SINKS); var out = create("live")) {
             long scores = 0;
             long lastUs = nowUs();
             while (nowUs() - Math.max(lastUs, stoppedUs) < (scores < wellFormed ? PATIENCE_US : QUIET_US)) {

@@ -1,6 +1,7 @@
 import module java.base;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 
 /// `Doctor FOLDER GOLDEN` tests the checker. The model must give the golden outputs, and each corruption of the
@@ -35,6 +36,24 @@ class Doctor {
                 run -> find(run.moves(), "state", "COMPLETED").put("state", "PENDING"));
         expect(Check.Claim.MOVES_END, "a step that moved nothing",
                 run -> find(run.moves(), "state", "COMPLETED").put("to", "nobody"));
+        expect(Check.Claim.MOVES_END, "a step that went the other way", run -> {
+            var step = find(run.moves(), "state", "COMPLETED");
+            step.set("to", step.get("from"));
+        });
+        expect(Check.Claim.MOVES_END, "a cut that is a millisecond late", run -> {
+            var step = find(run.moves(), "state", "COMPLETED");
+            step.put("cutMs", step.get("cutMs").asLong() + 1);
+        });
+        expect(Check.Claim.MOVES_END, "a step that fell back at no time of its destination's",
+                run -> find(run.moves(), "state", "COMPLETED").put("fellBack", true).put("cutMs", 1));
+        expect(Check.Claim.MOVES_END, "a rolled-back step that moved its bins",
+                run -> find(run.moves(), "state", "COMPLETED").put("state", "ROLLED_BACK"));
+        expect(Check.Claim.HELD_AT_CUT, "a step that lists a bin which had left its destination", Doctor::stray);
+        expect(Check.Claim.ONE_OWNER, "a tenure that sent more than it released", run -> {
+            var ordinals = (ArrayNode) find(run.owners(), "ending", "RELEASED").get("toOrdinals");
+            ordinals.set(1, ordinals.get(1).asLong() - 1);
+        });
+        expect(Check.Claim.ONE_OWNER, "the successor's first score sent by an owner that fell back", Doctor::overrun);
         expect(Check.Claim.MOVE_LATENCY, "slow scores in a move", run -> {
             long fromUs = find(run.calm(), "moving", "true").get("fromMs").asLong() * 1000;
             run.live().replaceAll(r -> r.seenUs() < fromUs || r.seenUs() > fromUs + 500_000 ? r
@@ -49,6 +68,41 @@ class Doctor {
         int before = clean.broken.getOrDefault(claim, List.of()).size();
         if (new Check(run).broken.getOrDefault(claim, List.of()).size() <= before) throw new AssertionError(what);
         IO.println("Noticed under " + claim + ": " + what);
+    }
+
+    static void stray(Check.Run run) {
+        var left = find(run.owners(), "ending", "RELEASED");
+        var step = (ObjectNode) run.moves().stream()
+                .filter(s -> s.get("to").equals(left.get("worker")) && s.get("stage").equals(left.get("stage")))
+                .filter(s -> !s.get("fellBack").asBoolean() && s.get("cutMs").asLong() > left.get("toMs").asLong())
+                .filter(s -> run.owners().stream().noneMatch(t -> t != left && t.get("bin").equals(left.get("bin"))
+                        && t.get("stage").equals(left.get("stage")) && t.get("worker").equals(left.get("worker"))
+                        && t.get("fromMs").asLong() <= s.get("cutMs").asLong()
+                        && s.get("cutMs").asLong() <= t.get("toMs").asLong(Long.MAX_VALUE)))
+                .findFirst().orElseThrow();
+        step.put("bins", step.get("bins").asText() + "," + left.get("bin"));
+    }
+
+    /// Moves a cut to the time of the successor's first score, and has that score come from the old owner.
+    static void overrun(Check.Run run) {
+        var generations = new HashMap<Check.Bin, Long>();
+        for (Row row : run.log()) {
+            if (!row.topic().equals(Row.SCORES)) continue;
+            var at = Check.Position.of(row);
+            Long old = generations.put(at.bin(), at.generation());
+            if (old == null || old == at.generation() || at.generation() > 127 || at.bin().bin() > 127) continue;
+            var history = run.owners().stream().map(ObjectNode.class::cast)
+                    .filter(t -> t.get("stage").asLong() == 0 && t.get("bin").asLong() == at.bin().bin())
+                    .filter(t -> t.get("generation").asLong() >= old && t.get("generation").asLong() <= at.generation())
+                    .toList();
+            if (history.size() != 2 || !history.getFirst().get("ending").asText().equals("RELEASED")
+                    || !history.getLast().get("fromOrdinals").get(2).equals(history.getLast().at("/toOrdinals/2"))) continue;
+            history.getFirst().put("toMs", at.timeMs()).put("fellBack", true);
+            history.getLast().put("fromMs", at.timeMs());
+            row.header()[3] = old.byteValue();
+            return;
+        }
+        throw new AssertionError("The record has no handoff to corrupt.");
     }
 
     static int event(Check.Run run) {

@@ -18,6 +18,7 @@ parser.add_argument("--seed", type=int, required=True)
 parser.add_argument("--rate", default="8000")
 parser.add_argument("--calm", type=int, default=3, help="rounds of steady state and moves before any fault")
 parser.add_argument("--seconds", type=int, default=240, help="how long the faults go on")
+parser.add_argument("--retention", type=int, help="input-retention in seconds; the faults wait until all is trimmed")
 args = parser.parse_args()
 cluster = args.folder.absolute() / "cluster"
 where = ["--config", args.config] if args.config else ["--dir", cluster]
@@ -33,9 +34,9 @@ def now_ms():
     return int(time.time() * 1000)
 
 
-def tidewater(*words):
+def tidewater(*words, stderr=None):
     command = [args.release / "bin/tidewater", *words, *where]
-    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, stderr=stderr, text=True).stdout
 
 
 def java(*words):
@@ -213,18 +214,71 @@ class Faults:
                 for i, kinds in enumerate([small, large], 1)]
 
 
+class Trims:
+    """Puts together the history that trimming removes, and holds each sight of it against the earlier ones."""
+
+    def __init__(self):
+        self.tenures, self.over = {}, threading.Event()
+        self.thread = threading.Thread(target=self.watch, daemon=True)
+        self.thread.start()
+
+    def watch(self):
+        while not self.over.wait(3):
+            if history := api("GET", "owners?history=true"):
+                self.add(history)
+
+    def add(self, history):
+        shown = {(t["stage"], t["bin"], t["generation"]): t for t in history}
+        if len(shown) < len(history):
+            problems.append("a generation has two tenures")
+        for key, known in self.tenures.items():
+            if key not in shown and (known["toMs"] or now_ms()) > now_ms() - args.retention * 1000:
+                problems.append(f"gone before its time: {known}")
+            elif key in shown and known["toMs"] is not None and shown[key] != known:
+                problems.append(f"{known} became {shown[key]}")
+        self.tenures |= shown
+
+    def starts(self):
+        return json.loads((args.folder / "starts").read_text().splitlines()[-1])
+
+    def await_first(self):
+        deadline = time.time() + 900
+        time.sleep(args.retention)
+        while not all(self.starts().values()) and time.time() < deadline:
+            time.sleep(1)
+        say("first offsets", self.starts())
+        if not all(self.starts().values()):
+            problems.append("not everything was trimmed after 15 minutes")
+
+    def finish(self):
+        """Replaces `owners` with the whole history."""
+        self.over.set()
+        self.thread.join()
+        last = [json.loads(line) for line in (args.folder / "owners").read_text().splitlines()]
+        self.add(last)
+        say("first offsets", self.starts(), "and", len(self.tenures) - len(last), "tenures trimmed")
+        shown = tidewater("owners", "--history", stderr=subprocess.STDOUT)
+        if len(last) == len(self.tenures) or "have been trimmed" not in shown:
+            problems.append("the history was not trimmed, or does not say so")
+        (args.folder / "owners").write_text("".join(json.dumps(t) + "\n" for t in self.tenures.values()))
+
+
 def record():
-    clients = java("Clients", settings["kafka"], args.folder, args.rate, args.seed)
+    trims = Trims() if args.retention else None
+    clients = java("Clients", settings["kafka"], args.folder, args.rate, args.seed, *["trimmed"] * bool(trims))
     (args.folder / "calm").write_text("".join(json.dumps(span) + "\n" for span in calm_spans()))
     faults = None if args.config else Faults()
-    threads = [threading.Thread(target=operate, args=(random.Random(args.seed),))]
-    threads += faults.threads() if faults else []
+    operator = threading.Thread(target=operate, args=(random.Random(args.seed),))
+    operator.start()
+    if trims:
+        trims.await_first()
+    threads = faults.threads() if faults else []
     say("faults begin")
     for thread in threads:
         thread.start()
     time.sleep(args.seconds)
     faults_over.set()
-    for thread in threads:
+    for thread in operator, *threads:
         thread.join()
     say("faults end")
     while not command("autopilot?on=false"):
@@ -239,6 +293,8 @@ def record():
     settle()
     (args.folder / "moves").write_text(tidewater("moves", "--json"))
     (args.folder / "owners").write_text(tidewater("owners", "--history", "--json"))
+    if trims:
+        trims.finish()
     say(tidewater("status"))
     if faults:
         problems.extend(f"{name} stopped by itself" for name, pid in faults.pids().items() if not faults.runs(pid))
@@ -247,6 +303,7 @@ def record():
 threading.excepthook = lambda failure: problems.append(f"this script failed: {failure.exc_value!r}")
 args.folder.mkdir()
 if not args.config:
+    args.set += [f"input-retention={args.retention}s"] if args.retention else []
     tidewater("up", "--param", "window=10s", "--base-port", args.base_port, *(f"--set={s}" for s in args.set))
 try:
     lines = (args.config or cluster / "tidewater.conf").read_text().splitlines()
