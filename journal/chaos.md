@@ -99,7 +99,8 @@ a score, from `--seed 13 --faults 28` on the same machine, with some tens of MB 
 | A broker killed or paused | 2 | 2.3 to 2.9 s |
 | Everything killed and started again | 1 | 18 s |
 
-The same seed at `23f3949` is in [the manual](../docs/guarantees.md#results), and its slowest takeovers are slower. It was
+At `23f3949`, on eight shared processors, `--seed 11 --faults 200` passed with 1,603,037 inputs and a longest wait of 46 s.
+Seed 13 passed too, but at least five of 18 killed workers in two runs took 6.0 to 6.6 s, and paused ones up to 5.6 s. It was
 run a second time to read the leader's log. Three killed workers were evicted only when they had been restarted, 5 to 6 s
 later, and a paused one after 4 s. The three kills came within 30 s of a fault that cut the leader off. We take it that
 all workers then look late at once, which stretches the time-out as on a starved machine. That was not confirmed, and the

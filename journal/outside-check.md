@@ -4,14 +4,18 @@
 So the claims of the README and the manual were listed without reading the engine's code, and checked by
 [a harness](../experiments/outside-check) that has none of Tidewater's classes on its class path.
 
-No acknowledged input was lost, and no output was wrong. The check found a crash and a false report of moves, both now
-fixed, and a gap in the manual. **Promise 4 failed in three of eleven runs.** Two of those have since been
-[explained and fixed](small-moves.md); the third did not recur.
+**At `0bb0eac`, promises 1, 2, 3 and 5 held in every run,** also through power cuts and after trimming, and no node
+stopped by itself. Promise 4 held too, but only one run had a steady state fast enough to test it sharply, and it
+[fails on nearly full processors](small-moves.md). **The run on 11 machines failed one rule,** about the cut that
+`moves` shows for a step, and took over two minutes to recover. Both are [open](#open-at-0bb0eac). The checker had become
+too lax about moves, and [is now stricter](#how-strict-the-checker-is).
 
 ## Method
 
 ```sh
 experiments/outside-check/run.py RELEASE FOLDER --seed 56093   # one machine; host.sh runs it on several
+experiments/outside-check/run.py RELEASE FOLDER --seed 30593 --rate 2000 --calm 0 --retention 30 \
+    --set checkpoint-interval=200ms --set threads=2 --set cleanup-interval=5s      # with trimming
 experiments/outside-check/run-java RELEASE Doctor FOLDER fleet/src/test/resources/golden
 ```
 
@@ -27,11 +31,14 @@ experiments/outside-check/run-java RELEASE Doctor FOLDER fleet/src/test/resource
 - **Faults on 11 virtual machines,** at 3,000 events/s, with Garage in a synchronous folder as the store. Each run cut
   the power of a worker, a broker, the store and a coordinator in turn, and twice of all ten servers, dropping unsynced
   writes. Each had five partitions of 8 to 10 s, one of them one-way and one between brokers.
-- **The checker's own test.** Its model gives the golden outputs. `Doctor` corrupts a record in 16 ways, such as a lost
+- **Trimming.** A consumer copies the input as it comes, and the history is read every 3 s and pieced together. Faults
+  wait until every input lane and ledger has lost its start. A tenure that has ended must never change, nor vanish within
+  `input-retention`, and `owners --history` must say that some are gone.
+- **The checker's own test.** Its model gives the golden outputs. `Doctor` corrupts a record in 23 ways, such as a lost
   input, a flipped bit in each sink or overlapping tenures, and each is noticed under the right claim.
 
-Settings are the defaults, so `synced`, with 10 s windows. The one machine was 12 processors of a shared one, with a
-shared disk. *Tight* is `standbys=1`, `threads=2` and `worker-memory=400m`.
+Settings are the defaults, so `synced`, with 10 s windows. The one machine was 12 processors of a shared one, or 16
+at `0bb0eac`, with a shared disk. At `0bb0eac`, a cut of all ten servers went role by role within 2.5 s. *Tight* is `standbys=1`, `threads=2` and `worker-memory=400m`.
 
 ## Runs
 
@@ -46,11 +53,24 @@ Every output in this table equalled the model's, no send was in doubt, and no no
 | `f801356`, 9203 | One, tight, on tmpfs, 31 faults | 2,673,407 | 3,631,365 | 36,711 | 2,115, 45 | 21 s | Boundary, steps, promise 4 |
 | `c174960`, 8821 | 11 machines | 1,031,167 | 1,597,999 | 16,526 | 364, 206 | 42 s | None |
 | `dc3d844`, 56093 | One, 31 faults | 2,553,599 | 3,473,085 | 34,208 | 800, 40 | 48 s | Promise 4 |
+| `0a89327`, 1 | One, a trial at 2,000 events/s | 223,999 | 362,075 | 18,007 | 471, 19 | 26 s | None |
+| `0bb0eac`, 56093 | One, 34 faults | 2,687,487 | 3,658,473 | 29,791 | 703, 74 | 49 s | None |
+| `0bb0eac`, 9203 | One, tight, on tmpfs, 34 faults | 2,719,487 | 3,693,721 | 23,750 | 1,092, 118 | 27 s | None |
+| `0bb0eac`, 68417 | One, on tmpfs, 31 faults | 2,713,599 | 3,686,661 | 30,964 | 812, 84 | 52 s | None |
+| `0bb0eac`, 30593 | One VM of 8 processors, on tmpfs, trimmed, 31 faults | 1,059,327 | 1,723,617 | 31,862, of which 23,861 trimmed | 2,117, 356 | 48 s | None |
+| `0bb0eac`, 47251 | 11 machines | 1,421,823 | 2,210,775 | 13,382 | 868, 711 | 166 s | **Held at the cut** |
+
+A trial of 15 s on the 11 machines, with no faults, passed. A trial of trimming was stopped before its faults to free the
+machine.
 
 | `chaos --faults 100` | Inputs | Outputs | Result |
 |---|--:|--:|---|
 | `d855802`, seed 195052 | 748,089 | 1,082,930 | **Failed:** workers stopped by themselves nine times. Outputs were right. |
 | `dc3d844`, seed 740221 | 630,637 | 914,650 | Passed |
+| `0bb0eac`, seed 384671 | 705,169 | 1,022,374 | Passed |
+
+`chaos --seed 13 --faults 28 --at-once 1` passed at `0bb0eac`. None of its nine killed workers took over 2.0 s, where
+[some had taken 6 s](chaos.md#runs) before `e8c596d`.
 
 ## Claims
 
@@ -58,15 +78,16 @@ Every output in this table equalled the model's, no send was in doubt, and no no
 |---|---|---|
 | Promise 1 | Each acknowledged input is in the log at its offset and time, and nothing else is. A misplaced one is forwarded, and counts once | Holds, also through power cuts |
 | Promise 2 | Four sinks equal the model key by key, in order, and the rejects as a multiset. A key stays in one partition | Holds |
-| Promise 3: one owner | Tenures tile. Ordinals have no gap, generations never go back, and each output lies in its tenure or in an exception that the manual gives | Holds by generation. A millisecond can have two owners |
-| Promise 3: moves end | No step stays pending, and a completed step's bins reached its destination | Failed until `ba1255a` |
-| Promise 4 | The p99 of scores that were due during moves is at most twice the steady one | **Not in every run** |
+| Promise 3: one owner | Tenures tile. Ordinals have no gap, generations never go back, and each output lies in its tenure or in an exception that the manual gives | Holds by generation and ordinal. A millisecond can have two owners |
+| Promise 3: moves end | No step stays pending, a completed step's bins reached its destination, and every release has a step | Holds since `ba1255a` |
+| Held at the cut | Unless a step fell back, its destination had all its bins at its cut | **Failed on 11 machines** |
+| Trimming | All the above after a trim, through new leaders, returning workers and restarts of everything | Holds |
+| Promise 4 | The p99 of scores that were due during moves is at most twice the steady one | Held at `0bb0eac`; not in every earlier run |
 | Promise 5 | The live consumer got exactly what the sinks hold, and every input was answered | Holds |
 | No node stops by itself | Every process that was not killed still runs | Failed on `d855802` |
 
-Not checked: TLS, SASL, trimming, full disks, clock steps, producers' transactions, inner layouts of state files, joins,
-sessions, `orderBy`, `JobTester`, NEXMark, the dashboard, `demo`, `test`, and the figures for speed and scale. Nor is it
-checked that a rolled-back step left its bins alone. State was under 1 GB.
+Not checked: TLS, SASL, upgrades, trimming with S3 or power cuts, full disks, clock steps, producers' transactions, inner layouts of state files, joins,
+sessions, `orderBy`, `JobTester`, NEXMark, the dashboard, `demo`, `test`, and the figures for speed and scale. State was under 1 GB.
 
 ## Promise 4
 
@@ -83,13 +104,68 @@ Every calm phase that was recorded:
 | `c5875a7` | Shared disk | 643 | 580 | 0.9 |
 | `dc3d844` | Shared disk | 151 | 389 | **2.6** |
 | `d855802`, `c5875a7`, `c174960` | 11 machines | 547, 351, 627 | 449, 331, 609 | 0.8 to 1.0 |
+| `0a89327` | tmpfs, 2,000 events/s | 14.1 | 16.8 | 1.2 |
+| `0bb0eac` | tmpfs | 14.1 | 22.0 | 1.6 |
+| `0bb0eac` | tmpfs, tight | 51.7 | 61.0 | 1.2 |
+| `0bb0eac` | tmpfs, tight, with no faults after it | 61.7 | 59.5 | 1.0 |
+| `7b0da5b` | The same, straight afterwards | 49.0 | 60.9 | 1.2 |
+| `0bb0eac` | Shared disk | 103 | 111 | 1.1 |
+| `0bb0eac` | 11 machines | 522 | 381 | 0.7 |
 
-Where the steady p99 is hundreds of milliseconds, a pass says little. In the failure on disk, the producer's own wait for
+The tight steady state was over twice as slow as in [the runs of `7b0da5b`](small-moves.md#after), so it was measured again,
+and so was that commit. It was now as slow, which points to the machine and not to a later change.
+
+Where the steady p99 is hundreds of milliseconds, a pass says little. In `dc3d844`'s failure on disk, the producer's own wait for
 acknowledgements had a p99 of 84, 78 and 185 ms in the steady spans, and 89, 90 and 344 ms in the moving ones. So the
 log itself was slow in the third round. The record cannot tell whether the moves' copying or other work slowed the disk.
 The cause with tight settings, and later runs, have [an entry of their own](small-moves.md).
 
-## What turned up
+## Open at `0bb0eac`
+
+**A step's cut need not be a time at which its destination had the bins.** In seed 47251, two workers were evicted with
+steps under way, and takeovers gave their bins to the steps' destinations. Each bin's tenure began at its own last output.
+Eighteen steps were shown as completed and not fallen back, each with one later cut. The destinations then lost
+power before they had sent anything for 126 of those bins, whose tenures are therefore empty, and end 24 ms to 2.2 s before
+the cut. Ownership and outputs are right. The rule is unchanged, and now has a name of its own, `HELD_AT_CUT`.
+
+**Recovery took over two minutes.** In the same run, most scores stopped at those evictions. The second power cut
+followed 19 s later. The last bins resumed about 140 s after the servers were started again. Workers logged time-outs of
+the store's reads and writes until then. Whether the store or the load that Tidewater put on it was at fault is not known.
+Earlier runs waited at most 68 s, but with other timings of the faults.
+
+**A fenced tenure's count of outputs can be too low.** Its `toOrdinals` can equal its `fromOrdinals` in a sink that holds
+its outputs: 16,833 of them in the trial. The manual does not describe these fields.
+
+## How strict the checker is
+
+`c174960` eased two rules. It let an owner whose handoff fell back send at its `toMs`, and it accepted any tenure of the
+destination that touched a step's cut. No later commit had changed a rule. Seven more corruptions were tried:
+
+| Corruption | Eased checker | Present rule |
+|---|---|---|
+| An owner that fell back sends its successor's first score | **Missed,** by the first easing | Tenures tile in ordinals too, and each output's lies in its tenure's |
+| A step that went the other way | **Missed,** by the second | All bins arrive by the cut, and one exactly at it |
+| A cut that is a millisecond late | **Missed,** by the second | The same |
+| A step that fell back, with a cut of 1 | **Missed** | The same |
+| A rolled-back step that moved its bins | **Missed** | Each release has a step of its own |
+| A tenure that sent more than it released | **Missed** | Ordinals again |
+| A step lists a bin that had left its destination | Noticed | Unchanged |
+
+All are noticed now, and no old rule was dropped. The new rules were written while the runs went on, and **their first
+drafts failed every full run that they saw.** They asked for more than the manual gives, and were corrected:
+
+- They wanted each bin to arrive exactly at the cut, unless a fence or a fall-back explained it. But a step's bins can
+  have several cuts, and it shows one. This failed seeds 56093, 9203, 68417 and 30593, with 7, 168, 3 and
+  549 faults.
+- They wanted every rolled-back step to leave its bins alone. In seed 9203, two steps' destination was evicted, and their
+  18 bins were released to a third worker. The API's page allows a takeover to do that. Only this case is now let through,
+  and it is counted.
+- They held fenced tenures to their `toOrdinals`, as above.
+
+The verdicts in the table are from checking the same records again, and no run was repeated for it. The three local runs
+also pass the checker as it was before. Still unchecked: when exactly a step's other bins arrived, if it fell back.
+
+## What turned up earlier
 
 **Workers crashed while loading state.** All nine stops in seed 195052 were a `NoSuchElementException` in `Preload`.
 None came in any run after `74d5a66`.
@@ -100,11 +176,11 @@ cut. Overlapping plans were enough, with no failure. Since `ba1255a`, those bins
 
 **A handoff that falls back can split a millisecond.** In four runs, 168 scores had exactly the `toMs` of a released
 tenure, which the manual allowed only for fenced ones. All were of handoffs that fell back. That is by design, and the
-API's page now says so. Read to the letter, promise 3 does not hold at such a boundary: in the last run, a bin's outputs
+API's page now says so. Read to the letter, promise 3 does not hold at such a boundary: in seed 56093 at `dc3d844`, a bin's outputs
 in one sink changed generation within a millisecond 8 times. They stayed in order, with no gap or repeat.
 
-**The checker was eased twice,** in `c174960`, after the manual had changed. It allows that boundary, and it accepts a
-completed bin that had reached the destination earlier by another way. It still fails the records of seeds 6011 and
+**The checker was eased twice,** in `c174960`, after the manual had changed. It allowed that boundary, and it accepted a
+completed bin that had reached the destination earlier by another way. It still failed the records of seeds 6011 and
 7309, for 119 and 34 bins.
 
 **The harness had two faults.** It expected a misplaced record whose key is not UTF-8 to be forwarded. The engine rejects
