@@ -54,7 +54,10 @@ final class Move {
     private BinSet released = BinSet.EMPTY;
     private long agreedMs;
     private long cutMs;
+    private long firstCutMs = Long.MAX_VALUE;
     private boolean fellBack;
+    /// Whether it has seen bins at the destination that no release had brought there.
+    private boolean sawTakeover;
 
     Move(StoredPlan stored, int index, Lane lane, Roster roster, Clock clock) {
         this.planId = stored.id();
@@ -204,6 +207,7 @@ final class Move {
             return;
         }
         awaited = awaited.union(unreleased);
+        sawTakeover |= unreleased.isEmpty();
         enter(
                 Phase.ASSIGNED,
                 unreleased.isEmpty()
@@ -237,16 +241,17 @@ final class Move {
     private long noteCut(int bin) {
         long timeMs = requireNonNull(lane.ledger().cut(bin)).timeMs();
         cutMs = Math.max(cutMs, timeMs);
+        firstCutMs = Math.min(firstCutMs, timeMs);
         return timeMs;
     }
 
     private void complete(BinSet moved) {
         BinSet rest = step.bins().minus(moved);
-        boolean takenOver = !released.containsAll(awaited);
+        boolean takenOver = sawTakeover || !released.containsAll(awaited);
         end(
                 Step.State.COMPLETED,
                 cutMs,
-                fellBack || takenOver,
+                fellBack || takenOver || firstCutMs < cutMs,
                 takenOver ? "completed by a takeover" : "",
                 rest.isEmpty() ? null : rest);
     }

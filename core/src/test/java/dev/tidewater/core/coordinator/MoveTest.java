@@ -10,6 +10,7 @@ import dev.tidewater.core.ledger.LedgerRecord.Assign;
 import dev.tidewater.core.ledger.LedgerRecord.Evicted;
 import dev.tidewater.core.ledger.LedgerRecord.Follow;
 import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
+import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.plan.Plan;
@@ -69,6 +70,35 @@ class MoveTest {
         assertThat(rig.worker("w0").bins()).isZero();
         assertThat(rig.leader().plans()).hasSize(1);
         assertThat(rig.records(Unfollow.class)).isEmpty();
+    }
+
+    @Test
+    void aStepWhoseSourceDiesWhileItIsCopyingFallsBack() {
+        Rig rig = Rig.running(2, 0);
+        rig.writer("w1").copies = false;
+        rig.await(rig.leader().move(0, BinSet.of(0, 1), "w1", Tenure.AT_ONCE, Start.NOW));
+        rig.run(1_000);
+        rig.writer("w0").running = false;
+        rig.run(6_000);
+
+        assertThat(rig.leader().moves()).singleElement().satisfies(move -> {
+            assertThat(move.state()).isEqualTo(Step.State.COMPLETED);
+            assertThat(move.fellBack()).isTrue();
+            assertThat(move.detail()).isEqualTo("completed by a takeover");
+        });
+    }
+
+    @Test
+    void aStepFallsBackIfAnotherHasBroughtSomeOfItsBinsEarlier() {
+        Rig rig = Rig.running(2, 0);
+        PlanView later = rig.await(rig.leader().move(0, BinSet.of(0, 1), "w1", rig.clock.wallMs() + 5_000, Start.NOW));
+        rig.await(rig.leader().move(0, BinSet.of(0), "w1", Tenure.AT_ONCE, Start.NOW));
+        rig.run(8_000);
+
+        assertThat(rig.leader().moves())
+                .hasSize(2)
+                .allMatch(move -> move.state() == Step.State.COMPLETED)
+                .allMatch(move -> move.fellBack() == (move.plan() == later.id()));
     }
 
     @Test
