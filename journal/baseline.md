@@ -1,9 +1,33 @@
 # The baseline, and what changed since
 
 The tag `baseline` (89b87e6) is the first commit with the whole system, the demo and the benchmark. Here it is compared
-with 7536b70.
+with 0bb0eac, and further down with 7536b70.
 
-## Method
+## With 0bb0eac
+
+`./tidewater bench L1 M1 T1 --seed SEED`, for the seeds 81 to 83, in turn and `baseline` first, on a 32-core AMD EPYC virtual
+machine. Each commit ran its own benchmark. No run was left out, and every output was right. Latencies are in ms.
+
+| | `baseline` | 0bb0eac |
+|---|---|---|
+| Seconds that the processors waited for the host | 22, 45, 162 | 10, 11, 93 |
+| L1: scores p99 | 79.9, 41.2, 37.9 | 12.5, 12.2, 20.1 |
+| L1: floor p99 | 8.1, 8.5, 10.9 | 7.7, 7.9, 9.6 |
+| L1: alerts p99 | 89, 66, 58 | 32, 31, 47 |
+| L1: vehicle windows p99 | 709, 224, 225 | 97, 109, 104 |
+| L1: engine cores | 2.9, 2.7, 3.0 | 2.4, 2.5, 2.9 |
+| M1: steady p99 | 20.6, 15.4, 36.4 | 13.1, 11.2, 13.8 |
+| M1: p99 with the move | 30.2, 69.1, 38.4 | 13.2, 12.3, 14.5 |
+| M1: p99 in the move alone | 56.3, 22.3, 42.0 | 17.2, 14.9, 17.2 |
+| M1: worst second | 180, 303, 130 | 22, 21, 28 |
+| M1: the drain, s | 8.1, 8.8, 9.3 | 5.7, 12.1, 10.2 |
+| T1: thousands of events per CPU-second | 176, 175, 156 | 449, 299, 392 |
+| T1: the same with the brokers | 99, 98, 89 | 303, 198, 263 |
+
+`baseline` waited longer for the host in every pair, which flatters the new code. The earlier comparison, on a calmer
+machine, gave `baseline` 29 to 34 ms in L1 and 20 to 23 ms with the move. We do not know why T1's second run was slow.
+
+## With 7536b70: method
 
 ```
 ./tidewater bench L1 M1 T1 --seconds 10 --seed SEED
@@ -21,7 +45,7 @@ Columns are named B for `baseline` or N for 7536b70, and then by seed.
 \* Disturbed: the processors waited more than 10 s. The wait is known only for a whole run, so it does not say which
 case suffered. The medians include these runs.
 
-## Result
+## With 7536b70: result
 
 - Every output of every run was right.
 - T1 rose 2.7 times, from 158,000 to 423,000 events per CPU-second, and 3.3 times with the brokers counted. It still
@@ -46,7 +70,7 @@ The same comparison was made for 540f11e, with the seeds 41 to 43, on another ma
 
 `baseline` was slower this time too, by a median of 28% in L1's p99 and 18% in T1, so the machine may explain some of
 the loss. But the worst L1 run was the least disturbed one, and L1's p99 rose with the engine's cores from run to run.
-The cause was not found. One guess, not tested, is that the JVMs are still compiling after a warm-up of 10 s.
+The cause was not found then. [The work on closings](closings.md) brought it back.
 
 ## L1: steady, 100,000 events/s
 

@@ -48,7 +48,7 @@ maximum, but their windows' ratios were 2.2 and 2.6. Fewer objects for each bin 
 ## Cheaper bins, and shorter slices
 
 5b1db41 made that attempt. Reading a small run makes less garbage, and neither a checkpoint nor a survey of timers looks
-at every bin. Two more were then tried:
+at every bin. Two more were then tried, and are in `experiments/latency/shrinking-slices.patch`, which applies to 6992d8d:
 
 - *Shrinking slices:* while input is fresh, slices shrink, to a quarter at least, until a duty cycle takes 2 ms.
 - *Longer deferral:* events pass due timers for 10 s, not 5, before they have to wait for all of them.
@@ -70,3 +70,17 @@ The writer is 94 to 100% busy in the steady phase, and a closing's windows take 
 row, the worst seconds came with a closing that lasted about as long as the deferral or longer. The last row has the
 best steady p99, but the run with shrinking slices alone spent its steady phase in a backlog. Neither change cured the
 move, so neither was kept. The next attempt would be the cost of a timer where each bin has only a few (reasoning).
+
+## The compiler's flags, and a second thread
+
+We suspected that compiling every branch ([closings](closings.md)) had made the saturated thread slower. These ran in pairs at
+0bb0eac, each on 16 processors of one VM, and those that ended had every output checked.
+
+| | Done, s | Steady p99 | With the move | Max | The VM's wait for its host, s |
+|---|--:|--:|--:|--:|--:|
+| As it is, and beside it with untaken branches left out | Neither ended in 300 s | | | | 882 |
+| Those left out, and optimising late | 92 | 95 | 103 | 416 | 57 |
+| As it is, with `--threads 2` | 63 | 44 | 82 | 819 | 57 |
+
+The first pair measures the host, so the comparison was not made. The second row is the best of one thread on such a VM, but
+is one run, and the same flags made [T3](whole-fleet.md) far worse. They were left as they are.
