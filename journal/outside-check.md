@@ -4,11 +4,12 @@
 So the claims of the README and the manual were listed without reading the engine's code, and checked by
 [a harness](../experiments/outside-check) that has none of Tidewater's classes on its class path.
 
-**At `0bb0eac`, promises 1, 2, 3 and 5 held in every run,** also through power cuts and after trimming, and no node
-stopped by itself. Promise 4 held too, but only one run had a steady state fast enough to test it sharply, and it
-[fails on nearly full processors](small-moves.md). **The run on 11 machines failed one rule,** about the cut that
-`moves` shows for a step, and took over two minutes to recover. Both are [open](#open-at-0bb0eac). The checker had become
-too lax about moves, and [is now stricter](#how-strict-the-checker-is).
+**At `0bb0eac` and `09e71e9`, promises 1, 2, 3 and 5 held in every run,** also through power cuts and, at `0bb0eac`, after
+trimming, and no node stopped by itself. Promise 4 held too, but only two runs had a steady state fast enough to test it
+sharply, and it [fails on nearly full processors](small-moves.md). **Both runs on 11 machines failed, for different reasons.**
+At `0bb0eac`, one rule about the cut that `moves` shows was broken, and a score waited 166 s. At `09e71e9`
+[that rule held](#the-cut-that-a-step-shows), but six steps missed the harness's two minutes to settle. Slow recovery is
+[open](#open). The checker had become too lax about moves, and [is now stricter](#how-strict-the-checker-is).
 
 ## Method
 
@@ -38,7 +39,8 @@ experiments/outside-check/run-java RELEASE Doctor FOLDER fleet/src/test/resource
   input, a flipped bit in each sink or overlapping tenures, and each is noticed under the right claim.
 
 Settings are the defaults, so `synced`, with 10 s windows. The one machine was 12 processors of a shared one, or 16
-at `0bb0eac`, with a shared disk. At `0bb0eac`, a cut of all ten servers went role by role within 2.5 s. *Tight* is `standbys=1`, `threads=2` and `worker-memory=400m`.
+from `0bb0eac` on, with a shared disk. In those runs, a cut of all ten servers went role by role within 2.5 s.
+*Tight* is `standbys=1`, `threads=2` and `worker-memory=400m`.
 
 ## Runs
 
@@ -59,6 +61,11 @@ Every output in this table equalled the model's, no send was in doubt, and no no
 | `0bb0eac`, 68417 | One, on tmpfs, 31 faults | 2,713,599 | 3,686,661 | 30,964 | 812, 84 | 52 s | None |
 | `0bb0eac`, 30593 | One VM of 8 processors, on tmpfs, trimmed, 31 faults | 1,059,327 | 1,723,617 | 31,862, of which 23,861 trimmed | 2,117, 356 | 48 s | None |
 | `0bb0eac`, 47251 | 11 machines | 1,421,823 | 2,210,775 | 13,382 | 868, 711 | 166 s | **Held at the cut** |
+| `09e71e9`, 52832 | One, on tmpfs, 33 faults | 2,609,151 | 3,546,885 | 29,964 | 745, 85 | 71 s | None |
+| `09e71e9`, 47251 | 11 machines | 1,462,783 | 2,292,931 | 11,640 | 504, 655 | 103 s | None, but **not settled in two minutes** |
+
+The second run of seed 47251 had other VMs, and its faults were pieced together from the first one's logs. Their times
+agree within about 2 s, but the sides of the partitions are inferred.
 
 A trial of 15 s on the 11 machines, with no faults, passed. A trial of trimming was stopped before its faults to free the
 machine.
@@ -80,9 +87,10 @@ machine.
 | Promise 2 | Four sinks equal the model key by key, in order, and the rejects as a multiset. A key stays in one partition | Holds |
 | Promise 3: one owner | Tenures tile. Ordinals have no gap, generations never go back, and each output lies in its tenure or in an exception that the manual gives | Holds by generation and ordinal. A millisecond can have two owners |
 | Promise 3: moves end | No step stays pending, a completed step's bins reached its destination, and every release has a step | Holds since `ba1255a` |
-| Held at the cut | Unless a step fell back, its destination had all its bins at its cut | **Failed on 11 machines** |
+| Held at the cut | Unless a step fell back, its destination had all its bins at its cut | Failed on 11 machines at `0bb0eac`. Held in both runs of `09e71e9` |
+| Settling | Two minutes after the faults end, every worker is alive and no step is pending | **Failed on 11 machines at `09e71e9`** |
 | Trimming | All the above after a trim, through new leaders, returning workers and restarts of everything | Holds |
-| Promise 4 | The p99 of scores that were due during moves is at most twice the steady one | Held at `0bb0eac`; not in every earlier run |
+| Promise 4 | The p99 of scores that were due during moves is at most twice the steady one | Held at `0bb0eac` and `09e71e9`; not in every earlier run |
 | Promise 5 | The live consumer got exactly what the sinks hold, and every input was answered | Holds |
 | No node stops by itself | Every process that was not killed still runs | Failed on `d855802` |
 
@@ -111,6 +119,8 @@ Every calm phase that was recorded:
 | `7b0da5b` | The same, straight afterwards | 49.0 | 60.9 | 1.2 |
 | `0bb0eac` | Shared disk | 103 | 111 | 1.1 |
 | `0bb0eac` | 11 machines | 522 | 381 | 0.7 |
+| `09e71e9` | tmpfs | 10.9 | 14.3 | 1.3 |
+| `09e71e9` | 11 machines | 898 | 833 | 0.9 |
 
 The tight steady state was over twice as slow as in [the runs of `7b0da5b`](small-moves.md#after), so it was measured again,
 and so was that commit. It was now as slow, which points to the machine and not to a later change.
@@ -120,18 +130,41 @@ acknowledgements had a p99 of 84, 78 and 185 ms in the steady spans, and 89, 90 
 log itself was slow in the third round. The record cannot tell whether the moves' copying or other work slowed the disk.
 The cause with tight settings, and later runs, have [an entry of their own](small-moves.md).
 
-## Open at `0bb0eac`
+## The cut that a step shows
 
-**A step's cut need not be a time at which its destination had the bins.** In seed 47251, two workers were evicted with
+**At `0bb0eac`, a step's cut did not have to be a time at which its destination had the bins.** In seed 47251, two workers were evicted with
 steps under way, and takeovers gave their bins to the steps' destinations. Each bin's tenure began at its own last output.
 Eighteen steps were shown as completed and not fallen back, each with one later cut. The destinations then lost
 power before they had sent anything for 126 of those bins, whose tenures are therefore empty, and end 24 ms to 2.2 s before
-the cut. Ownership and outputs are right. The rule is unchanged, and now has a name of its own, `HELD_AT_CUT`.
+the cut. Ownership and outputs were right. The rule is unchanged, and has a name of its own, `HELD_AT_CUT`.
 
-**Recovery took over two minutes.** In the same run, most scores stopped at those evictions. The second power cut
-followed 19 s later. The last bins resumed about 140 s after the servers were started again. Workers logged time-outs of
-the store's reads and writes until then. Whether the store or the load that Tidewater put on it was at fault is not known.
-Earlier runs waited at most 68 s, but with other timings of the faults.
+Since `09e71e9`, a step is shown as fallen back if its bins arrived by a takeover or at different times. The checker was not changed.
+
+| Completed steps | `0bb0eac`, 47251 | `09e71e9`, 47251 | `09e71e9`, 52832 |
+|---|--:|--:|--:|
+| "Completed by a takeover" | 47 | 24 | 17 |
+| Of those, not fallen back | 0 | 0 | 0 |
+| With a bin that arrived before the cut, by `owners --history` | 96 | 32 | 19 |
+| Of those, not fallen back | **39** | 0 | 0 |
+| With a bin that the destination lost again before the cut | 23 | 1 | 0 |
+| Of those, not fallen back | **18** | 0 | 0 |
+| In the calm phase | 176 | 145 | 420 |
+| Of those, fallen back | 0 | 0 | 0 |
+
+The 18 steps had an empty `detail`, so the first two rows say nothing about the fix. The rule's own case came up only once
+afterwards, in a step completed by a takeover. The better evidence is the fourth row.
+
+## Open
+
+**Recovery on 11 machines takes minutes.** In seed 47251 at `0bb0eac`, most scores stopped at those evictions. The second power cut
+followed 19 s later. The last bins resumed about 140 s after the servers were started again, and a score waited 166 s. Workers logged time-outs of
+the store's reads and writes until then. Earlier runs waited at most 68 s, but with other timings of the faults.
+
+At `09e71e9` the longest wait was 103 s, but the run failed: six steps were still pending two minutes after the faults
+ended. All four workers were alive, and `status` said that each one's writes to the store timed out. The six completed
+within 17 s more, the last 171 s after the servers were started again. At `0bb0eac`, the last step had ended 17 s inside
+the limit. Nothing was done about recovery between the two, and the run was not repeated. Whether the store or the load that
+Tidewater put on it was at fault is not known.
 
 **A fenced tenure's count of outputs can be too low.** Its `toOrdinals` can equal its `fromOrdinals` in a sink that holds
 its outputs: 16,833 of them in the trial. The manual does not describe these fields.
