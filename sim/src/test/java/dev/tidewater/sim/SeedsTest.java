@@ -19,10 +19,12 @@ class SeedsTest {
         assertThat(seeds.tally().readersOvertaken()).isGreaterThan(30);
     }
 
-    /// It once left a bin with a corrupt file under both of its kept checkpoints.
-    @Test
-    void aSeedThatFoundABugPasses() {
-        assertThat(Seeds.run(7674, 1, 1, 1).failures()).isEmpty();
+    /// The first puts a corrupt file under both of a bin's kept checkpoints. In the second, a bin whose events have
+    /// passed its timers is damaged while it is being handed off.
+    @ParameterizedTest
+    @ValueSource(longs = {7674, 20012996})
+    void aSeedThatFoundABugPasses(long seed) {
+        assertThat(Seeds.run(seed, 1, 1, 1).failures()).isEmpty();
     }
 
     @ParameterizedTest

@@ -128,12 +128,13 @@ final class Handoff {
         running.removeIf(holding -> cuts.containsKey(holding.number));
     }
 
-    /// Whether events have run ahead of the bin's timers, so that there is no one time at which it stands.
+    /// Whether events have run ahead of the bin's timers, so that there is no one time at which it stands. A copy that
+    /// is being loaded again has forgotten, until it is back at what was sent.
     private static boolean hasPassedTimers(Holding holding) {
         Holding.Copy copy = holding.copy;
-        return copy != null
-                && copy.bin.nextDueMs()
-                        < Math.min(copy.cursor.timeMs(), ownershipOf(holding).timeMs());
+        Ownership ownership = ownershipOf(holding);
+        return holding.frontierMs() < ownership.sentMs()
+                || (copy != null && copy.bin.nextDueMs() < Math.min(copy.cursor.timeMs(), ownership.timeMs()));
     }
 
     private static Ownership ownershipOf(Holding holding) {

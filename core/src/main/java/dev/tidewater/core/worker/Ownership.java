@@ -16,6 +16,8 @@ final class Ownership {
     private final int[] digests;
     /// The latest of the tenure's start and the time of all that it has sent.
     private long timeMs;
+    /// The time of the latest output that it has sent itself, or 0.
+    private long sentMs;
     /// Output from this time on is the successor's.
     private long endMs = OPEN_ENDED;
 
@@ -48,6 +50,7 @@ final class Ownership {
         next[channel] = output.ordinal + 1;
         digests[channel] = output.digest;
         timeMs = Math.max(timeMs, output.timeMs);
+        sentMs = Math.max(sentMs, output.timeMs);
         return true;
     }
 
@@ -58,6 +61,10 @@ final class Ownership {
 
     long timeMs() {
         return timeMs;
+    }
+
+    long sentMs() {
+        return sentMs;
     }
 
     boolean isStopped() {
