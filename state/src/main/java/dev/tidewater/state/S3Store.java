@@ -7,7 +7,6 @@ import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
@@ -50,8 +49,8 @@ final class S3Store implements CheckpointStore {
     private final String bucket;
     private final String prefix;
     /// A body is on the heap until the store has answered, and a slow store would have every uploader hold one.
-    private final Semaphore bodies =
-            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_BODY, 1, MAX_CONNECTIONS));
+    private final WriteSlots writes = new WriteSlots(
+            Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_BODY, 1, MAX_CONNECTIONS), new SystemClock());
 
     private S3Store(String bucket, String prefix, Region region, @Nullable URI endpoint) {
         this.bucket = bucket;
@@ -118,16 +117,13 @@ final class S3Store implements CheckpointStore {
 
     @Override
     public void put(String folder, String name, Content content) throws IOException {
-        bodies.acquireUninterruptibly();
-        try {
+        writes.run(() -> {
             S3Body body = new S3Body();
             content.writeTo(body);
             call(() -> client.putObject(
                     request -> request.bucket(bucket).key(key(folder, name)).checksumCRC32C(body.checksum()),
                     body.toRequestBody()));
-        } finally {
-            bodies.release();
-        }
+        });
     }
 
     @Override
