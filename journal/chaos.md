@@ -45,6 +45,11 @@ Such an owner now fires those timers first, for up to 3 s, and both seeds then p
 only in seeds without faults. `TenuresTile` now does so in all, but with the fix removed, none of 3,000 seeds
 reached this case. `TimerBurstTest` now drives one bin into it by hand, and fails without the fix.
 
+Seed 20012996, one of 30,000, later found a gap. The owner's disk was damaged between the event and the release, so its copy of
+the bin was being loaded again and knew of no passed timers. It released at once, and the successor sent a window from 100 ms
+before its tenure. Nothing was lost or repeated. An owner now also waits while its copy is behind what it has sent. A bin that
+cannot be loaded within the 3 s is still released, and can show this again.
+
 ### A worker that cannot reach Kafka kept its bins too long
 
 Its heartbeats go on, so it was evicted only once its log had stalled for 3 s, which already misses the aim of 3 s

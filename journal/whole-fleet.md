@@ -64,7 +64,14 @@ the host's, and above about 10 the host shows in the figures.
 
 None holds, and none was undisturbed. The second is far worse than the first, and we did not find out why. Seventeen
 JVMs were still compiling in its steady phase. Since cc329eb and 6992d8d each of them sees 32 cores, and so compiles
-early and with every branch, although together they have no core to spare. That is a guess, and the first thing to try.
+early and with every branch, although together they have no core to spare. That was our guess, and it was wrong.
+These are at 0bb0eac and 500,000 events/s, with every output checked:
+
+| | Drain, s | Steady p99 | With the move | Writers' cores | Compilers' cores | Wait |
+|---|--:|--:|--:|--:|--:|--:|
+| As it is | 12.7 | 461 | 635 | 8.1 | 3.1 | 19 |
+| The compiler's flags from before those commits | 26.8 | 428 | 6,820 | 8.7 | 1.6 | 4 |
+| As it is, with the data in memory files. It was killed before its check, probably for lack of memory | | | 1,237 | | | 104 |
 
 ## Where it stands
 
