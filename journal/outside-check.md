@@ -4,12 +4,16 @@
 So the claims of the README and the manual were listed without reading the engine's code, and checked by
 [a harness](../experiments/outside-check) that has none of Tidewater's classes on its class path.
 
-**At `0bb0eac` and `09e71e9`, promises 1, 2, 3 and 5 held in every run,** also through power cuts and, at `0bb0eac`, after
-trimming, and no node stopped by itself. Promise 4 held too, but only two runs had a steady state fast enough to test it
-sharply, and it [fails on nearly full processors](small-moves.md). **Both runs on 11 machines failed, for different reasons.**
+**At `3adda41`, the run on 11 machines passed, and the run on one machine failed.** It broke the rule that every release
+has a step: `moves` [does not account for one release](#open) of 31 bins. No input was lost, no output was wrong, no bin had
+two owners and no node stopped by itself, in either run or at `0bb0eac` and `09e71e9`. That includes power cuts and, at
+`0bb0eac`, trimming. Promise 4 held too, but only three of these runs had a steady state fast enough to test it
+sharply, and it [fails on nearly full processors](small-moves.md).
+
+**The two runs on 11 machines before it failed, for different reasons.**
 At `0bb0eac`, one rule about the cut that `moves` shows was broken, and a score waited 166 s. At `09e71e9`
-[that rule held](#the-cut-that-a-step-shows), but six steps missed the harness's two minutes to settle. Slow recovery is
-[open](#open). The checker had become too lax about moves, and [is now stricter](#how-strict-the-checker-is).
+[that rule held](#the-cut-that-a-step-shows), but six steps missed the harness's two minutes to settle. One pass does not show that slow recovery is
+cured, so it stays [open](#open). The checker had become too lax about moves, and [is now stricter](#how-strict-the-checker-is).
 
 ## Method
 
@@ -63,9 +67,11 @@ Every output in this table equalled the model's, no send was in doubt, and no no
 | `0bb0eac`, 47251 | 11 machines | 1,421,823 | 2,210,775 | 13,382 | 868, 711 | 166 s | **Held at the cut** |
 | `09e71e9`, 52832 | One, on tmpfs, 33 faults | 2,609,151 | 3,546,885 | 29,964 | 745, 85 | 71 s | None |
 | `09e71e9`, 47251 | 11 machines | 1,462,783 | 2,292,931 | 11,640 | 504, 655 | 103 s | None, but **not settled in two minutes** |
+| `3adda41`, 34412 | One, on tmpfs, 31 faults | 2,627,071 | 3,565,366 | 28,447 | 681, 30 | 25 s | **Moves end** |
+| `3adda41`, 47251 | 11 machines | 1,182,207 | 1,866,239 | 15,419 | 1,022, 521 | 68 s | None |
 
-The second run of seed 47251 had other VMs, and its faults were pieced together from the first one's logs. Their times
-agree within about 2 s, but the sides of the partitions are inferred.
+The second and third runs of seed 47251 each had other VMs, and their faults were pieced together from the earlier logs. Their times
+agree within about 2 s, but the sides of the partitions are inferred. The load goes on until a run has settled, so the third had fewer inputs.
 
 A trial of 15 s on the 11 machines, with no faults, passed. A trial of trimming was stopped before its faults to free the
 machine.
@@ -86,11 +92,11 @@ machine.
 | Promise 1 | Each acknowledged input is in the log at its offset and time, and nothing else is. A misplaced one is forwarded, and counts once | Holds, also through power cuts |
 | Promise 2 | Four sinks equal the model key by key, in order, and the rejects as a multiset. A key stays in one partition | Holds |
 | Promise 3: one owner | Tenures tile. Ordinals have no gap, generations never go back, and each output lies in its tenure or in an exception that the manual gives | Holds by generation and ordinal. A millisecond can have two owners |
-| Promise 3: moves end | No step stays pending, a completed step's bins reached its destination, and every release has a step | Holds since `ba1255a` |
-| Held at the cut | Unless a step fell back, its destination had all its bins at its cut | Failed on 11 machines at `0bb0eac`. Held in both runs of `09e71e9` |
-| Settling | Two minutes after the faults end, every worker is alive and no step is pending | **Failed on 11 machines at `09e71e9`** |
+| Promise 3: moves end | No step stays pending, a completed step's bins reached its destination, and every release has a step | **Failed on one machine at `3adda41`:** a release has no step. Held in the other runs since `ba1255a` |
+| Held at the cut | Unless a step fell back, its destination had all its bins at its cut | Failed on 11 machines at `0bb0eac`. Held in both runs of `09e71e9`, and of `3adda41` |
+| Settling | Two minutes after the faults end, every worker is alive and no step is pending | Failed on 11 machines at `09e71e9`. At `3adda41`, the last step ended after 48 s there, and after 16 s on one machine |
 | Trimming | All the above after a trim, through new leaders, returning workers and restarts of everything | Holds |
-| Promise 4 | The p99 of scores that were due during moves is at most twice the steady one | Held at `0bb0eac` and `09e71e9`; not in every earlier run |
+| Promise 4 | The p99 of scores that were due during moves is at most twice the steady one | Held at `0bb0eac`, `09e71e9` and `3adda41`; not in every earlier run |
 | Promise 5 | The live consumer got exactly what the sinks hold, and every input was answered | Holds |
 | No node stops by itself | Every process that was not killed still runs | Failed on `d855802` |
 
@@ -121,6 +127,8 @@ Every calm phase that was recorded:
 | `0bb0eac` | 11 machines | 522 | 381 | 0.7 |
 | `09e71e9` | tmpfs | 10.9 | 14.3 | 1.3 |
 | `09e71e9` | 11 machines | 898 | 833 | 0.9 |
+| `3adda41` | tmpfs | 16.3 | 20.6 | 1.3 |
+| `3adda41` | 11 machines | 695 | 625 | 0.9 |
 
 The tight steady state was over twice as slow as in [the runs of `7b0da5b`](small-moves.md#after), so it was measured again,
 and so was that commit. It was now as slow, which points to the machine and not to a later change.
@@ -156,7 +164,19 @@ afterwards, in a step completed by a takeover. The better evidence is the fourth
 
 ## Open
 
-**Recovery on 11 machines takes minutes.** In seed 47251 at `0bb0eac`, most scores stopped at those evictions. The second power cut
+**`moves` does not account for one release.** In seed 34412 at `3adda41`, worker-2 released 31 bins of the last stage, 81 ms
+before two brokers were killed. Worker-0 was then paused and evicted, and the other coordinator took the lead. The bins'
+next tenure is worker-2's again, from the same millisecond and the same ordinals. `moves` has a step of exactly these bins from
+worker-2 to worker-0, in a plan made 2 s before the release. But it is shown as rolled back with "worker-0 is gone", with no planned time, and as
+started 12 s *after* the release, under the new leader.
+
+The checker lets a rolled-back step explain a release only if it had started by then and its destination "was evicted". So it
+reported 30 faults under `MOVES_END`: 25 for this release, and 5 for a later one whose step it had matched to this one.
+Outputs and ownership were right. Probably the handoff had begun, a takeover gave the bins back, and the new leader did not know
+that the step had started. That is inferred from the record alone, as is the link between the two groups of faults. Whether `8872f7c`, which changed late handoffs, plays a
+part is not known. The checker was not changed, and the run was not repeated.
+
+**Recovery on 11 machines takes a minute or more.** In seed 47251 at `0bb0eac`, most scores stopped at those evictions. The second power cut
 followed 19 s later. The last bins resumed about 140 s after the servers were started again, and a score waited 166 s. Workers logged time-outs of
 the store's reads and writes until then. Earlier runs waited at most 68 s, but with other timings of the faults.
 
@@ -165,6 +185,16 @@ ended. All four workers were alive, and `status` said that each one's writes to 
 within 17 s more, the last 171 s after the servers were started again. At `0bb0eac`, the last step had ended 17 s inside
 the limit. Nothing was done about recovery between the two, and the run was not repeated. Whether the store or the load that
 Tidewater put on it was at fault is not known.
+
+Since `3adda41`, a worker writes to S3 one at a time for 30 s after a write has failed. **That was a guess at the cause:** that
+the workers' writes, all at once, kept a slow store from catching up. With the same seed, rate and faults, the longest wait was 68 s.
+The last step ended 48 s after the faults, and 79 s after the servers were started again. Writes still timed out: two workers
+logged that 57 and 67 s after the faults.
+
+One run shows that this commit can pass this schedule. It cannot show that the change is the reason, or how often a run would pass.
+The VMs were others, and faster before any fault, with a steady p99 of 695 ms against 898 ms. The same seed does not give the same
+moves or the same leader, and `8872f7c` came in between too. The two earlier runs, with no change to recovery between them,
+ended their last steps 34 s apart, and their longest waits differed by 63 s.
 
 **A fenced tenure's count of outputs can be too low.** Its `toOrdinals` can equal its `fromOrdinals` in a sink that holds
 its outputs: 16,833 of them in the trial. The manual does not describe these fields.
