@@ -21,8 +21,7 @@ public final class TopicTrimmer {
     }
 
     /// Deletes the records that are both before their partition's needed offset and older than `keepAtLeast`, with a
-    /// few
-    /// requests to each broker. Returns the new starts.
+    /// few requests to each broker. Returns the new starts.
     public Map<Partition, Long> trim(Map<Partition, Long> neededOffsets, Duration keepAtLeast) {
         return trim(neededOffsets, keepAtLeast, 0);
     }

@@ -20,8 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Collects old checkpoints and trims lanes and ledgers while its coordinator leads. It goes by [Needs], so a leader
-/// that
-/// has just been deposed does no harm.
+/// that has just been deposed does no harm.
 final class Janitor implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
     /// These put a summary before the records that retention keeps, so that the history of that time stays whole. And
