@@ -1,14 +1,11 @@
 package dev.tidewater.core.worker;
 
 import dev.tidewater.core.log.Log;
-import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
@@ -17,11 +14,9 @@ import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.core.wire.Signer;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -31,29 +26,22 @@ import org.jspecify.annotations.Nullable;
 public final class Worker implements AutoCloseable {
     private static final long TEND_MS = 20;
     private static final long LONGEST_IDLE_MS = 100;
-    private static final long SELF_EVICTION_MS = 2_000;
-
-    private record Retirement(String reason, List<Barrier> evictions, long deadlineMs) {}
 
     private final Host host;
-    private final boolean isFirst;
     private final Link link;
     private final FrontierReporter frontiers;
     private final LoadMeter meter;
     private final Stride stride;
+    private final Heartbeats heartbeats;
+    private final Inspector inspector;
+    private final Retirement retirement;
     /// Every lane that it has had a part in. None is forgotten, so that it never acts on a ledger record twice.
     private final Map<LaneId, LaneWorker> known = new HashMap<>();
 
     private final List<LaneWorker> lanes = new ArrayList<>();
-    private final List<CoordinatorMessage.Inspect> inspections = new ArrayList<>();
     private Set<LaneId> directed = Set.of();
-    private List<BinSet> announcedReady = List.of();
-    private boolean isFollowing;
     private long term;
-    private long heartbeatMs = Long.MIN_VALUE / 2;
     private long tendedMs = Long.MIN_VALUE / 2;
-    private volatile boolean leaving;
-    private @Nullable Retirement retirement;
 
     /// @param isFirst see [WorkerMessage.Heartbeat#first]
     public Worker(
@@ -76,17 +64,19 @@ public final class Worker implements AutoCloseable {
                 clock,
                 new Signer(layout.spec()),
                 new HeldOutput.Budget(settings.heldBytes()));
-        this.isFirst = isFirst;
         this.link = link;
         this.frontiers = new FrontierReporter(link);
         this.meter = new LoadMeter(host);
         this.stride = new Stride(clock);
+        this.heartbeats = new Heartbeats(host, link, isFirst);
+        this.inspector = new Inspector(layout, link, known);
+        this.retirement = new Retirement(clock);
         log.confirmConnectionsWith(() -> lanes.stream().allMatch(LaneWorker::isConfirmed));
     }
 
     /// Does a bounded amount of work, and returns whether there may be more to do at once.
     public boolean doWork() {
-        if (retirement != null) {
+        if (retirement.hasBegun()) {
             return false;
         }
         long startNs = host.clock().nowNs();
@@ -94,23 +84,23 @@ public final class Worker implements AutoCloseable {
         for (CoordinatorMessage message; (message = link.poll()) != null; ) {
             switch (message) {
                 case CoordinatorMessage.Directions directions -> follow(directions);
-                case CoordinatorMessage.Inspect inspection -> inspections.add(inspection);
+                case CoordinatorMessage.Inspect inspection -> inspector.ask(inspection);
             }
         }
         String failure = host.log().failure();
         if (failure != null) {
-            resign(failure);
+            retirement.resign(failure, lanes);
         }
         boolean worked = host.state().doWork();
         stride.beginCycle(Stride.backlogs(lanes));
         favourFreshEvents();
-        for (int i = 0; i < lanes.size() && retirement == null; i++) {
+        for (int i = 0; i < lanes.size() && !retirement.hasBegun(); i++) {
             worked |= giveTurn(lanes.get(i), nowMs);
             if (lanes.get(i).isEvicted()) {
-                retire("evicted in the ledger of lane " + lanes.get(i).id, List.of());
+                retirement.begin("evicted in the ledger of lane " + lanes.get(i).id);
             }
         }
-        if (retirement != null) {
+        if (retirement.hasBegun()) {
             return false;
         }
         while (host.held().isOverdrawn()) {
@@ -120,7 +110,7 @@ public final class Worker implements AutoCloseable {
             frontiers.report(nowMs);
         }
         meter.sample(lanes, nowMs);
-        inspections.removeIf(this::answer);
+        inspector.doWork();
         if (nowMs - tendedMs >= TEND_MS) {
             tend(nowMs);
         }
@@ -150,7 +140,7 @@ public final class Worker implements AutoCloseable {
         try {
             worked = lane.doWork(nowMs);
         } catch (TrimmedException e) {
-            resign("it fell too far behind in a ledger: " + e.getMessage());
+            retirement.resign("it fell too far behind in a ledger: " + e.getMessage(), lanes);
             return false;
         }
         if (worked && !lane.isEvicted()) {
@@ -164,7 +154,7 @@ public final class Worker implements AutoCloseable {
 
     private void follow(CoordinatorMessage.Directions directions) {
         if (directions.evicted()) {
-            retire("evicted by the coordinator", List.of());
+            retirement.begin("evicted by the coordinator");
         }
         if (directions.term() < term) {
             return;
@@ -192,7 +182,7 @@ public final class Worker implements AutoCloseable {
 
     private void tend(long nowMs) {
         tendedMs = nowMs;
-        boolean beatIsDue = nowMs - heartbeatMs >= host.settings().heartbeatMs();
+        boolean beatIsDue = nowMs >= heartbeats.dueMs();
         for (LaneWorker lane : List.copyOf(lanes)) {
             lane.tend(beatIsDue);
             if (!directed.contains(lane.id) && lane.isIdle()) {
@@ -200,73 +190,18 @@ public final class Worker implements AutoCloseable {
                 lanes.remove(lane);
             }
         }
-        List<WorkerMessage.Followed> followed = lanes.stream()
-                .map(LaneWorker::followed)
-                .filter(Objects::nonNull)
-                .toList();
-        List<BinSet> ready =
-                followed.stream().map(WorkerMessage.Followed::ready).toList();
-        isFollowing = !followed.isEmpty();
-        if (beatIsDue || !ready.equals(announcedReady)) {
-            heartbeatMs = nowMs;
-            announcedReady = ready;
-            link.sendToAll(new WorkerMessage.Heartbeat(
-                    host.writer(), isFirst, leaving, host.log().stalledMs(), followed, problems()));
-        }
+        heartbeats.maybeSend(lanes, nowMs);
         WorkerMessage.Load load = meter.report(lanes, nowMs);
         if (load != null) {
             link.sendToLeader(load);
         }
     }
 
-    private List<WorkerMessage.Problem> problems() {
-        List<WorkerMessage.Problem> problems = new ArrayList<>();
-        String trouble = host.state().trouble();
-        if (trouble != null) {
-            problems.add(new WorkerMessage.Problem(null, BinSet.EMPTY, trouble));
-        }
-        lanes.forEach(lane -> problems.addAll(lane.problems()));
-        return problems;
-    }
-
-    /// Returns false while the key's cells are being read.
-    private boolean answer(CoordinatorMessage.Inspect inspection) {
-        Slice key = Slice.of(Base64.getDecoder().decode(inspection.keyBase64()));
-        Stage stage = host.layout().stage(inspection.stage());
-        int hash = KeyHash.of(key.array(), 0, key.length());
-        LaneWorker lane = known.get(new LaneId(stage.index(), stage.laneOf(hash)));
-        Holding holding = lane == null ? null : lane.holding(stage.binOf(hash));
-        Map<String, String> values = null;
-        if (lane != null && holding != null && holding.copy != null) {
-            values = lane.runner.describe(holding.copy.bin, key, holding.copy.cursor.timeMs());
-            if (values == null) {
-                return false;
-            }
-        }
-        link.sendToLeader(new WorkerMessage.KeyState(inspection.request(), values));
-        return true;
-    }
-
-    private void resign(String reason) {
-        retire(
-                reason,
-                lanes.stream()
-                        .filter(lane -> !lane.holdings().isEmpty())
-                        .map(lane -> lane.evictSelf(reason))
-                        .toList());
-    }
-
-    private void retire(String reason, List<Barrier> evictions) {
-        if (retirement == null) {
-            retirement = new Retirement(reason, evictions, host.clock().nowMs() + SELF_EVICTION_MS);
-        }
-    }
-
     /// How long the driver may wait for I/O after [#doWork] has returned false.
     public long idleNs() {
         long nowMs = host.clock().nowMs();
-        long idleMs = Math.min(isFollowing ? TEND_MS : LONGEST_IDLE_MS, frontiers.idleMs(nowMs));
-        idleMs = Math.min(idleMs, Math.max(heartbeatMs + host.settings().heartbeatMs(), tendedMs + TEND_MS) - nowMs);
+        long idleMs = Math.min(heartbeats.isFollowing() ? TEND_MS : LONGEST_IDLE_MS, frontiers.idleMs(nowMs));
+        idleMs = Math.min(idleMs, Math.max(heartbeats.dueMs(), tendedMs + TEND_MS) - nowMs);
         for (LaneWorker lane : lanes) {
             idleMs = Math.min(idleMs, lane.idleMs());
         }
@@ -275,7 +210,7 @@ public final class Worker implements AutoCloseable {
 
     /// Asks the leader to move all of its bins away. Any thread may call it.
     public void leave() {
-        leaving = true;
+        heartbeats.announceLeaving();
     }
 
     /// Whether it has a tenure that has not ended.
@@ -285,11 +220,7 @@ public final class Worker implements AutoCloseable {
 
     /// Why this writer is finished, or null. The driver then closes it, its log and its state, and starts another.
     public @Nullable String retired() {
-        Retirement current = retirement;
-        boolean done = current != null
-                && (host.clock().nowMs() >= current.deadlineMs()
-                        || current.evictions().stream().allMatch(Barrier::hasPassed));
-        return current != null && done ? current.reason() : null;
+        return retirement.finished();
     }
 
     @Override

@@ -1,0 +1,66 @@
+package dev.tidewater.core.worker;
+
+import dev.tidewater.core.message.Link;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.BinSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/// Tells the coordinators that a writer is alive, how far it has followed, and what troubles it. A heartbeat goes out
+/// at each interval, and at once when the bins that it is ready to take have changed.
+final class Heartbeats {
+    private final Host host;
+    private final Link link;
+    private final boolean isFirst;
+    private List<BinSet> announcedReady = List.of();
+    private boolean isFollowing;
+    private long sentMs = Long.MIN_VALUE / 2;
+    private volatile boolean isLeaving;
+
+    Heartbeats(Host host, Link link, boolean isFirst) {
+        this.host = host;
+        this.link = link;
+        this.isFirst = isFirst;
+    }
+
+    long dueMs() {
+        return sentMs + host.settings().heartbeatMs();
+    }
+
+    void maybeSend(List<LaneWorker> lanes, long nowMs) {
+        List<WorkerMessage.Followed> followed = lanes.stream()
+                .map(LaneWorker::followed)
+                .filter(Objects::nonNull)
+                .toList();
+        List<BinSet> ready =
+                followed.stream().map(WorkerMessage.Followed::ready).toList();
+        isFollowing = !followed.isEmpty();
+        if (nowMs >= dueMs() || !ready.equals(announcedReady)) {
+            sentMs = nowMs;
+            announcedReady = ready;
+            link.sendToAll(new WorkerMessage.Heartbeat(
+                    host.writer(), isFirst, isLeaving, host.log().stalledMs(), followed, problems(lanes)));
+        }
+    }
+
+    private List<WorkerMessage.Problem> problems(List<LaneWorker> lanes) {
+        List<WorkerMessage.Problem> problems = new ArrayList<>();
+        String trouble = host.state().trouble();
+        if (trouble != null) {
+            problems.add(new WorkerMessage.Problem(null, BinSet.EMPTY, trouble));
+        }
+        lanes.forEach(lane -> problems.addAll(lane.problems()));
+        return problems;
+    }
+
+    /// Whether the writer followed any bin at the last [#maybeSend].
+    boolean isFollowing() {
+        return isFollowing;
+    }
+
+    /// Any thread may call it.
+    void announceLeaving() {
+        isLeaving = true;
+    }
+}
