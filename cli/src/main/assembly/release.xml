@@ -14,6 +14,10 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <!-- What those pages link to. -->
+        <include>journal/**</include>
+        <include>fleet/src/main/proto/fleet.proto</include>
+        <include>fleet/src/test/resources/golden/**</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -4,11 +4,19 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.File;
+import java.security.cert.CertificateException;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 
 /// TLS for the link and the API, from PEM files. Coordinators show a certificate; the other side shows the token.
 public final class Tls {
+    /// What to do when [#distrust] has found a reason.
+    public static final String TRUST_ADVICE =
+            "Set tls-ca to the PEM file of the authority that signed the coordinators' certificates, "
+                    + "and reach each by a host name or address that its certificate lists.";
+
     private Tls() {}
 
     /// A coordinator's side, if TLS is on.
@@ -43,6 +51,14 @@ public final class Tls {
     /// Any one of the settings switches it on, so that a forgotten one is an error and not a plain connection.
     public static boolean isOn(Config config) {
         return !config.under("tls-").isEmpty();
+    }
+
+    /// Why this side rejected the other's certificate, if that is what a connection failed of.
+    public static Optional<String> distrust(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .dropWhile(cause -> !(cause instanceof CertificateException))
+                .reduce((_, deeper) -> deeper)
+                .map(root -> "shows a certificate that is not trusted here (" + root.getMessage() + ")");
     }
 
     private static File file(Config config, Setting<String> setting) {

@@ -17,6 +17,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -34,7 +35,12 @@ public final class ApiClient {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
     private static final Duration RETRY = Duration.ofMillis(200);
 
-    private record Probe(URI address, int status, String outcome) {}
+    private record Probe(URI address, int status, String outcome, boolean isDistrusted) {
+        static Probe failed(URI address, Throwable failure) {
+            Optional<String> distrust = Tls.distrust(failure);
+            return new Probe(address, 0, distrust.orElseGet(() -> describe(failure)), distrust.isPresent());
+        }
+    }
 
     private interface Attempt<T> {
         T run() throws InterruptedException;
@@ -125,10 +131,11 @@ public final class ApiClient {
             http.sendAsync(build(address, Request.get(LEADER_PATH), PROBE_TIME), HttpResponse.BodyHandlers.discarding())
                     .whenComplete((response, failure) -> probes.add(
                             response == null
-                                    ? new Probe(address, 0, describe(failure))
-                                    : new Probe(address, response.statusCode(), "knows no leader")));
+                                    ? Probe.failed(address, failure)
+                                    : new Probe(address, response.statusCode(), "knows no leader", false)));
         }
         StringJoiner outcomes = new StringJoiner("; ");
+        int distrusted = 0;
         for (int answered = 0; answered < addresses.size(); answered++) {
             Probe probe = probes.take();
             if (probe.status == HTTP_OK) {
@@ -138,9 +145,15 @@ public final class ApiClient {
                 throw new UserError(probe.address + " refused the token. Use the cluster's own token file.");
             }
             outcomes.add(probe.address + " " + probe.outcome);
+            distrusted += probe.isDistrusted ? 1 : 0;
         }
-        throw new Unavailable("No leading coordinator answers: " + outcomes
-                + ". Check that the coordinators and Kafka are running; `tidewater up` starts a local cluster again.");
+        if (distrusted == addresses.size() && !forwards) {
+            throw new UserError(outcomes + ". " + Tls.TRUST_ADVICE);
+        }
+        String advice = distrusted > 0
+                ? Tls.TRUST_ADVICE
+                : "Check that the coordinators and Kafka are running; `tidewater up` starts a local cluster again.";
+        throw new Unavailable("No leading coordinator answers: " + outcomes + ". " + advice);
     }
 
     private static String describe(Throwable failure) {

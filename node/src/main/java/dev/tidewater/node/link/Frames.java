@@ -63,6 +63,9 @@ abstract class Frames extends SimpleChannelInboundHandler<ByteBuf> {
 
     void onFirstFrame(Channel channel) {}
 
+    /// The connection is closed next.
+    void onFailure(Throwable cause) {}
+
     abstract void onFrame(Channel channel, byte[] json);
 
     /// Whether the other end is known. Until it is, it may send one small frame and no pings.
@@ -100,6 +103,7 @@ abstract class Frames extends SimpleChannelInboundHandler<ByteBuf> {
         // A parser's message quotes its input, which may be a token.
         String what = isTrusted() ? cause.toString() : cause.getClass().getSimpleName();
         LOG.info("Closing the link with {}: {}", context.channel().remoteAddress(), what);
+        onFailure(cause);
         context.close();
     }
 

@@ -5,6 +5,7 @@ import dev.tidewater.core.message.CoordinatorMessage.Directions;
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Json;
+import dev.tidewater.node.config.Tls;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import java.net.InetSocketAddress;
@@ -123,6 +124,9 @@ public final class WriterLink implements Link, AutoCloseable {
         }
 
         private final class Connection extends Frames {
+            private String refusal =
+                    "did not take the link. If it is running, compare the token, job and TLS settings with its own.";
+
             @Override
             boolean isTrusted() {
                 return true;
@@ -157,12 +161,15 @@ public final class WriterLink implements Link, AutoCloseable {
             }
 
             @Override
+            void onFailure(Throwable cause) {
+                Tls.distrust(cause).ifPresent(why -> refusal = why + ". " + Tls.TRUST_ADVICE);
+            }
+
+            @Override
             public void channelInactive(ChannelHandlerContext context) {
                 open = null;
                 if (!wasAnswered() && !closed) {
-                    LOG.warn(
-                            "The coordinator at {} did not take the link. If it is running, compare the token, job and TLS settings with its own.",
-                            address);
+                    LOG.warn("The coordinator at {} {}", address, refusal);
                 }
                 retry(wasAnswered() ? RETRY_MS : REFUSED_RETRY_MS);
             }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidewater.node.Certificates;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Token;
+import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.local.Ports;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -99,6 +100,24 @@ class ApiTest {
                 .hasMessageContaining("refused the token");
         assertThatThrownBy(() -> new ApiClient(config.with(Map.of("api", url("http", 1))), TOKEN))
                 .hasMessageContaining("https://");
+    }
+
+    @Test
+    void aCertificateThatIsNotTrustedIsNotTakenForAnOutage(@TempDir Path dir) throws Exception {
+        Config forOtherHost = config("https").with(Certificates.settings(dir, "127.0.0.2"));
+        start(forOtherHost);
+        Map<Config, String> reasons = Map.of(
+                forOtherHost,
+                "No subject alternative names",
+                config("https").with(Certificates.settings(dir, "127.0.0.1")),
+                "not trusted",
+                config("https"),
+                "certification path");
+
+        reasons.forEach((config, reason) -> assertThatThrownBy(() -> new ApiClient(config, TOKEN).workingAddress())
+                .isExactlyInstanceOf(UserError.class)
+                .hasMessageContainingAll(reason, "Set tls-ca")
+                .hasMessageNotContaining("tidewater up"));
     }
 
     private Config config(String scheme) {

@@ -11,13 +11,16 @@ import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Tls;
 import dev.tidewater.node.config.Token;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -162,6 +165,22 @@ class LinkTest {
                         Duration.ofMillis(20),
                         () -> refused.stream().anyMatch(link -> greets(link, unheard))))
                 .isFalse();
+    }
+
+    @Test
+    void aWorkerSaysThatItDoesNotTrustTheCoordinator(@TempDir Path dir) throws Exception {
+        Config theirs = Config.empty().with(Certificates.settings(dir, "127.0.0.1"));
+        Config ours = Config.empty().with(Certificates.settings(dir, "127.0.0.1"));
+        ByteArrayOutputStream log = new ByteArrayOutputStream();
+        PrintStream err = System.err;
+        System.setErr(new PrintStream(log, true, StandardCharsets.UTF_8));
+        try {
+            link(ours, server(theirs, 0, inbox).port());
+            eventually(() -> log.toString(StandardCharsets.UTF_8).contains("The coordinator at"));
+        } finally {
+            System.setErr(err);
+        }
+        assertThat(log.toString(StandardCharsets.UTF_8)).contains("not trusted", "Set tls-ca");
     }
 
     private LinkServer server(Config config, int port, Queue<WorkerMessage> into) {
