@@ -15,6 +15,7 @@ import dev.tidewater.sim.invariant.CheckpointsCoverTheirPast;
 import dev.tidewater.sim.invariant.DiskIsOnlyACache;
 import dev.tidewater.sim.invariant.FirstStageWaitsForNobody;
 import dev.tidewater.sim.invariant.ForwardsHaveNoGap;
+import dev.tidewater.sim.invariant.FrontiersStopAtHandoffs;
 import dev.tidewater.sim.invariant.Invariant;
 import dev.tidewater.sim.invariant.Ledgers;
 import dev.tidewater.sim.invariant.OneSender;
@@ -119,6 +120,7 @@ public final class Simulation {
         ledgers.watch(outputs);
         ledgers.watch(new CheckpointsCoverTheirPast(layout, world.brokers(), ledgers));
         ledgers.watch(new DiskIsOnlyACache(ledgers, world.store()));
+        cluster.tap(new FrontiersStopAtHandoffs(layout, world.brokers(), ledgers)::onMessage);
         AgreedTimeHolds agreedTime = new AgreedTimeHolds(layout);
         if (calm) {
             ledgers.watch(agreedTime);

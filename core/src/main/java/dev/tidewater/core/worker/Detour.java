@@ -94,6 +94,7 @@ final class Detour {
         Holding.Copy copy = requireNonNull(holding.copy);
         if (copy.blockedAt != position && copy.bin.nextDueMs() > timeMs && applier.apply(holding, record, timeMs)) {
             copy.aheadThrough = record.offset();
+            copy.aheadMs = timeMs;
             appliedThrough = Math.max(appliedThrough, record.offset());
         } else {
             copy.blockedAt = position;

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /// The old owner's side of a move: stop at the agreed time, wait for the acknowledgements, and release.
 ///
-/// If the time does not come within a bound, or has passed, the bins are released where they stand.
+/// If the time does not come within a bound, or has passed, the bins are released where they stand. A bin whose events
+/// have passed its timers stands at no one time, so it is kept until they have fired, and holds up no other. If that
+/// never happens, the leader has this writer fenced.
 final class Handoff {
     /// A planned time is never waited for longer than this, in case this worker's clock is behind.
     private static final long LONGEST_WAIT_MS = 30_000;
@@ -30,6 +32,7 @@ final class Handoff {
     private final long plannedMs;
     private final long announceByMs;
     private final List<Holding> running;
+    /// Of the bins that have stopped and are not yet released.
     private final Map<Integer, Cut> cuts = new TreeMap<>();
     /// Set when the handoff is announced.
     private long deadlineMs = Long.MAX_VALUE;
@@ -89,29 +92,47 @@ final class Handoff {
         return agreedMs == 0 || running.isEmpty() ? Long.MAX_VALUE : agreedMs;
     }
 
-    /// Stops the bins that are due to. Returns the release once all have stopped and their output is acknowledged.
+    /// Stops the bins that are due to, and returns a release for them once their output is acknowledged. Until the
+    /// handoff is late, they wait for each other.
     LedgerRecord.@Nullable Released advance(long nowMs) {
-        fireTimersFirst(nowMs);
-        stop(holding -> nowMs - (hasPassedTimers(holding) ? LONGEST_DELAY_MS : 0) >= deadlineMs
-                || ownershipOf(holding).hasEnded(holding.frontierMs()));
-        if (!running.isEmpty()) {
-            return null;
-        }
         if (sent == null) {
+            boolean isLate = nowMs >= deadlineMs;
+            fireTimersFirst(isLate);
+            stop(holding ->
+                    isLate ? !holding.hasPassedTimers() : ownershipOf(holding).hasEnded(holding.frontierMs()));
+            if (cuts.isEmpty() || !(isLate || running.isEmpty())) {
+                return null;
+            }
             sent = outlet.urgentBarrier();
         }
-        return sent.hasPassed()
-                ? new LedgerRecord.Released(generation, bins, agreedMs, List.copyOf(cuts.values()))
-                : null;
+        if (!sent.hasPassed()) {
+            return null;
+        }
+        LedgerRecord.Released released = new LedgerRecord.Released(
+                generation,
+                BinSet.of(cuts.keySet().stream().mapToInt(Integer::intValue)),
+                agreedMs,
+                List.copyOf(cuts.values()));
+        cuts.clear();
+        sent = null;
+        return released;
+    }
+
+    boolean isOver() {
+        return running.isEmpty() && cuts.isEmpty();
     }
 
     /// The successor's output waits for these bins' timers, so they do not queue behind those of the bins that stay.
-    private void fireTimersFirst(long nowMs) {
+    private void fireTimersFirst(boolean isLate) {
         for (Holding holding : running) {
             Holding.Copy copy = holding.copy;
-            if (copy != null
-                    && copy.cursor.isDeferring()
-                    && (nowMs >= deadlineMs || ownershipOf(holding).hasEnded(copy.cursor.timeMs()))
+            if (copy == null) {
+                continue;
+            }
+            boolean areAwaited = isLate
+                    ? holding.hasPassedTimers()
+                    : copy.cursor.isDeferring() && ownershipOf(holding).hasEnded(copy.cursor.timeMs());
+            if (areAwaited
                     && !copy.cursor.applyDueFirst(holding, host.settings().sliceItems())) {
                 return;
             }
@@ -126,15 +147,6 @@ final class Handoff {
             }
         }
         running.removeIf(holding -> cuts.containsKey(holding.number));
-    }
-
-    /// Whether events have run ahead of the bin's timers, so that there is no one time at which it stands. A copy that
-    /// is being loaded again has forgotten, until it is back at what was sent.
-    private static boolean hasPassedTimers(Holding holding) {
-        Holding.Copy copy = holding.copy;
-        Ownership ownership = ownershipOf(holding);
-        return holding.frontierMs() < ownership.sentMs()
-                || (copy != null && copy.bin.nextDueMs() < Math.min(copy.cursor.timeMs(), ownership.timeMs()));
     }
 
     private static Ownership ownershipOf(Holding holding) {

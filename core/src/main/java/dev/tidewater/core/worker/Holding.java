@@ -16,6 +16,8 @@ final class Holding implements Consumer<Output> {
         CheckpointId base;
         /// The bin has applied all of its records up to this offset, although its cursor may not have reached it.
         long aheadThrough = -1;
+        /// The lane's time there.
+        long aheadMs;
         /// Where the cursor stood when it last found that the bin has to wait for a cold cell.
         long blockedAt = -1;
 
@@ -93,10 +95,18 @@ final class Holding implements Consumer<Output> {
 
     /// The bin has applied everything before this time.
     long frontierMs() {
-        return copy == null ? 0 : Math.min(copy.cursor.timeMs(), copy.bin.nextDueMs());
+        return copy == null ? 0 : Math.min(Math.max(copy.cursor.timeMs(), copy.aheadMs), copy.bin.nextDueMs());
+    }
+
+    /// Whether it has sent the output of events that ran ahead of timers, and maybe not yet that of the timers.
+    boolean hasPassedTimers() {
+        return ownership != null && ownership.hasSentPast(frontierMs());
     }
 
     void unload() {
+        if (ownership != null) {
+            ownership.onUnload(frontierMs());
+        }
         if (copy != null) {
             copy.cursor.remove(this);
             copy.bin.close();

@@ -16,7 +16,7 @@ final class Ownership {
     private final int[] digests;
     /// The latest of the tenure's start and the time of all that it has sent.
     private long timeMs;
-    /// The time of the latest output that it has sent itself, or 0.
+    /// The time of the latest output that it has sent itself, or 0 if it is known to have sent all before that.
     private long sentMs;
     /// Output from this time on is the successor's.
     private long endMs = OPEN_ENDED;
@@ -59,12 +59,14 @@ final class Ownership {
         return diverged;
     }
 
-    long timeMs() {
-        return timeMs;
+    /// Whether it may have left out some output between `frontierMs` and the latest that it has sent.
+    boolean hasSentPast(long frontierMs) {
+        return frontierMs < sentMs;
     }
 
-    long sentMs() {
-        return sentMs;
+    /// Notes how far a copy had come when it was dropped, which the next one cannot tell until it is as far.
+    void onUnload(long frontierMs) {
+        sentMs = hasSentPast(frontierMs) ? sentMs : 0;
     }
 
     boolean isStopped() {

@@ -120,7 +120,8 @@ final class Tenures implements Cursor.Listener, AutoCloseable {
         if (announcement != null) {
             scribe.appendToLane(announcement);
         }
-        return scribe.record(handoff.advance(nowMs));
+        scribe.record(handoff.advance(nowMs));
+        return handoff.isOver();
     }
 
     boolean advanceScans() {

@@ -1,7 +1,6 @@
 package dev.tidewater.core.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
@@ -13,13 +12,12 @@ import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.State;
 import dev.tidewater.core.ledger.Cut;
-import dev.tidewater.core.ledger.LedgerRecord;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/// One bin with a crowd of timers for one time. The simulation seldom makes a handoff late at just that moment.
+/// One bin with a crowd of timers for one time.
 class TimerBurstTest {
     private static final int KEYS = 3_000;
     private static final long CLOSING_MS = 500;
@@ -65,29 +63,6 @@ class TimerBurstTest {
         assertThat(job.rings).isEqualTo(2 * KEYS);
         assertThat(rig.cursor.isSettled()).isTrue();
         assertThat(sent).filteredOn(new Sent(RINGS, CLOSING_MS)::equals).hasSize(KEYS);
-    }
-
-    @Test
-    void aLateHandoffDoesNotCutPastTimersThatEventsHavePassed() {
-        Handoff handoff = new Handoff(rig.host, rig.outlet, 1, List.of(holding), CLOSING_MS - 100);
-        assertThat(handoff.announce(rig.nowMs)).isNotNull();
-        rig.nowMs = CLOSING_MS + 2 * rig.host.settings().handoffBoundMs();
-        rig.append(rig.nowMs - 1, "first".getBytes(UTF_8));
-        rig.cursor.advance(Long.MAX_VALUE, 1);
-        rig.append(rig.nowMs, "passing".getBytes(UTF_8));
-        while (!sent.contains(new Sent(ECHOES, rig.nowMs))) {
-            rig.cursor.advance(Long.MAX_VALUE, 1);
-        }
-        assertThat(holding.frontierMs()).as("timers are still due").isEqualTo(CLOSING_MS);
-
-        LedgerRecord.Released released = handoff.advance(rig.nowMs);
-        for (int i = 0; i < KEYS && released == null; i++) {
-            released = handoff.advance(rig.nowMs);
-        }
-
-        Cut cut = requireNonNull(released).cuts().getFirst();
-        assertThat(cut.timeMs()).isEqualTo(rig.nowMs);
-        assertThat(cut.ordinals().get(RINGS)).isEqualTo(KEYS);
     }
 
     @Test

@@ -77,12 +77,6 @@ public final class OutputEqualsReference implements Invariant {
         return (KeyHash.of(key, 0, key.length) & Integer.MAX_VALUE) % lanes;
     }
 
-    private @Nullable Control controlIn(LaneId lane, Payload payload) {
-        return payload.key() == null && payload.headers().containsKey(Control.HEADER)
-                ? Control.read(Slice.of(payload.value()), signer, lane)
-                : null;
-    }
-
     private void feed(Consumer<Reference> input) {
         inputs.add(input);
         input.accept(reference);
@@ -91,7 +85,7 @@ public final class OutputEqualsReference implements Invariant {
     /// The reference runs ahead of an exchange's lanes, so an upgrade there may concern what it has already done. It
     /// then starts again.
     private void onExchanged(LaneId lane, Stored stored) {
-        Control control = controlIn(lane, stored.payload());
+        Control control = stored.payload().control(signer, lane);
         if (control instanceof Control.Frontier(long timeMs)) {
             frontiersMs.merge(lane, timeMs, Math::max);
         } else if (control instanceof Control.Upgrade(JobVersion version)) {
@@ -134,7 +128,7 @@ public final class OutputEqualsReference implements Invariant {
             total = -1;
         }
         feed(run -> run.accept(laneOf(lane), input));
-        if (controlIn(lane, payload) instanceof Control.Upgrade(JobVersion version)) {
+        if (payload.control(signer, lane) instanceof Control.Upgrade(JobVersion version)) {
             Graph graph = Editions.of(layout.graph(), version.id());
             feed(run -> run.source(laneOf(lane)).upgrade(version.number(), version.fromMs(), graph));
             total = -1;
