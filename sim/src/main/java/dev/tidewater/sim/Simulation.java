@@ -1,5 +1,7 @@
 package dev.tidewater.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
@@ -23,6 +25,7 @@ import dev.tidewater.sim.invariant.OutputEqualsReference;
 import dev.tidewater.sim.invariant.OutputHasNoGapOrRepeat;
 import dev.tidewater.sim.invariant.PlansAreObeyed;
 import dev.tidewater.sim.invariant.Progress;
+import dev.tidewater.sim.invariant.StepsAccountForReleases;
 import dev.tidewater.sim.invariant.SummariesAreTrue;
 import dev.tidewater.sim.invariant.TenuresTile;
 import dev.tidewater.sim.log.SimPartition;
@@ -120,7 +123,12 @@ public final class Simulation {
         ledgers.watch(outputs);
         ledgers.watch(new CheckpointsCoverTheirPast(layout, world.brokers(), ledgers));
         ledgers.watch(new DiskIsOnlyACache(ledgers, world.store()));
+<<<<<<< Updated upstream
         cluster.tap(new FrontiersStopAtHandoffs(layout, world.brokers(), ledgers)::onMessage);
+=======
+        StepsAccountForReleases steps = new StepsAccountForReleases(layout);
+        ledgers.watch(steps);
+>>>>>>> Stashed changes
         AgreedTimeHolds agreedTime = new AgreedTimeHolds(layout);
         if (calm) {
             ledgers.watch(agreedTime);
@@ -145,6 +153,7 @@ public final class Simulation {
         nemesis.relent();
         Progress progress = new Progress(cluster, ledgers, outputs, forwards);
         progress.await(operator::tidyUp);
+        steps.check(requireNonNull(cluster.leader()).moves());
         if (scenario.workload() instanceof Traffic traffic && world.dice().chance(0.1)) {
             ledgers.unwatch(agreedTime);
             plans.setChecking(false);

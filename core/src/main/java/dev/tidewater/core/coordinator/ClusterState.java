@@ -123,6 +123,12 @@ final class ClusterState {
         return plan;
     }
 
+    /// Whether the step's end has yet to be recorded.
+    boolean isPending(long plan, int step) {
+        StoredPlan stored = plans.get(plan);
+        return stored != null && !stored.outcomes().containsKey(step);
+    }
+
     /// Oldest first.
     List<JobVersion> upgrades() {
         return List.copyOf(upgrades);

@@ -12,6 +12,7 @@ import dev.tidewater.core.ledger.LedgerRecord.Follow;
 import dev.tidewater.core.ledger.LedgerRecord.Published;
 import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
 import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.ledger.Transfer;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// A leader's hold on one lane's ledger: who has what there, and which decisions are still on their way.
 ///
@@ -77,10 +79,6 @@ final class Lane {
     /// The bins that were never assigned, or whose newest tenure has been fenced.
     BinSet ownerless() {
         return ownerless;
-    }
-
-    boolean hasStarted(BinSet bins) {
-        return bins.stream().allMatch(bin -> ledger().hasCut(bin));
     }
 
     void onEntry(LedgerReader.Entry entry) {
@@ -176,9 +174,14 @@ final class Lane {
         decide(new Unfollow(term, bins, member.id()));
     }
 
-    void assign(BinSet bins, Member member, long plannedMs) {
+    /// Gives an owner to bins that have none, or whose owner is being evicted.
+    void place(BinSet bins, Member member) {
+        assign(bins, member, Tenure.AT_ONCE, null);
+    }
+
+    void assign(BinSet bins, Member member, long plannedMs, Transfer.@Nullable Cause cause) {
         generation = Math.max(generation, ledger().generation()) + 1;
-        decide(new Assign(term, bins, new Tenure(generation, member.writer(), plannedMs)));
+        decide(new Assign(term, bins, new Tenure(generation, member.writer(), plannedMs), cause));
         hold(member, member.holding(id).withPins(bins).withTenure(bins, false, true));
     }
 

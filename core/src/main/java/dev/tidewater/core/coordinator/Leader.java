@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.core.coordinator.view.LatencySample;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.ledger.LedgerReader;
-import dev.tidewater.core.ledger.LedgerRecord.Released;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.message.CoordinatorMessage.Directions;
 import dev.tidewater.core.message.WorkerMessage;
@@ -166,9 +165,6 @@ final class Leader {
     void onEntry(LaneId lane, LedgerReader.Entry entry) {
         lane(lane).onEntry(entry);
         toRefresh.add(lane);
-        if (entry.record() instanceof Released released) {
-            mover.onReleased(lane, entry.verdict().bins(), released.agreedMs());
-        }
     }
 
     void onDecision(ClusterRecord.Decision decision) {
@@ -209,7 +205,10 @@ final class Leader {
         while (!toRefresh.isEmpty()) {
             Lane lane = lane(toRefresh.removeFirst());
             if (lane.refresh(base.settings().summaryInterval())) {
-                scheduled &= !unopened.remove(lane.id());
+                if (unopened.remove(lane.id())) {
+                    scheduled = false;
+                    mover.resume(lane);
+                }
                 fencer.onSettled(lane);
                 toPlace.add(lane.id());
                 toFollow.add(lane.id());

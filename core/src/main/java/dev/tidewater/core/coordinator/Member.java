@@ -184,6 +184,6 @@ final class Member {
 
     @Override
     public String toString() {
-        return writer().toString();
+        return worker().isEmpty() ? "writer #" + id() : writer().toString();
     }
 }

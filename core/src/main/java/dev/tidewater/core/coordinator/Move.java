@@ -3,6 +3,7 @@ package dev.tidewater.core.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.ledger.Transfer;
 import dev.tidewater.core.message.WorkerMessage.Followed;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /// One pending step: follow, wait until the destination is ready, assign, and wait for the release.
 ///
-/// It judges how far it has got from the lane's ledger, so a new leader carries on where the old one stopped.
+/// How far it has got and how it ends are read from the lane's ledger, so a new leader loses nothing.
 final class Move {
     /// How long before a planned time the bins are assigned. Until then the step can still be cancelled.
     private static final long LEAD_MS = 500;
@@ -35,6 +36,7 @@ final class Move {
         ENDED
     }
 
+    private final ClusterState cluster;
     private final long planId;
     private final Plan plan;
     private final int index;
@@ -48,20 +50,11 @@ final class Move {
     private @Nullable Member destination;
     private @Nullable Long startedMs;
     private StoredPlan.@Nullable Outcome outcome;
-    /// The bins that it has seen waiting for their release, and those that it has seen released.
-    private BinSet awaited = BinSet.EMPTY;
 
-    private BinSet released = BinSet.EMPTY;
-    private long agreedMs;
-    private long cutMs;
-    private long firstCutMs = Long.MAX_VALUE;
-    private boolean fellBack;
-    /// Whether it has seen bins at the destination that no release had brought there.
-    private boolean sawTakeover;
-
-    Move(StoredPlan stored, int index, Lane lane, Roster roster, Clock clock) {
-        this.planId = stored.id();
-        this.plan = stored.plan();
+    Move(ClusterState cluster, long planId, int index, Lane lane, Roster roster, Clock clock) {
+        this.cluster = cluster;
+        this.planId = planId;
+        this.plan = cluster.plan(planId).plan();
         this.index = index;
         this.step = plan.steps().get(index);
         this.lane = lane;
@@ -127,6 +120,20 @@ final class Move {
         enter(Phase.COPYING, "the ledger");
     }
 
+    /// Goes on from where an earlier leader left it, if that one had committed it. Returns whether it had.
+    boolean resume() {
+        Transfer.Cause cause = arrivals().cause();
+        if (cause != null) {
+            startedMs = cause.startedMs();
+            enter(Phase.ASSIGNED, "the ledger");
+        }
+        return cause != null;
+    }
+
+    private Arrivals arrivals() {
+        return new Arrivals(lane.ledger(), cluster.plan(planId), index);
+    }
+
     private void enter(Phase next, String what) {
         phaseSinceMs = next == phase ? phaseSinceMs : clock.nowMs();
         phase = next;
@@ -136,29 +143,29 @@ final class Move {
     /// Goes on as far as it can. The lane must be settled.
     ///
     /// @param mayEvict whether an owner that does not release is itself to blame
-    void advance(boolean cancelled, boolean mayEvict) {
-        Member to = destination;
-        if (to == null) {
-            rollBack(step.to() + " is not running");
-            return;
-        }
-        BinSet arrived = to.holding(lane.id()).newest().intersect(step.bins());
-        BinSet remaining = phase == Phase.ASSIGNED ? BinSet.EMPTY : remaining(arrived);
+    void advance(boolean mayEvict) {
+        Arrivals arrivals = arrivals();
+        BinSet awaited = arrivals.awaited();
+        BinSet remaining = arrivals.cause() == null ? remaining(awaited.union(arrivals.arrived())) : BinSet.EMPTY;
         if (!remaining.isEmpty()) {
-            prepare(to, remaining, cancelled);
-        } else if (!arrived.isEmpty() && !to.isDoomed()) {
-            awaitRelease(to, arrived, mayEvict);
-        } else if (!released.isEmpty()) {
-            complete(released);
+            prepare(remaining);
+        } else if (!awaited.isEmpty()) {
+            await(awaited, mayEvict);
+        } else if (!arrivals.arrived().isEmpty()) {
+            complete(arrivals);
         } else {
-            rollBack(to.isDoomed() ? to.worker() + " was evicted" : "the bins have gone to another worker");
+            rollBack(whyLeft(step, arrivals.lost()));
         }
     }
 
+    static String whyLeft(Step step, boolean destinationLost) {
+        return destinationLost ? step.to().worker() + " was evicted" : "the bins have gone to another worker";
+    }
+
     /// Bins that have left the source some other way are no longer the step's, unless an operator named them.
-    private BinSet remaining(BinSet arrived) {
+    private BinSet remaining(BinSet given) {
         if (plan.kind() == Plan.Kind.MOVE) {
-            return step.bins().minus(arrived);
+            return step.bins().minus(given);
         }
         return lane.holders().stream()
                 .filter(holder -> holder.slot().equals(step.from()))
@@ -166,11 +173,16 @@ final class Move {
                 .reduce(BinSet.EMPTY, BinSet::union);
     }
 
-    private void prepare(Member to, BinSet bins, boolean cancelled) {
+    private void prepare(BinSet bins) {
+        Member to = destination;
+        if (to == null) {
+            rollBack(step.to() + " is not running");
+            return;
+        }
         Member.Trouble trouble = to.trouble(lane.id(), bins);
         BinSet unfollowed = bins.minus(to.holding(lane.id()).pinned());
         Followed followed = to.followed(lane.id());
-        if (cancelled) {
+        if (cluster.plan(planId).state() == Plan.State.CANCELLED) {
             rollBack("the plan was cancelled");
         } else if (to.isDoomed() || (!roster.isAlive(to) && to.holdings().isEmpty())) {
             rollBack(to.worker() + " is gone");
@@ -189,81 +201,67 @@ final class Move {
             enter(Phase.COPYING, to.worker() + (missingMb > 0 ? " to copy " + missingMb + " MiB" : " to catch up"));
         } else if (clock.wallMs() < plan.plannedMs() - LEAD_MS) {
             enter(Phase.READY, "its planned time, " + Instant.ofEpochMilli(plan.plannedMs()));
-        } else if (bins.stream()
-                .anyMatch(bin -> lane.ledger().status(bin).tenures().size() != 1)) {
+        } else if (bins.stream().anyMatch(this::isChangingHands)) {
             enter(Phase.READY, "an earlier handoff or takeover of its bins");
         } else {
-            lane.assign(bins, to, plan.plannedMs());
-            awaited = bins;
+            lane.assign(bins, to, plan.plannedMs(), new Transfer.Cause(planId, index, requireNonNull(startedMs)));
             enter(Phase.ASSIGNED, step.from().worker() + " to release the bins");
         }
     }
 
-    private void awaitRelease(Member to, BinSet arrived, boolean mayEvict) {
-        BinSet unreleased = arrived.minus(to.holding(lane.id()).head());
-        if (unreleased.isEmpty() && lane.hasStarted(arrived)) {
-            arrived.stream().forEach(this::noteCut);
-            complete(arrived.union(released));
-            return;
-        }
-        awaited = awaited.union(unreleased);
-        sawTakeover |= unreleased.isEmpty();
+    /// The lane's ledger keeps one transfer for each bin, which is needed until that step's end has been recorded.
+    private boolean isChangingHands(int bin) {
+        Transfer last = lane.ledger().transfer(bin);
+        return lane.ledger().status(bin).tenures().size() != 1
+                || (last != null
+                        && cluster.isPending(last.cause().plan(), last.cause().step()));
+    }
+
+    private void await(BinSet awaited, boolean mayEvict) {
+        BinSet unreleased = BinSet.of(awaited.stream().filter(lane.ledger()::hasCut));
         enter(
                 Phase.ASSIGNED,
                 unreleased.isEmpty()
-                        ? to.worker() + " to find where the output stopped"
+                        ? step.to().worker() + " to find where the output stopped"
                         : step.from().worker() + " to release the bins");
         long overdueMs = Math.min(phaseMs(), clock.wallMs() - plan.plannedMs());
         if (!mayEvict || overdueMs <= TROUBLED_RELEASE_MS) {
             return;
         }
         for (Member owner : lane.holders()) {
-            BinSet kept = owner.holding(lane.id()).head().intersect(unreleased);
+            Portion holding = owner.holding(lane.id());
+            BinSet kept = holding.head().intersect(awaited).minus(holding.newest());
             if (!kept.isEmpty() && (overdueMs > RELEASE_MS || owner.trouble(lane.id(), kept) != null)) {
                 roster.doom(owner, "it does not release bins " + kept + " of lane " + lane.id());
             }
         }
     }
 
-    /// To be called right after the ledger has applied a release of these bins.
-    void onReleased(BinSet bins, long theirAgreedMs) {
-        BinSet own = bins.intersect(awaited).minus(released);
-        if (!own.isEmpty()) {
-            released = released.union(own);
-            agreedMs = Math.max(agreedMs, theirAgreedMs);
-            long expectedMs = plan.plannedMs() == Tenure.AT_ONCE ? theirAgreedMs : plan.plannedMs();
-            for (int bin : own.toArray()) {
-                fellBack |= noteCut(bin) != expectedMs;
-            }
-        }
-    }
-
-    private long noteCut(int bin) {
-        long timeMs = requireNonNull(lane.ledger().cut(bin)).timeMs();
-        cutMs = Math.max(cutMs, timeMs);
-        firstCutMs = Math.min(firstCutMs, timeMs);
-        return timeMs;
-    }
-
-    private void complete(BinSet moved) {
-        BinSet rest = step.bins().minus(moved);
-        boolean takenOver = sawTakeover || !released.containsAll(awaited);
-        end(
+    private void complete(Arrivals arrivals) {
+        BinSet rest = step.bins().minus(arrivals.arrived());
+        end(new StoredPlan.Outcome(
                 Step.State.COMPLETED,
-                cutMs,
-                fellBack || takenOver || firstCutMs < cutMs,
-                takenOver ? "completed by a takeover" : "",
-                rest.isEmpty() ? null : rest);
+                plannedMs(arrivals.agreedMs()),
+                arrivals.cutMs(),
+                arrivals.fellBack(),
+                startedMs,
+                clock.wallMs(),
+                arrivals.takenOver() ? "completed by a takeover" : "",
+                rest.isEmpty() ? null : rest,
+                arrivals.lost()));
     }
 
     void rollBack(String reason) {
-        end(Step.State.ROLLED_BACK, null, false, reason, null);
+        end(StoredPlan.Outcome.unmoved(Step.State.ROLLED_BACK, plannedMs(0), startedMs, clock.wallMs(), reason));
     }
 
-    private void end(Step.State state, @Nullable Long cut, boolean late, String detail, @Nullable BinSet leftBehind) {
-        long plannedMs = plan.plannedMs() == Tenure.AT_ONCE ? agreedMs : plan.plannedMs();
-        outcome = new StoredPlan.Outcome(
-                state, plannedMs == 0 ? null : plannedMs, cut, late, startedMs, clock.wallMs(), detail, leftBehind);
+    private @Nullable Long plannedMs(long agreedMs) {
+        long timeMs = plan.plannedMs() == Tenure.AT_ONCE ? agreedMs : plan.plannedMs();
+        return timeMs == 0 ? null : timeMs;
+    }
+
+    private void end(StoredPlan.Outcome ended) {
+        outcome = ended;
         enter(Phase.ENDED, "its end to be recorded");
     }
 }

@@ -82,11 +82,21 @@ final class Mover {
         for (int index = 0; index < plan.plan().steps().size(); index++) {
             if (!plan.outcomes().containsKey(index)) {
                 Lane lane = lanes.apply(plan.plan().steps().get(index).lane());
-                own.put(index, new Move(plan, index, lane, roster, clock));
+                own.put(index, new Move(ledger.state(), plan.id(), index, lane, roster, clock));
             }
         }
         queued.addAll(own.values());
         return own;
+    }
+
+    /// Takes up the steps that earlier leaders committed in a lane that has just opened, whatever their plans say now.
+    void resume(Lane lane) {
+        for (Move move : queued) {
+            if (move.step().lane().equals(lane.id()) && move.resume()) {
+                active.add(move);
+            }
+        }
+        queued.removeIf(move -> move.phase() != Move.Phase.QUEUED);
     }
 
     /// Starts what may start. It looks at every queued step, so it is not for every duty cycle.
@@ -173,7 +183,7 @@ final class Mover {
         copying.clear();
         for (Move move : active) {
             if (move.lane().isSettled()) {
-                move.advance(ledger.state().plan(move.planId()).state() == Plan.State.CANCELLED, mayEvict);
+                move.advance(mayEvict);
             }
             if (move.phase() == Move.Phase.ENDED) {
                 record(move);
@@ -189,12 +199,6 @@ final class Mover {
 
     private void record(Move move) {
         ledger.decide(new ClusterRecord.StepEnded(move.planId(), move.index(), requireNonNull(move.outcome())));
-    }
-
-    void onReleased(LaneId lane, BinSet bins, long agreedMs) {
-        active.stream()
-                .filter(move -> move.step().lane().equals(lane))
-                .forEach(move -> move.onReleased(bins, agreedMs));
     }
 
     /// The bins that each writer follows for the steps under way in a lane, by its id.

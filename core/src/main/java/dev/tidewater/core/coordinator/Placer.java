@@ -1,6 +1,5 @@
 package dev.tidewater.core.coordinator;
 
-import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
@@ -112,7 +111,7 @@ final class Placer {
         for (int bin = 0; bin < stage.binsPerLane() && !takers.isEmpty(); ) {
             int taker = (int) ((first + (long) bin) * takers.size() / total);
             int end = (int) Math.min(stage.binsPerLane(), Math.ceilDiv((taker + 1) * total, takers.size()) - first);
-            lane.assign(BinSet.range(bin, end), takers.get(taker), Tenure.AT_ONCE);
+            lane.place(BinSet.range(bin, end), takers.get(taker));
             bin = end;
         }
     }
@@ -192,7 +191,7 @@ final class Placer {
 
     private static BinSet give(Lane lane, BinSet orphans, BinSet some, Member taker) {
         if (!some.isEmpty()) {
-            lane.assign(some, taker, Tenure.AT_ONCE);
+            lane.place(some, taker);
         }
         return orphans.minus(some);
     }

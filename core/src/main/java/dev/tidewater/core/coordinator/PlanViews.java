@@ -66,21 +66,19 @@ final class PlanViews {
 
     /// A step that moved only some of its bins shows twice: as completed for those, and as rolled back for the rest.
     private Stream<MoveView> parts(StoredPlan stored, int index) {
-        BinSet bins = stored.plan().steps().get(index).bins();
+        Step step = stored.plan().steps().get(index);
+        BinSet bins = step.bins();
         StoredPlan.Outcome ended = stored.outcomes().get(index);
         BinSet rest = ended == null ? null : ended.leftBehind();
         if (ended == null || rest == null) {
             return Stream.of(part(stored, index, bins, ended == null ? soFar(stored, index) : ended));
         }
-        StoredPlan.Outcome rolledBack = new StoredPlan.Outcome(
+        StoredPlan.Outcome rolledBack = StoredPlan.Outcome.unmoved(
                 Step.State.ROLLED_BACK,
                 ended.plannedMs(),
-                null,
-                false,
                 ended.startedMs(),
                 ended.endedMs(),
-                "the bins have gone to another worker",
-                null);
+                Move.whyLeft(step, ended.destinationLost()));
         return Stream.of(part(stored, index, bins.minus(rest), ended), part(stored, index, rest, rolledBack));
     }
 
@@ -109,14 +107,11 @@ final class PlanViews {
         Move move = mover.find(stored.id(), index);
         long plannedMs = stored.plan().plannedMs();
         String what = move != null ? move.waitingFor() : stored.isApplied() ? "its turn" : "the plan to be applied";
-        return new StoredPlan.Outcome(
+        return StoredPlan.Outcome.unmoved(
                 Step.State.PENDING,
                 plannedMs == Tenure.AT_ONCE ? null : plannedMs,
-                null,
-                false,
                 move == null ? null : move.startedMs(),
                 0,
-                "waits for " + what,
-                null);
+                "waits for " + what);
     }
 }

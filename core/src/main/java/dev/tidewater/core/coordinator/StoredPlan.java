@@ -13,6 +13,7 @@ record StoredPlan(long id, Plan plan, Plan.State state, long startAtMs, SortedMa
     /// How a step ended. The fields are those of [dev.tidewater.core.coordinator.view.MoveView].
     ///
     /// @param leftBehind the bins that a completed step did not bring to its destination, or null if there are none
+    /// @param destinationLost whether they were left because the destination was evicted
     record Outcome(
             Step.State state,
             @Nullable Long plannedMs,
@@ -21,7 +22,14 @@ record StoredPlan(long id, Plan plan, Plan.State state, long startAtMs, SortedMa
             @Nullable Long startedMs,
             long endedMs,
             String detail,
-            @Nullable BinSet leftBehind) {
+            @Nullable BinSet leftBehind,
+            boolean destinationLost) {
+        /// Of a step that is pending, or has rolled back.
+        static Outcome unmoved(
+                Step.State state, @Nullable Long plannedMs, @Nullable Long startedMs, long endedMs, String detail) {
+            return new Outcome(state, plannedMs, null, false, startedMs, endedMs, detail, null, false);
+        }
+
         boolean movedAll() {
             return state == Step.State.COMPLETED && leftBehind == null;
         }

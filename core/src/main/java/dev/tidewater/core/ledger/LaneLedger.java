@@ -26,6 +26,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -51,6 +52,8 @@ public final class LaneLedger {
     public record Group(BinSet bins, BinStatus status) {}
 
     /// The whole state, as a summary holds it.
+    ///
+    /// @param transfers null in a summary that was stored without them
     public record Snapshot(
             long term,
             int generation,
@@ -60,13 +63,15 @@ public final class LaneLedger {
             List<Long> evicted,
             List<Long> unfenced,
             List<Long> fenceOffsets,
-            Map<Long, Long> published) {}
+            Map<Long, Long> published,
+            @Nullable List<Transfers.Group> transfers) {}
 
     private final Checkpoint origin;
     private final BinStatus[] bins;
     /// Each bin's latest released or scanned cut.
     private final Cuts cuts;
 
+    private final Transfers transfers;
     private final Set<Long> evicted = new TreeSet<>();
     private final Set<Long> unfenced = new TreeSet<>();
     private final Map<Long, Long> published = new TreeMap<>();
@@ -89,10 +94,22 @@ public final class LaneLedger {
         int channels = stage.channels().size();
         Cut start = new Cut(0, Collections.nCopies(channels, 0L), Collections.nCopies(channels, 0));
         cuts = new Cuts(bins.length, start);
+        transfers = new Transfers(bins.length);
     }
 
     /// Takes in the next record.
     public Verdict apply(LedgerRecord record) {
+        Verdict verdict = judge(record);
+        if (record instanceof Assign
+                || record instanceof Released
+                || record instanceof Scanned
+                || record instanceof Fenced) {
+            transfers.apply(record, verdict.bins(), this);
+        }
+        return verdict;
+    }
+
+    private Verdict judge(LedgerRecord record) {
         return switch (record) {
             case Term(long claimed) -> {
                 term = Math.max(term, claimed);
@@ -258,6 +275,17 @@ public final class LaneLedger {
         return !unscanned.contains(bin);
     }
 
+    /// Whether the bin's tenure of this generation has begun, and has not ended.
+    public boolean hasBegun(int bin, int wanted) {
+        Tenure head = bins[bin].head();
+        return head != null && head.generation() == wanted && hasCut(bin);
+    }
+
+    /// How the bin has fared in the last step that was committed for it, if any was.
+    public @Nullable Transfer transfer(int bin) {
+        return transfers.get(bin);
+    }
+
     /// Where the bin's head tenure starts, or null if its writer has to scan the sinks first.
     public @Nullable Cut cut(int bin) {
         return hasCut(bin) ? lastCut(bin) : null;
@@ -330,7 +358,8 @@ public final class LaneLedger {
                 List.copyOf(evicted),
                 unfenced(),
                 fenceOffsets,
-                new TreeMap<>(published));
+                new TreeMap<>(published),
+                transfers.groups());
     }
 
     /// Jumps from any earlier state to a summary's.
@@ -346,5 +375,6 @@ public final class LaneLedger {
         fenceOffsets = snapshot.fenceOffsets();
         published.clear();
         published.putAll(snapshot.published());
+        transfers.load(Objects.requireNonNullElse(snapshot.transfers(), List.of()));
     }
 }

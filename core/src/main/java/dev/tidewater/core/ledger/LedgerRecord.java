@@ -5,6 +5,7 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.CheckpointId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// A record of a lane's ledger. Being there proves nothing: [LaneLedger#apply] says whether it counts.
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -22,7 +23,9 @@ public sealed interface LedgerRecord {
     record Unfollow(long term, BinSet bins, long writer) implements LedgerRecord {}
 
     /// Commits a move or takeover, and implies [Follow]. Generations rise through the whole lane.
-    record Assign(long term, BinSet bins, Tenure tenure) implements LedgerRecord {}
+    ///
+    /// @param cause the step that it commits, or null if it is a takeover or a first placement
+    record Assign(long term, BinSet bins, Tenure tenure, Transfer.@Nullable Cause cause) implements LedgerRecord {}
 
     /// Ends a tenure. All that it sent is acknowledged.
     ///

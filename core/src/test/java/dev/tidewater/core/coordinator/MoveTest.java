@@ -9,6 +9,7 @@ import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.ledger.LedgerRecord.Assign;
 import dev.tidewater.core.ledger.LedgerRecord.Evicted;
 import dev.tidewater.core.ledger.LedgerRecord.Follow;
+import dev.tidewater.core.ledger.LedgerRecord.Released;
 import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.MemoryLog;
@@ -86,6 +87,44 @@ class MoveTest {
             assertThat(move.fellBack()).isTrue();
             assertThat(move.detail()).isEqualTo("completed by a takeover");
         });
+    }
+
+    @Test
+    void newLeaderReportsAHandoffThatEndedWhileNobodyLedThoughTheBinsWereTakenOverSince() {
+        Rig rig = Rig.running(2, 0);
+        MoveView committed = commitAndLoseTheLeader(rig);
+        rig.writer("w0").releases = true;
+        rig.run(200);
+        rig.writer("w1").running = false;
+        rig.run(10_000);
+
+        Released release = rig.records(Released.class).getFirst();
+        assertThat(rig.worker("w1").bins()).isZero();
+        assertThat(rig.leader().moves())
+                .extracting(MoveView::state, MoveView::startedMs, MoveView::cutMs, MoveView::fellBack)
+                .containsExactly(tuple(Step.State.COMPLETED, committed.startedMs(), release.agreedMs(), false));
+    }
+
+    @Test
+    void newLeaderReportsThatACommittedStepLostItsDestination() {
+        Rig rig = Rig.running(2, 0);
+        MoveView committed = commitAndLoseTheLeader(rig);
+        rig.writer("w1").running = false;
+        rig.run(10_000);
+
+        assertThat(rig.leader().moves())
+                .extracting(MoveView::state, MoveView::startedMs, MoveView::detail)
+                .containsExactly(tuple(Step.State.ROLLED_BACK, committed.startedMs(), "w1 was evicted"));
+    }
+
+    private static MoveView commitAndLoseTheLeader(Rig rig) {
+        rig.writer("w0").releases = false;
+        rig.await(rig.leader().move(0, BinSet.of(0, 1), "w1", Tenure.AT_ONCE, Start.NOW));
+        rig.run(1_000);
+        MoveView step = rig.leader().moves().getFirst();
+        assertThat(step.detail()).isEqualTo("waits for w0 to release the bins");
+        rig.coordinators.remove(rig.leader());
+        return step;
     }
 
     @Test

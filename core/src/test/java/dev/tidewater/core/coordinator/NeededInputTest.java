@@ -23,7 +23,7 @@ class NeededInputTest {
     @Test
     void aPinHoldsInputForAnHourAndTheTwoLatestCheckpointsForEver() {
         ledger.apply(new LedgerRecord.Term(1));
-        ledger.apply(new LedgerRecord.Assign(1, BIN, new Tenure(1, new Writer(1, "owner", 0), Tenure.AT_ONCE)));
+        ledger.apply(new LedgerRecord.Assign(1, BIN, new Tenure(1, new Writer(1, "owner", 0), Tenure.AT_ONCE), null));
         ledger.apply(new LedgerRecord.Follow(1, BIN, new Writer(2, "standby", 0)));
         publish(10);
         ledger.apply(new LedgerRecord.Follow(1, BIN, new Writer(3, "later", 0)));

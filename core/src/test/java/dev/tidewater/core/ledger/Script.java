@@ -26,7 +26,7 @@ final class Script {
     private Script() {}
 
     static Assign assign(int generation, Writer writer) {
-        return new Assign(1, BIN, new Tenure(generation, writer, Tenure.AT_ONCE));
+        return new Assign(1, BIN, new Tenure(generation, writer, Tenure.AT_ONCE), null);
     }
 
     static Released released(int generation, long agreedMs, long timeMs) {

@@ -57,7 +57,7 @@ final class WorkerRig {
     }
 
     void assign(int generation, Writer writer, long plannedMs) {
-        record(new LedgerRecord.Assign(1, BIN, new Tenure(generation, writer, plannedMs)));
+        record(new LedgerRecord.Assign(1, BIN, new Tenure(generation, writer, plannedMs), null));
     }
 
     void append(long timeMs, int keys) {

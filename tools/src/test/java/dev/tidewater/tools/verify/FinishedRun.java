@@ -59,7 +59,8 @@ final class FinishedRun {
             record(lane, new LedgerRecord.Term(1));
             record(
                     lane,
-                    new LedgerRecord.Assign(1, BinSet.range(0, 2), new Tenure(1, new Writer(1, "worker-0", 0), 0)));
+                    new LedgerRecord.Assign(
+                            1, BinSet.range(0, 2), new Tenure(1, new Writer(1, "worker-0", 0), 0), null));
         }
         var traffic = new Traffic(1, 20, 8, 2, Set.of(Shape.BAD_RECORDS, Shape.WRONG_PARTITION));
         List<LaneTraffic> lanes = LaneTraffic.of(traffic, 2, List.of(0, 1));
@@ -75,7 +76,7 @@ final class FinishedRun {
             control(0, new Control.Tick(), ms);
             control(1, new Control.Tick(), ms);
         }
-        record(MOVED, new LedgerRecord.Assign(1, BinSet.of(1), new Tenure(2, new Writer(2, "worker-1", 0), 0)));
+        record(MOVED, new LedgerRecord.Assign(1, BinSet.of(1), new Tenure(2, new Writer(2, "worker-1", 0), 0), null));
         release(CUT_MS, CUT_MS);
     }
 
