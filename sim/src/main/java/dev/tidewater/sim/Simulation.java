@@ -123,12 +123,9 @@ public final class Simulation {
         ledgers.watch(outputs);
         ledgers.watch(new CheckpointsCoverTheirPast(layout, world.brokers(), ledgers));
         ledgers.watch(new DiskIsOnlyACache(ledgers, world.store()));
-<<<<<<< Updated upstream
         cluster.tap(new FrontiersStopAtHandoffs(layout, world.brokers(), ledgers)::onMessage);
-=======
         StepsAccountForReleases steps = new StepsAccountForReleases(layout);
         ledgers.watch(steps);
->>>>>>> Stashed changes
         AgreedTimeHolds agreedTime = new AgreedTimeHolds(layout);
         if (calm) {
             ledgers.watch(agreedTime);
