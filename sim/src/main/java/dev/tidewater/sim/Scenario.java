@@ -9,6 +9,7 @@ import dev.tidewater.sim.workload.Workload;
 import dev.tidewater.sim.world.Dice;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /// What one run is made of.
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 /// @param durationNs for how long there are input, faults and commands
 public record Scenario(
         long seed, Setup setup, Workload workload, List<Fault> faults, boolean operated, long durationNs) {
+    private static final Set<Fault> RARE = Set.of(Fault.HIBERNATION, Fault.FINAL_ERROR, Fault.SLOW_DISK);
 
     /// Each seed has only a few kinds of fault, since with all at once little would happen but recovery.
     public static Scenario draw(long seed) {
@@ -32,7 +34,7 @@ public record Scenario(
             return new Scenario(seed, setup, workload, List.of(), true, durationNs);
         }
         List<Fault> usual = Arrays.stream(Fault.values())
-                .filter(fault -> fault != Fault.HIBERNATION && fault != Fault.FINAL_ERROR)
+                .filter(fault -> !RARE.contains(fault))
                 .toList();
         if (dice.chance(0.02)) {
             List<Fault> faults = List.of(Fault.HIBERNATION, dice.pick(usual), dice.pick(usual));
@@ -49,6 +51,8 @@ public record Scenario(
         boolean operated = dice.chance(0.9);
         if (dice.chance(0.05)) {
             faults = List.of(Fault.FINAL_ERROR, faults.getFirst());
+        } else if (seed % 5 == 2) {
+            faults = List.of(Fault.SLOW_DISK, faults.getFirst());
         }
         return new Scenario(seed, setup, workload, faults, operated, durationNs);
     }

@@ -14,6 +14,7 @@ import dev.tidewater.sim.fault.Nemesis;
 import dev.tidewater.sim.fault.Operator;
 import dev.tidewater.sim.invariant.AgreedTimeHolds;
 import dev.tidewater.sim.invariant.CheckpointsCoverTheirPast;
+import dev.tidewater.sim.invariant.CutsAreTrue;
 import dev.tidewater.sim.invariant.DiskIsOnlyACache;
 import dev.tidewater.sim.invariant.FirstStageWaitsForNobody;
 import dev.tidewater.sim.invariant.ForwardsHaveNoGap;
@@ -43,13 +44,14 @@ public final class Simulation {
             long faults,
             long handoffs,
             long takeovers,
+            long inexactScans,
             long checkpoints,
             long outputs,
             long plansSteered,
             long autopilotPlans,
             long refills,
             long readersOvertaken) {
-        public static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+        public static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
         public Tally plus(Tally other) {
             return new Tally(
@@ -57,6 +59,7 @@ public final class Simulation {
                     faults + other.faults,
                     handoffs + other.handoffs,
                     takeovers + other.takeovers,
+                    inexactScans + other.inexactScans,
                     checkpoints + other.checkpoints,
                     outputs + other.outputs,
                     plansSteered + other.plansSteered,
@@ -69,12 +72,14 @@ public final class Simulation {
     private static final class Counter implements Invariant {
         long handoffs;
         long takeovers;
+        long inexactScans;
         long checkpoints;
 
         @Override
         public void onDecision(LaneId lane, LedgerRecord record, BinSet bins) {
             handoffs += record instanceof LedgerRecord.Released ? 1 : 0;
             takeovers += record instanceof LedgerRecord.Scanned ? 1 : 0;
+            inexactScans += record instanceof LedgerRecord.Scanned scanned && !scanned.exact() ? 1 : 0;
             checkpoints += record instanceof LedgerRecord.Published ? 1 : 0;
         }
     }
@@ -117,6 +122,7 @@ public final class Simulation {
         Counter counter = new Counter();
         ledgers.watch(counter);
         ledgers.watch(new TenuresTile());
+        ledgers.watch(new CutsAreTrue(ledgers));
         ledgers.watch(new OneSender());
         ledgers.watch(new SummariesAreTrue(layout));
         ledgers.watch(new OutputHasNoGapOrRepeat());
@@ -162,6 +168,7 @@ public final class Simulation {
                 nemesis.strikes(),
                 counter.handoffs,
                 counter.takeovers,
+                counter.inexactScans,
                 counter.checkpoints,
                 outputs.matched(),
                 plans.steered(),

@@ -31,8 +31,8 @@ public final class History {
     /// @param fellBack whether it was released at another time than the agreed one
     /// @param fromOrdinals for each channel, the first record that it had to send
     /// @param toOrdinals the same for its successor; null while `toMs` is
-    /// @param checkpointedMs the time of the current checkpoint when it ended. A scan starts there, so after
-    ///     a fence `toOrdinals` may leave out output up to this time.
+    /// @param checkpointedMs 0, unless it was fenced and its successor could not count what the checkpoint covers.
+    ///     `toOrdinals` may then leave out output up to this time.
     public record Span(
             int stage,
             int bin,
@@ -68,7 +68,7 @@ public final class History {
                     0);
         }
 
-        private Span ended(Ending how, long agreed, @Nullable Cut cut, Checkpoint current) {
+        private Span ended(Ending how, long agreed, @Nullable Cut cut, long uncountedMs) {
             return new Span(
                     stage,
                     bin,
@@ -84,7 +84,7 @@ public final class History {
                     how == Ending.RELEASED && cut != null && cut.timeMs() != agreed,
                     fromOrdinals,
                     cut == null ? null : cut.ordinals(),
-                    current.timeMs());
+                    uncountedMs);
         }
     }
 
@@ -143,9 +143,9 @@ public final class History {
 
     private static Span after(LedgerRecord record, Span open, @Nullable Cut cut, Checkpoint current) {
         return switch (record) {
-            case Released released -> open.ended(Ending.RELEASED, released.agreedMs(), cut, current);
-            case Fenced fenced when fenced.writer() == open.writer() -> open.ended(Ending.FENCED, 0, null, current);
-            case Scanned _ -> open.ended(Ending.FENCED, 0, cut, current);
+            case Released released -> open.ended(Ending.RELEASED, released.agreedMs(), cut, 0);
+            case Fenced fenced when fenced.writer() == open.writer() -> open.ended(Ending.FENCED, 0, null, 0);
+            case Scanned scanned -> open.ended(Ending.FENCED, 0, cut, scanned.exact() ? 0 : current.timeMs());
             default -> open;
         };
     }

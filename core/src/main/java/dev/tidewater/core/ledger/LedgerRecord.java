@@ -37,7 +37,9 @@ public sealed interface LedgerRecord {
     /// Starts a tenure whose predecessor was fenced, from what its writer found in the sinks.
     ///
     /// @param cuts one for each bin, in ascending order
-    record Scanned(int generation, BinSet bins, List<Cut> cuts) implements LedgerRecord {}
+    /// @param exact whether the sinks' ordinals count what the current checkpoints cover too. Earlier releases
+    ///     wrote no such field, which reads as false.
+    record Scanned(int generation, BinSet bins, List<Cut> cuts, boolean exact) implements LedgerRecord {}
 
     /// Takes all rights from a writer. Its tenures last until it is fenced.
     record Evicted(long term, long writer, String reason) implements LedgerRecord {}

@@ -34,6 +34,7 @@ final class HeldOutput {
 
     private static final class Chunk {
         final ByteWriter bytes = new ByteWriter();
+        long firstOffset = Long.MAX_VALUE;
         long lastOffset;
         /// For each channel, how many records it has and the ordinal of the last. A handoff then reads few chunks.
         int[] counts = {};
@@ -46,6 +47,17 @@ final class HeldOutput {
             }
             counts[output.channel]++;
             lastOrdinals[output.channel] = output.ordinal;
+            firstOffset = Math.min(firstOffset, output.offset);
+            lastOffset = Math.max(lastOffset, output.offset);
+        }
+
+        void forEach(Consumer<Output> receiver) {
+            Output output = new Output();
+            ByteReader in = new ByteReader().reset(bytes.array(), 0, bytes.length());
+            while (in.remaining() > 0) {
+                output.read(in);
+                receiver.accept(output);
+            }
         }
 
         /// Whether it has a record beyond the cut, or one of the last before it, by which the digests are compared.
@@ -82,7 +94,6 @@ final class HeldOutput {
         output.write(chunk.bytes);
         chunk.count(output);
         budget.usedBytes += chunk.bytes.length();
-        chunk.lastOffset = Math.max(chunk.lastOffset, output.offset);
     }
 
     /// Notes output that went elsewhere.
@@ -116,17 +127,30 @@ final class HeldOutput {
         missingThrough = Math.max(missingThrough, chunk.lastOffset);
     }
 
-    /// Whether it has all that `bin` has produced beyond both the cut and the checkpoint at `checkpointOffset`.
-    boolean covers(Bin bin, Cut cut, long checkpointOffset) {
-        if (missingThrough < checkpointOffset) {
-            return true;
-        }
-        long[] held = new long[cut.ordinals().size()];
+    /// Whether it has all that the lane's records from this offset on have caused so far.
+    boolean isCompleteFrom(long offset) {
+        return missingThrough < offset;
+    }
+
+    /// For each channel, how many of its records were caused from a lane offset on.
+    long[] countFrom(long offset, int channels) {
+        long[] counts = new long[channels];
         for (Chunk chunk : chunks) {
-            for (int channel = 0; channel < chunk.counts.length; channel++) {
-                held[channel] += chunk.counts[channel];
+            if (chunk.firstOffset < offset) {
+                chunk.forEach(output -> counts[output.channel] += output.offset < offset ? 0 : 1);
+            } else {
+                Arrays.setAll(counts, i -> counts[i] + (i < chunk.counts.length ? chunk.counts[i] : 0));
             }
         }
+        return counts;
+    }
+
+    /// Whether it has all that `bin` has produced beyond both the cut and the checkpoint at `checkpointOffset`.
+    boolean covers(Bin bin, Cut cut, long checkpointOffset) {
+        if (isCompleteFrom(checkpointOffset)) {
+            return true;
+        }
+        long[] held = countFrom(0, cut.ordinals().size());
         return IntStream.range(0, held.length)
                 .allMatch(channel ->
                         bin.produced(channel) - held[channel] <= cut.ordinals().get(channel));
@@ -142,14 +166,6 @@ final class HeldOutput {
             }
             dropFirst();
         }
-        Output output = new Output();
-        ByteReader in = new ByteReader();
-        for (Chunk chunk : taken) {
-            in.reset(chunk.bytes.array(), 0, chunk.bytes.length());
-            while (in.remaining() > 0) {
-                output.read(in);
-                receiver.accept(output);
-            }
-        }
+        taken.forEach(chunk -> chunk.forEach(receiver));
     }
 }

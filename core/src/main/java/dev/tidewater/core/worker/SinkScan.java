@@ -25,53 +25,95 @@ import org.jspecify.annotations.Nullable;
 
 /// Finds where fenced writers' output ends for some bins, by reading the lane's sinks up to the fences.
 ///
+/// It reads from the checkpoint on, so it finds nothing in a sink that has been quiet since. The bin's copy knows how
+/// many records came before, and the result waits for that, as any output has to.
+///
 /// Exchanges and forwards need no scan: they are sent again from the last cut or checkpoint.
 final class SinkScan implements AutoCloseable {
     private static final byte[] POSITION_HEADER = OutputPosition.HEADER.getBytes(UTF_8);
     private static final int RECORDS_PER_ITEM = 8;
 
+    private enum Count {
+        AWAITED,
+        EXACT,
+        /// The copy has dropped output that it would have to count, or the bin is to move on before it is loaded.
+        GIVEN_UP
+    }
+
     /// A bin's cut so far.
     private static final class Found {
+        final Holding holding;
+        final Checkpoint current;
         final List<Long> ordinals;
         final List<Integer> digests;
         long timeMs;
+        Count count = Count.AWAITED;
 
-        Found(Cut last, Checkpoint current) {
+        Found(Holding holding, Cut last, Checkpoint current) {
+            this.holding = holding;
+            this.current = current;
             ordinals = new ArrayList<>(last.ordinals());
             digests = new ArrayList<>(last.digests());
             timeMs = Math.max(last.timeMs(), current.timeMs());
         }
 
-        void note(int sink, OutputPosition position) {
-            if (position.ordinal() >= ordinals.get(sink)) {
-                ordinals.set(sink, position.ordinal() + 1);
+        void note(int sink, long records, long latestMs) {
+            if (records > ordinals.get(sink)) {
+                ordinals.set(sink, records);
                 digests.set(sink, 0);
-                timeMs = Math.max(timeMs, position.timeMs());
+                timeMs = Math.max(timeMs, latestMs);
+            }
+        }
+
+        /// Takes in what the checkpoint covers, if the copy has come so far: all that it has produced and does not
+        /// hold.
+        void countCheckpointed() {
+            Holding.Copy copy = holding.copy;
+            if (copy == null
+                    || copy.cursor.position() < current.offset()
+                    || !(copy.cursor.isSettled() || holding.frontierMs() > current.timeMs())) {
+                return;
+            }
+            count = holding.held.isCompleteFrom(current.offset()) ? Count.EXACT : Count.GIVEN_UP;
+            if (count == Count.EXACT) {
+                long[] later = holding.held.countFrom(current.offset(), ordinals.size());
+                for (int sink = 0; sink < current.sinkOffsets().size(); sink++) {
+                    note(sink, copy.bin.produced(sink) - later[sink], current.timeMs());
+                }
             }
         }
     }
 
     private final Host host;
     private final LaneId lane;
+    private final LaneLedger ledger;
     private final int generation;
     private final BinSet bins;
     private final int firstBinNumber;
     private final @Nullable Found[] found;
+    /// The bins that no result has named yet, in ascending order.
+    private final List<Found> unreported = new ArrayList<>();
+
     private final List<Long> fences;
     private final List<LogReader> readers = new ArrayList<>();
     private @Nullable String problem;
 
-    SinkScan(Host host, LaneId lane, LaneLedger ledger, int generation, BinSet bins) {
+    /// @param holdings in ascending order
+    SinkScan(Host host, LaneId lane, LaneLedger ledger, int generation, List<Holding> holdings) {
         this.host = host;
         this.lane = lane;
+        this.ledger = ledger;
         this.generation = generation;
-        this.bins = bins;
+        this.bins = BinSet.of(holdings.stream().mapToInt(holding -> holding.number));
         Stage stage = host.layout().stage(lane.stage());
         this.firstBinNumber = stage.binNumber(lane.index(), 0);
         this.found = new Found[stage.binsPerLane()];
-        bins.stream()
-                .forEach(bin -> found[bin] =
-                        new Found(ledger.lastCut(bin), ledger.status(bin).current()));
+        for (Holding holding : holdings) {
+            int bin = holding.number;
+            unreported.add(
+                    new Found(holding, ledger.lastCut(bin), ledger.status(bin).current()));
+            found[bin] = unreported.getLast();
+        }
         this.fences = ledger.fenceOffsets();
         for (Partition partition : stage.sinks(lane.index())) {
             int sink = readers.size();
@@ -83,8 +125,17 @@ final class SinkScan implements AutoCloseable {
         }
     }
 
-    /// Reads a slice of each sink, and returns whether there was anything to read.
+    /// Reads a slice of each sink, and returns whether there was anything to read. It should see a copy that has just
+    /// been loaded before that replays, and perhaps drops, any output.
     boolean advance() {
+        for (Found bin : unreported) {
+            if (bin.count == Count.AWAITED) {
+                bin.countCheckpointed();
+            }
+            if (bin.count == Count.AWAITED && ledger.status(bin.holding.number).newestGeneration() > generation) {
+                bin.count = Count.GIVEN_UP;
+            }
+        }
         boolean worked = false;
         try {
             for (int sink = 0; sink < readers.size() && problem == null; sink++) {
@@ -107,7 +158,7 @@ final class SinkScan implements AutoCloseable {
                 OutputPosition position = OutputPosition.read(header);
                 int bin = position.bin() - firstBinNumber;
                 if (position.stage() == lane.stage() && bin >= 0 && bins.contains(bin)) {
-                    requireNonNull(found[bin]).note(sink, position);
+                    requireNonNull(found[bin]).note(sink, position.ordinal() + 1, position.timeMs());
                 }
             }
             reader.advance();
@@ -115,18 +166,35 @@ final class SinkScan implements AutoCloseable {
         return count > 0;
     }
 
-    /// What was found, or null until every sink has been read up to its fence.
+    /// What was found for some more of the bins, or null. There is nothing until every sink has been read to its fence.
     LedgerRecord.@Nullable Scanned result() {
         if (problem != null
                 || IntStream.range(0, readers.size())
                         .anyMatch(sink -> readers.get(sink).position() < fences.get(sink))) {
             return null;
         }
-        List<Cut> cuts = bins.stream()
-                .mapToObj(bin -> requireNonNull(found[bin]))
-                .map(cut -> new Cut(cut.timeMs, cut.ordinals, cut.digests))
-                .toList();
-        return new LedgerRecord.Scanned(generation, bins, cuts);
+        LedgerRecord.Scanned exact = report(Count.EXACT);
+        return exact != null ? exact : report(Count.GIVEN_UP);
+    }
+
+    private LedgerRecord.@Nullable Scanned report(Count count) {
+        List<Found> ready =
+                unreported.stream().filter(bin -> bin.count == count).toList();
+        if (ready.isEmpty()) {
+            return null;
+        }
+        unreported.removeIf(bin -> bin.count == count);
+        return new LedgerRecord.Scanned(
+                generation,
+                BinSet.of(ready.stream().mapToInt(bin -> bin.holding.number)),
+                ready.stream()
+                        .map(bin -> new Cut(bin.timeMs, bin.ordinals, bin.digests))
+                        .toList(),
+                count == Count.EXACT);
+    }
+
+    boolean isOver() {
+        return unreported.isEmpty();
     }
 
     WorkerMessage.@Nullable Problem problem() {

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +54,7 @@ final class Tenures implements Cursor.Listener, AutoCloseable {
 
     /// Brings the holdings of some bins into line with the ledger.
     void reconcile(BinSet bins) {
-        Map<Integer, IntStream.Builder> toScan = new TreeMap<>();
+        Map<Integer, List<Holding>> toScan = new TreeMap<>();
         Map<Succession, List<Holding>> toRelease = new LinkedHashMap<>();
         for (int bin : bins.toArray()) {
             BinStatus status = ledger.status(bin);
@@ -67,7 +66,7 @@ final class Tenures implements Cursor.Listener, AutoCloseable {
             if (!ledger.hasCut(bin)) {
                 if (!scanning.get(bin)) {
                     scanning.set(bin);
-                    toScan.computeIfAbsent(generation, _ -> IntStream.builder()).add(bin);
+                    toScan.computeIfAbsent(generation, _ -> new ArrayList<>()).add(holding);
                 }
                 continue;
             }
@@ -80,8 +79,7 @@ final class Tenures implements Cursor.Listener, AutoCloseable {
                         .add(holding);
             }
         }
-        toScan.forEach(
-                (generation, which) -> scans.add(new SinkScan(host, id, ledger, generation, BinSet.of(which.build()))));
+        toScan.forEach((generation, which) -> scans.add(new SinkScan(host, id, ledger, generation, which)));
         toRelease.forEach(this::beginHandoff);
     }
 
@@ -128,7 +126,8 @@ final class Tenures implements Cursor.Listener, AutoCloseable {
         boolean worked = false;
         for (int i = scans.size() - 1; i >= 0; i--) {
             worked |= scans.get(i).advance();
-            if (scribe.record(scans.get(i).result())) {
+            worked |= scribe.record(scans.get(i).result());
+            if (scans.get(i).isOver()) {
                 scans.remove(i).close();
             }
         }

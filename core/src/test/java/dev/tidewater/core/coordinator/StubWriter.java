@@ -99,7 +99,8 @@ final class StubWriter {
         Tenure next = group.status().newest();
         long timeMs = next == null || next.plannedMs() == Tenure.AT_ONCE ? clock.wallMs() : next.plannedMs();
         if (!unscanned.isEmpty()) {
-            LedgerCodec.append(appender, new Scanned(head.generation(), unscanned, cuts(unscanned, clock.wallMs())));
+            LedgerCodec.append(
+                    appender, new Scanned(head.generation(), unscanned, cuts(unscanned, clock.wallMs()), true));
         } else if (!head.equals(next) && releases && !broken && clock.wallMs() >= timeMs) {
             LedgerCodec.append(
                     appender, new Released(head.generation(), group.bins(), timeMs, cuts(group.bins(), timeMs)));

@@ -8,6 +8,7 @@ import static dev.tidewater.core.ledger.Script.evicted;
 import static dev.tidewater.core.ledger.Script.fenced;
 import static dev.tidewater.core.ledger.Script.released;
 import static dev.tidewater.core.ledger.Script.scanned;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -30,6 +31,16 @@ class HistoryTest {
         assertThat(words(fold(evicted(A), assign(2, B), fenced(A)))).containsExactly("a 0-null FENCED");
         assertThat(words(fold(evicted(A), assign(2, B), fenced(A), scanned(2, 7))))
                 .containsExactly("a 0-7 FENCED", "b 7-null null");
+    }
+
+    @Test
+    void aScanOfAnEarlierReleaseIsNotTakenToBeExact() {
+        String stored = """
+                {"type":"Scanned","generation":2,"bins":"0","cuts":[{"timeMs":7,"ordinals":[0,0],"digests":[0,0]}]}""";
+        assertThat(LedgerCodec.decode("1".getBytes(UTF_8), stored.getBytes(UTF_8), LedgerRecord.class))
+                .isInstanceOfSatisfying(
+                        LedgerRecord.Scanned.class,
+                        scanned -> assertThat(scanned.exact()).isFalse());
     }
 
     @Test

@@ -34,7 +34,7 @@ final class Script {
     }
 
     static Scanned scanned(int generation, long timeMs) {
-        return new Scanned(generation, BIN, List.of(cut(timeMs)));
+        return new Scanned(generation, BIN, List.of(cut(timeMs)), true);
     }
 
     static Evicted evicted(Writer writer) {

@@ -28,6 +28,8 @@ public enum Fault {
     BROKER_CLOCK_STEP,
     STORE_AWAY,
     FULL_DISK,
+    /// Any cell may have left memory, and reading it back can take seconds. Events then pass timers for as long.
+    SLOW_DISK,
     CORRUPT_DISK,
     CORRUPT_CHECKPOINT,
     /// A sink refuses a writer for good, although nobody has evicted it.

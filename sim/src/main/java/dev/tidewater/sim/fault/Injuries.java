@@ -95,6 +95,10 @@ final class Injuries {
                 worker.drive().setFull(true);
                 yield () -> worker.drive().setFull(false);
             }
+            case SLOW_DISK -> {
+                worker.drive().setSlow(true);
+                yield () -> worker.drive().setSlow(false);
+            }
             case CORRUPT_DISK -> {
                 worker.drive().corrupt();
                 yield () -> {};

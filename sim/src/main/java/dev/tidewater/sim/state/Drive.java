@@ -19,6 +19,9 @@ public interface Drive {
 
     void setFull(boolean full);
 
+    /// Only the model has cold reads of local files, so only it can be slow.
+    default void setSlow(boolean slow) {}
+
     /// Spoils files under the running process.
     void corrupt();
 }

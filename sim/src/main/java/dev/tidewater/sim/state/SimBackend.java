@@ -138,11 +138,11 @@ public final class SimBackend implements StateBackend {
     }
 
     void fromDisk(Runnable arrival) {
-        actor.postAfter(dice.between(50, 1_000) * US, arrival);
+        actor.postAfter(disk.isSlow() ? dice.scale(MS, 5 * SECOND) : dice.between(50, 1_000) * US, arrival);
     }
 
     boolean missesMemory() {
-        return dice.chance(habits.coldShare());
+        return dice.chance(disk.isSlow() ? 0.3 : habits.coldShare());
     }
 
     void onWrite() {

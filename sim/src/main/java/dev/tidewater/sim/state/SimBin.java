@@ -41,7 +41,7 @@ final class SimBin implements BinState {
     public Lookup get(Slice name, ByteWriter into) {
         ByteBuffer cell = cell(name);
         byte[] value = changed.get(cell);
-        if (value == null && !files.isEmpty() && isCold(cell)) {
+        if (((value == null && !files.isEmpty()) || backend.disk.isSlow()) && isCold(cell)) {
             return Lookup.COLD;
         }
         for (int i = files.size() - 1; value == null && i >= 0; i--) {

@@ -19,6 +19,7 @@ final class SimDrive implements Drive {
     private final List<SimBackend> backends = new ArrayList<>();
     private Set<SimFile> backup = Set.of();
     private boolean full;
+    private boolean slow;
 
     SimDrive(SimStore store, Network network, Dice dice, StateHabits habits) {
         this.store = store;
@@ -63,6 +64,15 @@ final class SimDrive implements Drive {
     @Override
     public void setFull(boolean nowFull) {
         full = nowFull;
+    }
+
+    boolean isSlow() {
+        return slow;
+    }
+
+    @Override
+    public void setSlow(boolean nowSlow) {
+        slow = nowSlow;
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tidewater.tools.verify;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Flow;
+import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
@@ -15,6 +16,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.OutputPosition;
@@ -88,16 +90,23 @@ final class FinishedRun {
                         1, BinSet.of(1), agreedMs, List.of(new Cut(cutMs, cut, Collections.nCopies(cut.size(), 0)))));
     }
 
+    /// Has generation 1 of the bin that moves publish a checkpoint.
+    void checkpoint(long timeMs) {
+        Checkpoint checkpoint = new Checkpoint(new CheckpointId(1, 1), 0, timeMs, List.of(), List.of());
+        LedgerRecord.Part part = new LedgerRecord.Part(BinSet.of(1), 1, CheckpointId.ORIGIN);
+        record(MOVED, new LedgerRecord.Published(checkpoint, List.of(part)));
+    }
+
     /// Ends it by a takeover instead.
     void fence(long cutMs) {
-        fence(cutMs, cut);
+        fence(cutMs, cut, true);
     }
 
-    void fenceWithAScanThatFindsNothing(long cutMs) {
-        fence(cutMs, Collections.nCopies(cut.size(), 0L));
+    void fenceWithAScanThatFindsNothing(long cutMs, boolean claimsToBeExact) {
+        fence(cutMs, Collections.nCopies(cut.size(), 0L), claimsToBeExact);
     }
 
-    private void fence(long cutMs, List<Long> ordinals) {
+    private void fence(long cutMs, List<Long> ordinals, boolean exact) {
         int channels = cut.size();
         record(MOVED, new LedgerRecord.Evicted(1, 1, "silent"));
         record(
@@ -106,7 +115,7 @@ final class FinishedRun {
         record(
                 MOVED,
                 new LedgerRecord.Scanned(
-                        2, BinSet.of(1), List.of(new Cut(cutMs, ordinals, Collections.nCopies(channels, 0)))));
+                        2, BinSet.of(1), List.of(new Cut(cutMs, ordinals, Collections.nCopies(channels, 0))), exact));
     }
 
     /// Leaves only a summary in the ledger of the lane with the move.

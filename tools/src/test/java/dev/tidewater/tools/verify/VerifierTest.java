@@ -244,7 +244,25 @@ class VerifierTest {
     @Test
     void namesAFencedWritersOutputThatNeitherTheScanNorACheckpointCovers() throws InterruptedException {
         run.logs.entries(run.layout.ledger(FinishedRun.MOVED)).removeLast();
-        run.fenceWithAScanThatFindsNothing(CUT_MS);
+        run.fenceWithAScanThatFindsNothing(CUT_MS, false);
+
+        assertThat(firstFinding().toString()).startsWith("two owners").contains("its tenure ends before #0");
+    }
+
+    @Test
+    void letsAScanLeaveOutWhatACheckpointCovers() throws InterruptedException {
+        run.logs.entries(run.layout.ledger(FinishedRun.MOVED)).removeLast();
+        run.checkpoint(CUT_MS);
+        run.fenceWithAScanThatFindsNothing(CUT_MS, false);
+
+        assertThat(check().findings()).isEmpty();
+    }
+
+    @Test
+    void holdsAnExactScanToItsOrdinals() throws InterruptedException {
+        run.logs.entries(run.layout.ledger(FinishedRun.MOVED)).removeLast();
+        run.checkpoint(CUT_MS);
+        run.fenceWithAScanThatFindsNothing(CUT_MS, true);
 
         assertThat(firstFinding().toString()).startsWith("two owners").contains("its tenure ends before #0");
     }

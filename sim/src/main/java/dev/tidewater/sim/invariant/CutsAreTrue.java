@@ -1,0 +1,56 @@
+package dev.tidewater.sim.invariant;
+
+import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.wire.OutputPosition;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/// A cut says what the sinks hold: no output lies after its time, and its ordinals count each sink's records. They may
+/// be too low only from a scan that says so, until the next one.
+public final class CutsAreTrue implements Invariant {
+    private record Stream(Bin bin, int sink) {}
+
+    private final Ledgers ledgers;
+    private final Map<Stream, OutputPosition> last = new HashMap<>();
+    private final Set<Bin> undercounted = new HashSet<>();
+
+    public CutsAreTrue(Ledgers ledgers) {
+        this.ledgers = ledgers;
+    }
+
+    @Override
+    public void onOutput(Sent output) {
+        last.put(new Stream(output.bin(), output.channel()), output.position());
+    }
+
+    @Override
+    public void onDecision(LaneId lane, LedgerRecord record, BinSet bins) {
+        List<Bin> named = bins.stream().mapToObj(index -> new Bin(lane, index)).toList();
+        if (record instanceof LedgerRecord.Scanned scanned) {
+            named.forEach(scanned.exact() ? undercounted::remove : undercounted::add);
+        }
+        if (record instanceof LedgerRecord.Scanned || record instanceof LedgerRecord.Released) {
+            named.forEach(this::check);
+        }
+    }
+
+    private void check(Bin bin) {
+        Cut cut = ledgers.of(bin.lane()).lastCut(bin.index());
+        for (int sink = 0; sink < ledgers.of(bin.lane()).fenceOffsets().size(); sink++) {
+            OutputPosition position = last.get(new Stream(bin, sink));
+            long missing = (position == null ? 0 : position.ordinal() + 1)
+                    - cut.ordinals().get(sink);
+            if (missing < 0
+                    || (missing > 0 && !undercounted.contains(bin))
+                    || (position != null && position.timeMs() > cut.timeMs())) {
+                throw broken(bin + " has " + cut + ", but its sink " + sink + " ends with " + position);
+            }
+        }
+    }
+}
