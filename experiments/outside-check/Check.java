@@ -8,15 +8,15 @@ import org.apache.kafka.common.utils.Utils;
 /// `Check FOLDER` holds a recorded run against the promises. It lists each fault in `FOLDER/faults`, and exits with 1
 /// if there is one.
 final class Check {
-    enum Claim { SAVED_ONCE, EQUALS_REFERENCE, LIVE_EQUALS_LOG, ONE_OWNER, MOVES_END, HELD_AT_CUT, MOVE_LATENCY }
+    enum Claim { SAVED_ONCE, UPGRADES, EQUALS_REFERENCE, LIVE_EQUALS_LOG, ONE_OWNER, MOVES_END, HELD_AT_CUT, MOVE_LATENCY }
 
     /// `calm` has the spans without faults: `fromMs`, `toMs`, and whether bins were `moving`.
     record Run(List<Row> sent, List<Row> live, List<Row> log, List<JsonNode> owners, List<JsonNode> moves,
-            List<JsonNode> calm) {
+            List<JsonNode> calm, List<JsonNode> versions) {
         static Run read(Path folder) throws IOException {
             return new Run(Row.read(folder.resolve("sent")), Row.read(folder.resolve("live")),
                     Row.read(folder.resolve("log")), json(folder.resolve("owners")), json(folder.resolve("moves")),
-                    json(folder.resolve("calm")));
+                    json(folder.resolve("calm")), json(folder.resolve("versions")));
         }
     }
 
@@ -26,7 +26,7 @@ final class Check {
 
     record Position(Bin bin, long generation, long ordinal, long timeMs) {
         static Position of(Row output) {
-            long[] n = numbers(output.header(), 5);
+            long[] n = numbers(output.header(), 1, 5);
             return new Position(new Bin(n[0], n[1]), n[2], n[3], n[4]);
         }
     }
@@ -54,7 +54,12 @@ final class Check {
         var output = run.log.stream().filter(row -> !row.topic().equals(Row.INPUT)).toList();
         int lanes = input.stream().mapToInt(Row::partition).max().orElseThrow() + 1;
         var repeats = inputs(run.sent, input, lanes);
-        results(new Model(input, lanes, row -> misplaced(row, lanes) || repeats.contains(row.place())), output);
+        var versions = new Versions(run.versions, input, lanes);
+        versions.faults.forEach(why -> fail(Claim.UPGRADES, why));
+        counts.put("versions", (long) run.versions.size());
+        counts.put("times that a lane switched versions late", versions.lateSwitches);
+        Predicate<Row> skipped = row -> misplaced(row, lanes) || repeats.contains(row.place());
+        results(new Model(input, lanes, skipped, versions), output);
         live(run.live, output);
         tenures(run.owners);
         positions(output);
@@ -84,7 +89,7 @@ final class Check {
         var repeats = new HashSet<Row.Place>();
         for (Row copy : input) {
             if (copy.header() == null) continue;
-            long[] origin = numbers(copy.header(), 3);
+            long[] origin = numbers(copy.header(), 1, 3);
             Row original = originals.get(new Row.Place((int) origin[1], origin[2]));
             if (original == null || !original.sameContent(copy) || !misplaced(original, lanes)
                     || misplaced(copy, lanes)) fail(Claim.SAVED_ONCE, copy + " is no copy of " + original);
@@ -185,7 +190,7 @@ final class Check {
             JsonNode tenure = history.get(at.generation);
             if (tenure == null || at.timeMs > toMs(tenure) || at.timeMs == toMs(tenure) && endedAsAgreed(tenure)) {
                 fail(Claim.ONE_OWNER, row.topic() + ": " + at + " is past " + tenure);
-            } else if (!holds(tenure, row.topic(), at.ordinal)) {
+            } else if (!holds(tenure, row.topic(), at)) {
                 fail(Claim.ONE_OWNER, row.topic() + ": " + at + " is outside the ordinals of " + tenure);
             } else if (at.timeMs < number(tenure, "fromMs")) {
                 // The manual's two exceptions: filling in after a fence, and timers that a late owner left.
@@ -199,11 +204,14 @@ final class Check {
     }
 
     /// Where two tenures share a millisecond, their ordinals still give each output to one of them. A bin numbers its
-    /// rejects first, then its stage's sinks. A fenced tenure's `toOrdinals` can be too low, so they are not held to.
-    private static boolean holds(JsonNode tenure, String topic, long ordinal) {
+    /// rejects first, then its stage's sinks. A fenced tenure's `toOrdinals` may leave out only what it sent by its
+    /// `checkpointedMs`.
+    private boolean holds(JsonNode tenure, String topic, Position at) {
         int channel = topic.equals(Row.REJECTS) ? 0 : topic.equals(Row.VEHICLE_WINDOWS) ? 2 : 1;
-        if (ordinal < tenure.get("fromOrdinals").get(channel).asLong()) return false;
-        return tenure.get("toMs").isNull() || fenced(tenure) || ordinal < tenure.get("toOrdinals").get(channel).asLong();
+        if (at.ordinal < tenure.get("fromOrdinals").get(channel).asLong()) return false;
+        if (tenure.get("toMs").isNull() || at.ordinal < tenure.get("toOrdinals").get(channel).asLong()) return true;
+        count("outputs that their tenure's ordinals leave out");
+        return fenced(tenure) && at.timeMs <= number(tenure, "checkpointedMs");
     }
 
     private void moves(List<JsonNode> steps) {
@@ -277,6 +285,7 @@ final class Check {
                 (span.get("moving").asBoolean() ? moving : steady).add(row.seenUs() - dueUs);
             }
         }
+        calm.forEach(_ -> count("calm spans"));
         if (calm.isEmpty()) notes.add("No calm span was recorded, so latency is not judged.");
         else if (p99("moving", moving) > 2 * p99("steady", steady)) fail(Claim.MOVE_LATENCY, "p99 more than doubled");
     }
@@ -322,11 +331,11 @@ final class Check {
         return json.get(field).asLong();
     }
 
-    /// The varints after a header's version.
-    static long[] numbers(byte[] header, int count) {
+    /// The varints after the first byte, which is a header's version or a control record's kind.
+    static long[] numbers(byte[] bytes, int first, int count) {
         try {
-            var in = CodedInputStream.newInstance(header);
-            if (in.readRawByte() != 1) throw new IOException("a header's version is not 1");
+            var in = CodedInputStream.newInstance(bytes);
+            if (in.readRawByte() != first) throw new IOException("the first byte is not " + first);
             long[] numbers = new long[count];
             for (int i = 0; i < count; i++) numbers[i] = in.readUInt64();
             return numbers;

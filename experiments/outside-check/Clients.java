@@ -7,6 +7,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -14,8 +16,8 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /// `Clients KAFKA FOLDER RATE SEED` sends with Kafka's own producer until `FOLDER/stop` exists. It writes `sent`
 /// (acknowledgements), `live` (what a consumer got at the time) and `log` (every topic, read again at the end).
-/// A fifth argument says that the input is trimmed. It is then copied to `log` as it comes, and `starts` has the first
-/// offset of each ledger and input lane, once a second.
+/// With the further word `trimmed`, the input is copied to `log` as it comes, and `starts` has the first offset of each
+/// ledger and input lane, once a second. With `transactions`, a second producer commits, aborts and abandons some.
 class Clients {
     static final List<String> SINKS = Row.TOPICS.subList(1, Row.TOPICS.size());
     static final int VEHICLES = 20_000;
@@ -23,22 +25,28 @@ class Clients {
     static final long QUIET_US = 16_000_000;
     static final long PATIENCE_US = 120_000_000;
 
+    enum Ending { COMMITTED, ABORTED, ABANDONED, IN_DOUBT }
+
     String kafka;
     Path folder;
-    Random random;
-    long wellFormed;
+    final AtomicLong wellFormed = new AtomicLong();
     volatile long stoppedUs = Long.MAX_VALUE;
 
     void main(String[] args) throws Exception {
         kafka = args[0];
         folder = Path.of(args[1]);
-        random = new Random(Long.parseLong(args[3]));
-        boolean trimmed = args.length > 4;
+        long seed = Long.parseLong(args[3]);
+        boolean trimmed = List.of(args).contains("trimmed");
         try (var log = create("log")) {
             Future<?> watching = start(this::watch);
             Future<?> copying = trimmed ? start(() -> copyInput(log, watching)) : watching;
             if (trimmed) start(this::noteStarts);
-            send(Integer.parseInt(args[2]));
+            try (var sent = create("sent")) {
+                boolean transactions = List.of(args).contains("transactions");
+                Future<?> transacting = start(() -> transactions ? transact(new Random(~seed), sent) : null);
+                send(new Random(seed), Integer.parseInt(args[2]), sent);
+                transacting.get();
+            }
             stoppedUs = nowUs();
             watching.get();
             copying.get();
@@ -84,28 +92,84 @@ class Clients {
         }
     }
 
-    void send(int rate) throws IOException {
-        var serializer = new ByteArraySerializer();
-        try (var out = create("sent");
-                var producer = new KafkaProducer<>(Map.of("bootstrap.servers", kafka), serializer, serializer)) {
+    void send(Random random, int rate, DataOutputStream sent) throws IOException {
+        try (var producer = producer(Map.of("bootstrap.servers", kafka))) {
             int lanes = producer.partitionsFor(Row.INPUT).size();
             long startUs = nowUs();
             for (long seq = 1; seq % 256 != 0 || !Files.exists(folder.resolve("stop")); seq++) {
                 long dueUs = startUs + seq * 1_000_000 / rate;
                 LockSupport.parkNanos((dueUs - nowUs()) * 1000);
-                var record = record(seq, dueUs, lanes);
-                producer.send(record, (ack, failure) -> {
-                    synchronized (out) {
-                        new Row(Row.INPUT, ack.partition(), failure == null ? ack.offset() : -1, ack.timestamp(),
-                                nowUs(), record.key(), record.value(), null, false).write(out);
-                    }
-                });
+                var record = record(random, seq, dueUs, lanes, wellFormed);
+                producer.send(record, (ack, failure) -> note(record, failure == null ? ack : null, sent));
             }
         }
     }
 
+    /// Each producer ends by abandoning a transaction, which the next one's start aborts.
+    Void transact(Random random, DataOutputStream sent) throws Exception {
+        var endings = new TreeMap<Ending, Integer>();
+        for (boolean last = false; !last; ) {
+            last = Files.exists(folder.resolve("stop"));
+            try (var producer = producer(Map.of("bootstrap.servers", kafka, "transactional.id", "outside-check"))) {
+                producer.initTransactions();
+                for (var ending = Ending.COMMITTED; !last && ending.compareTo(Ending.ABORTED) <= 0; ) {
+                    ending = transaction(producer, random, sent);
+                    endings.merge(ending, 1, Integer::sum);
+                }
+            } catch (RetriableException _) {
+                last = false;
+            }
+        }
+        IO.println("Transactions: " + endings);
+        return null;
+    }
+
+    /// Sends up to 400 records, and stays open for up to 0.2 s, or now and then 4 s. What it aborts is not noted.
+    Ending transaction(KafkaProducer<byte[], byte[]> producer, Random random, DataOutputStream sent) throws Exception {
+        int lanes = producer.partitionsFor(Row.INPUT).size();
+        var acks = new IdentityHashMap<ProducerRecord<byte[], byte[]>, Future<RecordMetadata>>();
+        var good = new AtomicLong();
+        int fate = random.nextInt(20);
+        try {
+            producer.beginTransaction();
+            for (int left = random.nextInt(400); left >= 0; left--) {
+                var record = record(random, random.nextLong(1L << 40, 1L << 60), nowUs(), lanes, good);
+                acks.put(record, producer.send(record));
+            }
+            producer.flush();
+            Thread.sleep(random.nextInt(random.nextInt(40) == 0 ? 4000 : 200));
+            if (fate == 0) return Ending.ABANDONED;
+            if (fate < 9) {
+                producer.abortTransaction();
+                return Ending.ABORTED;
+            }
+            producer.commitTransaction();
+        } catch (KafkaException _) {
+            if (fate < 9) return Ending.ABANDONED;
+            acks.keySet().forEach(record -> note(record, null, sent));
+            return Ending.IN_DOUBT;
+        }
+        for (var ack : acks.entrySet()) note(ack.getKey(), ack.getValue().get(), sent);
+        wellFormed.addAndGet(good.get());
+        return Ending.COMMITTED;
+    }
+
+    /// Without an `ack`, the send is in doubt.
+    static void note(ProducerRecord<byte[], byte[]> record, RecordMetadata ack, DataOutputStream sent) {
+        var row = new Row(Row.INPUT, ack == null ? -1 : ack.partition(), ack == null ? -1 : ack.offset(),
+                ack == null ? -1 : ack.timestamp(), nowUs(), record.key(), record.value(), null, false);
+        synchronized (sent) {
+            row.write(sent);
+        }
+    }
+
+    static KafkaProducer<byte[], byte[]> producer(Map<String, Object> settings) {
+        return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+    }
+
     /// Uneven vehicles. 3% go to a random lane, 0.5% are bad, and 0.5% have a header that must mean nothing.
-    ProducerRecord<byte[], byte[]> record(long seq, long dueUs, int lanes) throws IOException {
+    static ProducerRecord<byte[], byte[]> record(Random random, long seq, long dueUs, int lanes, AtomicLong wellFormed)
+            throws IOException {
         int vehicle = (int) (VEHICLES * Math.pow(random.nextDouble(), 3));
         int oddity = random.nextInt(1000);
         byte[] key = switch (oddity) {
@@ -127,7 +191,7 @@ class Clients {
         out.writeInt64(7, dueUs);
         if (oddity == 4) out.writeRawByte((byte) 0x80);
         out.flush();
-        if (oddity > 4) wellFormed++;
+        if (oddity > 4) wellFormed.incrementAndGet();
         Integer lane = random.nextInt(100) < 3 ? random.nextInt(lanes) : null;
         var record = new ProducerRecord<>(Row.INPUT, lane, key, bytes.toByteArray());
         if (oddity >= 995) record.headers().add("tidewater.control", new byte[0]);
@@ -138,7 +202,7 @@ class Clients {
         try (var consumer = consumer(SINKS); var out = create("live")) {
             long scores = 0;
             long lastUs = nowUs();
-            while (nowUs() - Math.max(lastUs, stoppedUs) < (scores < wellFormed ? PATIENCE_US : QUIET_US)) {
+            while (nowUs() - Math.max(lastUs, stoppedUs) < (scores < wellFormed.get() ? PATIENCE_US : QUIET_US)) {
                 for (var record : consumer.poll(Duration.ofMillis(100))) {
                     row(record).write(out);
                     if (record.topic().equals(Row.SCORES)) scores++;

@@ -25,6 +25,18 @@ class Doctor {
                 run -> run.log().add(run.log().get(first(run.log(), Row.SCORES))));
         expect(Check.Claim.EQUALS_REFERENCE, "an alert out of order",
                 run -> run.log().add(run.log().remove(first(run.log(), Row.ALERTS))));
+        expect(Check.Claim.EQUALS_REFERENCE, "an aborted input that counted", run -> {
+            var place = run.log().remove(event(run)).place();
+            run.sent().removeIf(row -> row.place().equals(place));
+        });
+        if (clean.counts.get("versions") > 1) {
+            expect(Check.Claim.UPGRADES, "a version that began at another time", run -> {
+                var version = find(run.versions(), "number", "2");
+                version.put("fromMs", version.get("fromMs").asLong() + 1);
+            });
+            expect(Check.Claim.EQUALS_REFERENCE, "a version whose parameter had no effect",
+                    run -> find(run.versions(), "number", "2").withObject("params").put("grace", "1ms"));
+        }
         expect(Check.Claim.LIVE_EQUALS_LOG, "an output seen twice", run -> run.live().add(run.live().getLast()));
         expect(Check.Claim.ONE_OWNER, "an output of another generation",
                 run -> run.log().get(first(run.log(), Row.ALERTS)).header()[3] ^= 64);
@@ -53,8 +65,9 @@ class Doctor {
             var ordinals = (ArrayNode) find(run.owners(), "ending", "RELEASED").get("toOrdinals");
             ordinals.set(1, ordinals.get(1).asLong() - 1);
         });
+        expect(Check.Claim.ONE_OWNER, "a fenced tenure that counts a score too few", Doctor::undercount);
         expect(Check.Claim.ONE_OWNER, "the successor's first score sent by an owner that fell back", Doctor::overrun);
-        expect(Check.Claim.MOVE_LATENCY, "slow scores in a move", run -> {
+        if (clean.counts.containsKey("calm spans")) expect(Check.Claim.MOVE_LATENCY, "slow scores in a move", run -> {
             long fromUs = find(run.calm(), "moving", "true").get("fromMs").asLong() * 1000;
             run.live().replaceAll(r -> r.seenUs() < fromUs || r.seenUs() > fromUs + 500_000 ? r
                     : new Row(r.topic(), r.partition(), r.offset(), r.timestampMs(), r.seenUs() + 9_000_000,
@@ -81,6 +94,21 @@ class Doctor {
                         && s.get("cutMs").asLong() <= t.get("toMs").asLong(Long.MAX_VALUE)))
                 .findFirst().orElseThrow();
         step.put("bins", step.get("bins").asText() + "," + left.get("bin"));
+    }
+
+    /// The successor begins a score earlier too, so the ordinals still tile.
+    static void undercount(Check.Run run) {
+        var tenure = run.owners().stream()
+                .filter(t -> t.get("ending").asText().equals("FENCED") && t.get("checkpointedMs").asLong() == 0)
+                .filter(t -> t.at("/toOrdinals/1").asLong() > t.at("/fromOrdinals/1").asLong())
+                .findFirst().orElseThrow();
+        long end = tenure.at("/toOrdinals/1").asLong();
+        for (JsonNode other : run.owners()) {
+            if (!other.get("stage").equals(tenure.get("stage")) || !other.get("bin").equals(tenure.get("bin"))) continue;
+            for (String field : List.of("fromOrdinals", "toOrdinals")) {
+                if (other.get(field).path(1).asLong() == end) ((ArrayNode) other.get(field)).set(1, end - 1);
+            }
+        }
     }
 
     /// Moves a cut to the time of the successor's first score, and has that score come from the old owner.
@@ -121,7 +149,7 @@ class Doctor {
 
     static void golden(Path golden) throws IOException {
         var input = Check.json(golden.resolve("telemetry.jsonl")).stream().map(Doctor::row).toList();
-        var model = new Model(input, 3, row -> Check.misplaced(row, 3));
+        var model = new Model(input, 3, row -> Check.misplaced(row, 3), new Versions(List.of(), input, 3));
         var expected = new HashMap<Model.Output, List<String>>();
         for (String sink : List.of("scores", "alerts", "vehicle-windows", "fleet-windows")) {
             for (JsonNode line : Check.json(golden.resolve(sink + ".jsonl"))) {

@@ -6,7 +6,6 @@ import com.google.protobuf.CodedInputStream;
 /// An output is the text of its fields, in the order of their numbers.
 final class Model {
     static final long WINDOW_MS = 10_000;
-    static final long GRACE_MS = 2_000;
 
     record Output(String topic, String key) {}
 
@@ -58,12 +57,14 @@ final class Model {
         }
     }
 
+    private final Versions versions;
     private final Map<Cell, Codebook> codebooks = new HashMap<>();
     private final Windows vehicleWindows = new Windows();
     private final Windows fleetWindows = new Windows();
 
     /// `input` is the whole topic, each partition in order. Records that are `skipped` only move time on.
-    Model(List<Row> input, int lanes, Predicate<Row> skipped) {
+    Model(List<Row> input, int lanes, Predicate<Row> skipped, Versions versions) {
+        this.versions = versions;
         long[] timesMs = new long[lanes];
         var events = new ArrayList<Event>();
         for (Row row : input) {
@@ -107,7 +108,7 @@ final class Model {
             alerts.add(text(alerts.size() + 1, timeMs, vehicle, in.seq, score, in.sentUs));
         }
         long startMs = in.deviceMs / WINDOW_MS * WINDOW_MS;
-        long closesMs = Math.clamp(startMs + WINDOW_MS, timeMs, timeMs + WINDOW_MS) + GRACE_MS;
+        long closesMs = Math.clamp(startMs + WINDOW_MS, timeMs, timeMs + WINDOW_MS) + versions.graceMs(row.partition(), timeMs);
         vehicleWindows.get(new Span(vehicle, startMs), closesMs, in.fleet)
                 .add(1, in.signals[0], in.signals[0], anomalies);
     }

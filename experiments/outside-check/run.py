@@ -19,11 +19,17 @@ parser.add_argument("--rate", default="8000")
 parser.add_argument("--calm", type=int, default=3, help="rounds of steady state and moves before any fault")
 parser.add_argument("--seconds", type=int, default=240, help="how long the faults go on")
 parser.add_argument("--retention", type=int, help="input-retention in seconds; the faults wait until all is trimmed")
+parser.add_argument("--transactions", action="store_true", help="add a producer that commits and aborts")
+parser.add_argument("--upgrades", action="store_true", help="change the job's grace again and again")
+parser.add_argument("--at-commit", action="store_true", help="aim every fault at a step that waits for its release")
+parser.add_argument("--old", type=Path, help="a release to start with; its nodes are replaced one at a time")
+parser.add_argument("--stopped", action="store_true", help="with --old: replace them all at once, by down and up")
 args = parser.parse_args()
 cluster = args.folder.absolute() / "cluster"
 where = ["--config", args.config] if args.config else ["--dir", cluster]
 faults_over = threading.Event()
 problems = []
+replaced = set()  # With --old, the nodes that run the new release.
 
 
 def say(*words):
@@ -34,9 +40,18 @@ def now_ms():
     return int(time.time() * 1000)
 
 
-def tidewater(*words, stderr=None):
-    command = [args.release / "bin/tidewater", *words, *where]
+def tidewater(*words, stderr=None, release=args.release):
+    command = [release / "bin/tidewater", *words, *where]
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, stderr=stderr, text=True).stdout
+
+
+def up(release):
+    options = [f"--set={setting}" for setting in args.set]
+    tidewater("up", "--param", "window=10s", "--base-port", args.base_port, *options, release=release)
+
+
+def release_of(node):
+    return args.old if args.old and node not in replaced else args.release
 
 
 def java(*words):
@@ -126,6 +141,17 @@ def operate(rng):
                     command(f"plan/{rng.choice(['resume', 'cancel'])}?id={plan}")
 
 
+def upgrade_job(rng, accepted):
+    """A version that is due late is often overridden by the next. In an outage, lanes hear of one after its time."""
+    while not faults_over.wait(rng.uniform(1, 6)):
+        grace, at = f"{rng.randrange(500, 4000)}ms", rng.choice([[], [], ["--at", "+25s"]])
+        try:
+            say("operator", tidewater("upgrade", "--param", f"grace={grace}", *at).strip())
+            accepted.append(grace)
+        except subprocess.CalledProcessError:
+            say("operator upgrade refused")
+
+
 class Faults:
     """Signals the local cluster's processes. Faults overlap, but a node has one at a time."""
 
@@ -135,9 +161,9 @@ class Faults:
     def pids(self):
         return {node["name"]: node["pid"] for node in json.loads((cluster / "cluster.json").read_text())["nodes"]}
 
-    def runs(self, pid):
+    def runs(self, pid, path=cluster):
         try:
-            return bytes(cluster) in Path(f"/proc/{pid}/cmdline").read_bytes()
+            return bytes(path) in Path(f"/proc/{pid}/cmdline").read_bytes()
         except OSError:
             return False
 
@@ -183,6 +209,52 @@ class Faults:
             with self.lock:
                 self.hit -= pids.keys()
 
+    def inject_at_commit(self, rng):
+        """Strikes a step's destination once `moves` shows that the step is committed, and the leader with it or after."""
+        while not faults_over.wait(0.01):
+            leader, pids = (api("GET", "leader") or {}).get("leader"), self.pids()
+            steps = [step for step in api("GET", "moves") or [] if step["detail"].endswith("to release the bins")]
+            if not leader or not steps:
+                continue
+            step, signal, seconds = rng.choice(steps), rng.choice([SIGKILL, SIGSTOP]), rng.uniform(0.5, 6)
+            delay, (blow, lasting) = rng.choice([0, 0, 0.05, 0.3, 1.5]), rng.choice([(SIGKILL, 0), (SIGSTOP, 4)])
+            deposing = threading.Timer(delay, self.strike, ({leader: pids[leader]}, blow, lasting))
+            deposing.start()
+            say(f"fault (commit of step {step['plan']}.{step['step']}): {signal.name} for {seconds:.1f} s to",
+                f"{step['to']}, and after {delay} s {blow.name} to {leader}")
+            self.strike({step["to"]: pids[step["to"]]}, signal, seconds)
+            deposing.join()
+
+    def replace_nodes(self):
+        """Upgrades as the changelog says, with the coordinators last. The other faults go on, except during `down`."""
+        time.sleep(args.seconds / 5)
+        names = [name for role in ("worker", "broker", "coordinator") for name in self.pids() if name.startswith(role)]
+        for group in [names] if args.stopped else [[name] for name in names]:
+            self.reserve(group)
+            api("POST", f"move?bins=0-1023&worker={workers[len(replaced) % len(workers)]}")
+            say("replacing", *group, "with", (api("GET", "status") or {}).get("movesPending"), "steps pending")
+            problems.extend(f"{name} stopped by itself" for name in group if not self.runs(self.pids()[name]))
+            tidewater(*["down"] if args.stopped else ["node", "stop", *group], release=args.old)
+            replaced.update(group)
+            up(args.release) if args.stopped else self.restart(group)
+            if not all(self.runs(self.pids()[name], args.release.resolve()) for name in group):
+                problems.append(f"{group} do not run the new release")
+            say("replaced", *group)
+            with self.lock:
+                self.hit -= set(group)
+            time.sleep(args.seconds / 40)
+        command("rebalance")
+
+    def reserve(self, names):
+        """Takes each of these nodes as soon as it has no other fault."""
+        wanted = set(names)
+        while wanted:
+            with self.lock:
+                free = wanted - self.hit
+                self.hit |= free
+            wanted -= free
+            time.sleep(0.05)
+
     def strike(self, pids, signal, seconds):
         for name, pid in pids.items():
             if self.runs(pid):
@@ -201,17 +273,19 @@ class Faults:
 
     def restart(self, names):
         # Starting a node waits for it to join, which may need the other nodes of this fault.
-        starts = [subprocess.Popen([args.release / "bin/tidewater", "node", "start", name, *where]) for name in names]
+        starts = [subprocess.Popen([release_of(name) / "bin/tidewater", "node", "start", name, *where]) for name in names]
         problems.extend(f"{start.args[3]} did not start" for start in starts if start.wait())
 
     def threads(self):
         def both(*kinds):
             return [(kind, signal) for kind in kinds for signal in (SIGKILL, SIGSTOP)]
 
+        if args.at_commit:
+            return [threading.Thread(target=self.inject_at_commit, args=(random.Random(args.seed + 1),))]
         small = both("worker", "worker at a closing", "end of a move", "leader") + [("worker", SIGTERM)]
         large = both("broker", "broker", "coordinators", "backlog") + [("everything", SIGKILL)]
         return [threading.Thread(target=self.inject, args=(random.Random(args.seed + i), kinds))
-                for i, kinds in enumerate([small, large], 1)]
+                for i, kinds in enumerate([small, large], 1)] + [threading.Thread(target=self.replace_nodes)] * bool(args.old)
 
 
 class Trims:
@@ -265,7 +339,8 @@ class Trims:
 
 def record():
     trims = Trims() if args.retention else None
-    clients = java("Clients", settings["kafka"], args.folder, args.rate, args.seed, *["trimmed"] * bool(trims))
+    clients = java("Clients", settings["kafka"], args.folder, args.rate, args.seed,
+                   *["trimmed"] * bool(trims), *["transactions"] * args.transactions)
     (args.folder / "calm").write_text("".join(json.dumps(span) + "\n" for span in calm_spans()))
     faults = None if args.config else Faults()
     operator = threading.Thread(target=operate, args=(random.Random(args.seed),))
@@ -273,6 +348,9 @@ def record():
     if trims:
         trims.await_first()
     threads = faults.threads() if faults else []
+    graces = []
+    if args.upgrades:
+        threads.append(threading.Thread(target=upgrade_job, args=(random.Random(args.seed + 3), graces)))
     say("faults begin")
     for thread in threads:
         thread.start()
@@ -293,6 +371,10 @@ def record():
     settle()
     (args.folder / "moves").write_text(tidewater("moves", "--json"))
     (args.folder / "owners").write_text(tidewater("owners", "--history", "--json"))
+    (args.folder / "versions").write_text(tidewater("versions", "--json"))
+    listed = iter(version["params"].get("grace") for version in api("GET", "versions"))
+    if not all(grace in listed for grace in graces):
+        problems.append(f"`versions` does not list these in order: {graces}")
     if trims:
         trims.finish()
     say(tidewater("status"))
@@ -304,7 +386,7 @@ threading.excepthook = lambda failure: problems.append(f"this script failed: {fa
 args.folder.mkdir()
 if not args.config:
     args.set += [f"input-retention={args.retention}s"] if args.retention else []
-    tidewater("up", "--param", "window=10s", "--base-port", args.base_port, *(f"--set={s}" for s in args.set))
+    up(args.old or args.release)
 try:
     lines = (args.config or cluster / "tidewater.conf").read_text().splitlines()
     settings = dict(line.split(" = ", 1) for line in lines if " = " in line)
