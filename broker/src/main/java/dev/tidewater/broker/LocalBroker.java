@@ -31,11 +31,6 @@ public record LocalBroker(int id, List<Endpoint> cluster, Path dir, int cores, M
     /// Where a broker listens, and where clients and other brokers reach it.
     public record Endpoint(String host, int port, int controllerPort) {}
 
-    /// A broker that is sized for this machine.
-    public LocalBroker(int id, List<Endpoint> cluster, Path dir) {
-        this(id, cluster, dir, Runtime.getRuntime().availableProcessors(), Map.of());
-    }
-
     /// Endpoints for `count` brokers on one host, on consecutive ports.
     public static List<Endpoint> endpoints(String host, int count, int firstPort, int firstControllerPort) {
         return IntStream.range(0, count)

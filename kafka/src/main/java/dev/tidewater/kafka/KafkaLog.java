@@ -165,11 +165,6 @@ public final class KafkaLog implements Log, AutoCloseable {
         return offsets.end(routes.route(partition));
     }
 
-    /// The offset of the first record that the partition still holds.
-    public CompletableFuture<Long> startOffset(Partition partition) {
-        return offsets.start(routes.route(partition));
-    }
-
     @Override
     public CompletableFuture<Long> fence(Partition partition, long producerId) {
         return fences.fence(routes.route(partition), producerId);
@@ -191,7 +186,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     /// The memory held by records that have been fetched and not yet passed.
-    public long fetchedBytes() {
+    long fetchedBytes() {
         return fetcher.heldBytes();
     }
 

@@ -1,5 +1,7 @@
 package dev.tidewater.kafka;
 
+import static org.apache.kafka.common.utils.internals.ByteUtils.sizeOfVarint;
+
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.Slice;
@@ -33,7 +35,7 @@ final class OutgoingBatch {
 
     /// The size of a record's key, value and headers, with their lengths.
     static int payloadBytes(Slice key, Slice value, Header[] headers) {
-        int size = sizeOf(key.length()) + sizeOf(value.length()) + varintSize(headers.length);
+        int size = sizeOf(key.length()) + sizeOf(value.length()) + sizeOfVarint(headers.length);
         for (Header header : headers) {
             size += sizeOf(header.name().length) + sizeOf(header.value().length());
         }
@@ -62,8 +64,8 @@ final class OutgoingBatch {
 
     /// Makes room for a record, and returns where its payload goes.
     private int beginRecord(int payloadBytes) {
-        int body = 2 + varintSize(count) + payloadBytes;
-        int at = bytes.reserve(varintSize(body) + body);
+        int body = 2 + sizeOfVarint(count) + payloadBytes;
+        int at = bytes.reserve(sizeOfVarint(body) + body);
         byte[] out = bytes.array();
         at = putVarint(out, at, body);
         out[at] = 0; // Attributes.
@@ -95,7 +97,7 @@ final class OutgoingBatch {
         ByteBuffer in = ByteBuffer.wrap(bytes.array(), restStart, size());
         for (; in.hasRemaining() && restStart < end; taken++) {
             int body = ByteUtils.readVarint(in);
-            int payloadBytes = body - 2 - varintSize(taken);
+            int payloadBytes = body - 2 - sizeOfVarint(taken);
             restStart = in.position() + body;
             in.position(restStart);
             int at = head.beginRecord(payloadBytes);
@@ -129,20 +131,12 @@ final class OutgoingBatch {
     }
 
     private static int sizeOf(int length) {
-        return varintSize(length) + Math.max(length, 0);
-    }
-
-    private static int varintSize(int value) {
-        return (38 - Integer.numberOfLeadingZeros(zigzag(value) | 1)) / 7;
-    }
-
-    private static int zigzag(int value) {
-        return (value << 1) ^ (value >> 31);
+        return sizeOfVarint(length) + Math.max(length, 0);
     }
 
     private static int putVarint(byte[] out, int start, int value) {
         int at = start;
-        int rest = zigzag(value);
+        int rest = (value << 1) ^ (value >> 31);
         for (; (rest & ~0x7f) != 0; rest >>>= 7) {
             out[at++] = (byte) (rest | 0x80);
         }

@@ -15,10 +15,6 @@ final class RunCursor {
     private int nextBlock;
     private byte[] buffer;
 
-    RunCursor(Run run, Range range) throws IOException {
-        this(run, range, new byte[0]);
-    }
-
     /// Reads into an earlier cursor's [#spare] buffer, if that is large enough.
     RunCursor(Run run, Range range, byte[] spare) throws IOException {
         buffer = spare;

@@ -50,11 +50,8 @@ public final class StateHost implements AutoCloseable {
     }
 
     /// Opens a host with its own threads. No other process may use `cacheDirectory`. The caller closes the store.
-    public static StateHost open(Path cacheDirectory, CheckpointStore store, long memoryBytes) throws IOException {
-        return open(cacheDirectory, store, memoryBytes, Long.MAX_VALUE);
-    }
-
-    /// The same, where its files may take only so much more of the machine's memory as page cache.
+    ///
+    /// @param pageCacheBytes how much more of the machine's memory its files may take as page cache
     public static StateHost open(Path cacheDirectory, CheckpointStore store, long memoryBytes, long pageCacheBytes)
             throws IOException {
         if (pageCacheBytes < UPLOADS_BYTES) {
@@ -77,7 +74,7 @@ public final class StateHost implements AutoCloseable {
     }
 
     /// How much of the memory budget is in use.
-    public long memoryUsedBytes() {
+    long memoryUsedBytes() {
         return memory.used();
     }
 

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.core.coordinator.view.LatencySample;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.ledger.LedgerReader;
-import dev.tidewater.core.log.Log;
 import dev.tidewater.core.message.CoordinatorMessage.Directions;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.message.WorkerMessage.Frontiers;
@@ -32,20 +31,6 @@ final class Leader {
     private static final long OPENING_MS = 3_000;
     /// The least time between two passes over the steps.
     private static final long MOVES_MS = 2;
-
-    /// What a coordinator has whether or not it leads.
-    record Base(
-            Layout layout,
-            CoordinatorSettings settings,
-            Log log,
-            Outbox outbox,
-            ExchangeBoard board,
-            Clock clock,
-            Background background,
-            ClusterLedger ledger,
-            SortedMap<LaneId, LedgerReader> readers,
-            Roster roster,
-            FenceRepeater.Recent fences) {}
 
     private final Base base;
     private final Roster roster;
@@ -74,13 +59,13 @@ final class Leader {
     private final Every sweeps = new Every(SWEEP_MS);
     private final Every seconds = new Every(1_000);
     private final Every movePasses = new Every(MOVES_MS);
-    /// The lanes whose terms have not been read back, those with new records, and those to look at for orphans and
-    /// for followers once they are settled.
+    /// The lanes whose terms have not been read back.
     private final SortedSet<LaneId> unopened = new TreeSet<>();
-
+    /// The lanes with new records.
     private final SortedSet<LaneId> toRefresh = new TreeSet<>();
-    private final SortedSet<LaneId> toPlace = new TreeSet<>();
-    private final SortedSet<LaneId> toFollow = new TreeSet<>();
+
+    private final DueLanes toPlace = new DueLanes(this::lane);
+    private final DueLanes toFollow = new DueLanes(this::lane);
     /// The lanes in which a standby waits for the pace.
     private final SortedSet<LaneId> toFollowLater = new TreeSet<>();
 
@@ -252,21 +237,12 @@ final class Leader {
                 vitals.onEviction();
             }
         }
-        if (toPlace.isEmpty()) {
-            return false;
-        }
-        List<Lane> needy = takeSettled(toPlace).filter(Placer::isNeeded).toList();
+        List<Lane> needy =
+                toPlace.takeSettled().stream().filter(Placer::isNeeded).toList();
         if (!needy.isEmpty()) {
             placer.place(needy);
         }
         return needy.stream().anyMatch(lane -> !lane.isSettled());
-    }
-
-    /// Empties the set. A lane that is not settled comes back to it when it settles.
-    private Stream<Lane> takeSettled(SortedSet<LaneId> ids) {
-        List<Lane> taken = ids.stream().map(this::lane).toList();
-        ids.clear();
-        return taken.stream().filter(Lane::isSettled);
     }
 
     private boolean runMoves(long nowMs) {
@@ -288,10 +264,10 @@ final class Leader {
     }
 
     private boolean adjustFollowers() {
-        if (toFollow.isEmpty() || !scheduled) {
+        if (!scheduled) {
             return false;
         }
-        List<Lane> settled = takeSettled(toFollow).toList();
+        List<Lane> settled = toFollow.takeSettled();
         for (Lane lane : settled) {
             if (Followers.adjust(lane, roster, turnstile, base.settings().standbys(), mover.following(lane.id()))) {
                 toFollowLater.add(lane.id());

@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Any prefix of a ledger is a safe guide, so the answers hold whether or not this coordinator leads.
 public final class Needs {
-    private final Leader.Base base;
+    private final Base base;
     private final Map<LaneId, NeededInput> input = new TreeMap<>();
 
-    Needs(Leader.Base base) {
+    Needs(Base base) {
         this.base = base;
     }
 

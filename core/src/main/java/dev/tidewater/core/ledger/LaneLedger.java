@@ -19,19 +19,14 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.Retained;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +62,7 @@ public final class LaneLedger {
             @Nullable List<Transfers.Group> transfers) {}
 
     private final Checkpoint origin;
-    private final BinStatus[] bins;
+    private final Statuses statuses;
     /// Each bin's latest released or scanned cut.
     private final Cuts cuts;
 
@@ -89,12 +84,11 @@ public final class LaneLedger {
         fenceOffsets = stage.sinks(lane.index()).stream().map(spec::startOffset).toList();
         origin = new Checkpoint(
                 CheckpointId.ORIGIN, spec.startOffset(stage.partition(lane.index())), 0, fenceOffsets, List.of());
-        bins = new BinStatus[stage.binsPerLane()];
-        Arrays.fill(bins, new BinStatus(List.of(), 0, Map.of(), origin, origin));
+        statuses = new Statuses(stage.binsPerLane(), new BinStatus(List.of(), 0, Map.of(), origin, origin));
         int channels = stage.channels().size();
         Cut start = new Cut(0, Collections.nCopies(channels, 0L), Collections.nCopies(channels, 0));
-        cuts = new Cuts(bins.length, start);
-        transfers = new Transfers(bins.length);
+        cuts = new Cuts(statuses.size(), start);
+        transfers = new Transfers(statuses.size());
     }
 
     /// Takes in the next record.
@@ -117,11 +111,12 @@ public final class LaneLedger {
             }
             case Follow(long by, BinSet which, Writer writer) ->
                 by == term && !isEvicted(writer.id())
-                        ? Verdict.of(update(which, status -> status.followedBy(writer.id())))
+                        ? Verdict.of(statuses.update(which, status -> status.followedBy(writer.id())))
                         : Verdict.IGNORED;
             case Unfollow(long by, BinSet which, long writer) ->
                 by == term
-                        ? Verdict.of(update(which, status -> status.hasTenure(writer) ? null : status.unpinned(writer)))
+                        ? Verdict.of(statuses.update(
+                                which, status -> status.hasTenure(writer) ? null : status.unpinned(writer)))
                         : Verdict.IGNORED;
             case Assign assign -> onAssign(assign);
             case Released released -> onReleased(released);
@@ -141,12 +136,12 @@ public final class LaneLedger {
             return Verdict.IGNORED;
         }
         generation = tenure.generation();
-        return Verdict.of(update(assign.bins(), status -> status.assigned(tenure)));
+        return Verdict.of(statuses.update(assign.bins(), status -> status.assigned(tenure)));
     }
 
     private Verdict onReleased(Released released) {
         BinSet started = released.bins().minus(unscanned);
-        BinSet ended = update(started, status -> {
+        BinSet ended = statuses.update(started, status -> {
             Tenure head = liveHead(status, released.generation());
             return head == null || head.generation() == status.newestGeneration()
                     ? null
@@ -158,7 +153,7 @@ public final class LaneLedger {
 
     private Verdict onScanned(Scanned scanned) {
         BinSet started = BinSet.of(scanned.bins().stream()
-                .filter(bin -> unscanned.contains(bin) && liveHead(bins[bin], scanned.generation()) != null));
+                .filter(bin -> unscanned.contains(bin) && liveHead(statuses.get(bin), scanned.generation()) != null));
         setCuts(scanned.bins(), scanned.cuts(), started);
         unscanned = unscanned.minus(started);
         return Verdict.of(started);
@@ -181,7 +176,10 @@ public final class LaneLedger {
         unfenced.add(writer);
         published.remove(writer);
         return new Verdict(
-                true, update(where(status -> status.pins().containsKey(writer)), status -> status.unpinned(writer)));
+                true,
+                statuses.update(
+                        statuses.where(status -> status.pins().containsKey(writer)),
+                        status -> status.unpinned(writer)));
     }
 
     private Verdict onFenced(Fenced fenced) {
@@ -193,10 +191,12 @@ public final class LaneLedger {
         fenceOffsets = IntStream.range(0, before.size())
                 .mapToObj(sink -> Math.max(before.get(sink), fenced.offsets().get(sink)))
                 .toList();
-        unscanned = unscanned.union(where(status -> status.isHeadedBy(writer)));
+        unscanned = unscanned.union(statuses.where(status -> status.isHeadedBy(writer)));
         Predicate<Tenure> its = tenure -> tenure.writer().id() == writer;
         return new Verdict(
-                true, update(where(status -> status.hasTenure(writer)), status -> status.ended(writer, its)));
+                true,
+                statuses.update(
+                        statuses.where(status -> status.hasTenure(writer)), status -> status.ended(writer, its)));
     }
 
     private Verdict onPublished(Published publication) {
@@ -209,7 +209,7 @@ public final class LaneLedger {
         BinSet valid = BinSet.EMPTY;
         for (Part part : publication.parts()) {
             BinSet started = part.bins().minus(unscanned);
-            valid = valid.union(update(started, status -> {
+            valid = valid.union(statuses.update(started, status -> {
                 boolean counts = liveHead(status, part.generation()) != null
                         && checkpoint.offset() >= status.current().offset()
                         && status.keeps(part.base());
@@ -229,45 +229,12 @@ public final class LaneLedger {
                 : null;
     }
 
-    /// Every reader of a lane does this for every eviction in it, so it tests a run of bins with one status only once.
-    @SuppressWarnings("ReferenceEquality") // Bins that agree share one instance.
-    private BinSet where(Predicate<BinStatus> test) {
-        IntStream.Builder found = IntStream.builder();
-        boolean passes = false;
-        for (int bin = 0; bin < bins.length; bin++) {
-            if (bin == 0 || bins[bin] != bins[bin - 1]) {
-                passes = test.test(bins[bin]);
-            }
-            if (passes) {
-                found.add(bin);
-            }
-        }
-        return BinSet.of(found.build());
-    }
-
-    /// Applies `change` once to each distinct status among the bins, and returns those for which it gave a new one.
-    private BinSet update(BinSet which, Function<BinStatus, @Nullable BinStatus> change) {
-        IdentityHashMap<BinStatus, Optional<BinStatus>> results = new IdentityHashMap<>();
-        Map<BinStatus, BinStatus> shared = new HashMap<>();
-        IntStream.Builder changed = IntStream.builder();
-        for (int bin : which.toArray()) {
-            Optional<BinStatus> next = results.computeIfAbsent(
-                    bins[bin],
-                    old -> Optional.ofNullable(change.apply(old)).map(s -> shared.computeIfAbsent(s, t -> t)));
-            if (next.isPresent()) {
-                bins[bin] = next.get();
-                changed.add(bin);
-            }
-        }
-        return BinSet.of(changed.build());
-    }
-
     public BinSet all() {
-        return BinSet.range(0, bins.length);
+        return BinSet.range(0, statuses.size());
     }
 
     public BinStatus status(int bin) {
-        return bins[bin];
+        return statuses.get(bin);
     }
 
     /// Whether the bin's head tenure has a [#cut].
@@ -277,7 +244,7 @@ public final class LaneLedger {
 
     /// Whether the bin's tenure of this generation has begun, and has not ended.
     public boolean hasBegun(int bin, int wanted) {
-        Tenure head = bins[bin].head();
+        Tenure head = statuses.get(bin).head();
         return head != null && head.generation() == wanted && hasCut(bin);
     }
 
@@ -325,15 +292,7 @@ public final class LaneLedger {
 
     /// The bins, grouped by status.
     public List<Group> groups() {
-        Map<BinStatus, IntStream.Builder> groups = new LinkedHashMap<>();
-        IdentityHashMap<BinStatus, IntStream.Builder> seen = new IdentityHashMap<>();
-        for (int bin = 0; bin < bins.length; bin++) {
-            seen.computeIfAbsent(bins[bin], status -> groups.computeIfAbsent(status, _ -> IntStream.builder()))
-                    .add(bin);
-        }
-        return groups.entrySet().stream()
-                .map(group -> new Group(BinSet.of(group.getValue().build()), group.getKey()))
-                .toList();
+        return statuses.groups();
     }
 
     /// What the store must keep for this lane.
@@ -348,7 +307,7 @@ public final class LaneLedger {
 
     public Snapshot snapshot() {
         Map<Integer, Cut> byBin = new TreeMap<>();
-        IntStream.range(0, bins.length).forEach(bin -> byBin.put(bin, cuts.get(bin)));
+        IntStream.range(0, statuses.size()).forEach(bin -> byBin.put(bin, cuts.get(bin)));
         return new Snapshot(
                 term,
                 generation,
@@ -366,7 +325,7 @@ public final class LaneLedger {
     void load(Snapshot snapshot) {
         term = snapshot.term();
         generation = snapshot.generation();
-        snapshot.groups().forEach(group -> group.bins().stream().forEach(bin -> bins[bin] = group.status()));
+        snapshot.groups().forEach(statuses::set);
         unscanned = snapshot.unscanned();
         snapshot.cuts().forEach(cuts::set);
         evicted.addAll(snapshot.evicted());

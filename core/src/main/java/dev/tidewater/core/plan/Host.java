@@ -7,8 +7,4 @@ package dev.tidewater.core.plan;
 /// @param diskBytes the size of its worker's disk, which all of that worker's hosts share
 public record Host(Slot slot, double speed, boolean accepts, long diskBytes) {
     public static final long UNKNOWN_DISK = Long.MAX_VALUE;
-
-    public Host(Slot slot, double speed, boolean accepts) {
-        this(slot, speed, accepts, UNKNOWN_DISK);
-    }
 }

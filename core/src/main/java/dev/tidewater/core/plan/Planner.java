@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
-import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /// Decides which bins move where. It moves bins only off hosts that are well above their fair share or onto ones well
@@ -16,10 +15,6 @@ import java.util.stream.IntStream;
 public final class Planner {
     /// How far from its fair share a host may be and still be left alone.
     public static final double TOLERANCE = 0.1;
-    /// What reading one more lane is worth, in fair shares.
-    private static final double NEW_LANE = 0.15;
-    /// The least that a host takes of a drained one, or hundreds would each read its lane for one bin.
-    private static final double LEAST_RUN = 0.8 * TOLERANCE;
     /// How many partners a host tries in each pass.
     private static final int PARTNERS = 4;
 
@@ -35,28 +30,28 @@ public final class Planner {
 
     private final List<Host> hosts;
     private final List<BinLoad> bins;
-    private final Disks disks;
+    private final Arrangement draft;
     private final Scales scales;
-    private final int[] takers;
-    private final int[] hostOf;
     private final Readers readers;
-
+    private final int[] takers;
     private final List<List<Integer>> binsOn = new ArrayList<>();
 
     /// @param bins ordered by lane and bin
     public Planner(List<Host> hosts, List<BinLoad> bins) {
         this.hosts = hosts;
         this.bins = bins;
-        this.disks = new Disks(hosts, bins);
-        this.scales = new Scales(hosts, disks.sizes(), bins);
-        this.takers = IntStream.range(0, hosts.size())
-                .filter(host -> hosts.get(host).accepts())
-                .toArray();
-        this.hostOf = bins.stream().mapToInt(BinLoad::host).toArray();
-        this.readers = new Readers(hosts.size(), bins, scales);
+        this.draft = new Arrangement(hosts, bins);
+        this.scales = draft.scales;
+        this.readers = draft.readers;
+        this.takers = draft.takers;
         hosts.forEach(_ -> binsOn.add(new ArrayList<>()));
+        listBins();
+    }
+
+    private void listBins() {
+        binsOn.forEach(List::clear);
         for (int bin = 0; bin < bins.size(); bin++) {
-            binsOn.get(hostOf[bin]).add(bin);
+            binsOn.get(draft.hostOf(bin)).add(bin);
         }
     }
 
@@ -70,18 +65,19 @@ public final class Planner {
 
     /// Moves only the bins that must move.
     public Result evacuate() {
-        placeEvacuees();
-        return result();
+        new Evacuation(draft).toEmptiest();
+        return draft.result();
     }
 
     /// Moves the bins that must move, and then evens out the load.
     public Result rebalance() {
-        placeEvacuees();
+        new Evacuation(draft).toEmptiest();
+        listBins();
         fillEmptyOf(Arrays.stream(takers).boxed().toList());
         boolean moved = true;
         for (int pass = 0; moved && pass < MAX_PASSES; pass++) {
             moved = false;
-            for (int host : ranked(other -> -scales.peak(other), takers.length)) {
+            for (int host : draft.ranked(other -> -scales.peak(other), takers.length)) {
                 moved |= shed(host, Scales.CPU);
                 moved |= shed(host, Scales.BYTES);
             }
@@ -89,13 +85,13 @@ public final class Planner {
                 moved |= fill(host);
             }
         }
-        return result();
+        return draft.result();
     }
 
     /// Gives those of the hosts that have under half of their share the rest of it, and changes nothing else.
     public Result refill(List<Integer> targets) {
         fillEmptyOf(targets);
-        return result();
+        return draft.result();
     }
 
     /// This comes before any shedding, which would give each of them a little of every lane.
@@ -105,75 +101,14 @@ public final class Planner {
 
     /// Moves the bins that must move to the given hosts, in equal ranges.
     public Result moveTo(List<Integer> targets) {
-        int[] named = IntStream.range(0, bins.size()).filter(this::mustMove).toArray();
-        for (int i = 0; i < named.length; i++) {
-            int to = targets.get((int) ((long) i * targets.size() / named.length));
-            if (fits(named[i], to)) {
-                move(named[i], to);
-            }
-        }
-        return result();
-    }
-
-    private boolean mustMove(int bin) {
-        return bins.get(bin).freedom() == Freedom.MUST_MOVE;
-    }
-
-    private Result result() {
-        long homeless = IntStream.range(0, bins.size())
-                .filter(bin -> mustMove(bin) && hostOf[bin] == bins.get(bin).host())
-                .count();
-        return new Result(Steps.between(hosts, bins, hostOf), Steps.loads(hosts, bins, hostOf), (int) homeless);
-    }
-
-    private boolean fits(int bin, int to) {
-        return disks.fits(bins.get(bin).bytes(), hostOf[bin], to);
+        new Evacuation(draft).toRanges(targets);
+        return draft.result();
     }
 
     private boolean helps(int bin, int from, int to) {
-        return fits(bin, to)
-                && (disks.relieves(bins.get(bin).bytes(), from, to) || scales.improves(bin, from, to, TOLERANCE / 2));
-    }
-
-    /// The heavy bins go first, each to the emptiest host. The rest go in runs, until a host has its share.
-    private void placeEvacuees() {
-        if (takers.length == 0) {
-            return;
-        }
-        List<Integer> evacuees = IntStream.range(0, bins.size())
-                .filter(this::mustMove)
-                .boxed()
-                .sorted(Comparator.comparingDouble(bin -> isHeavy(bin) ? -scales.weight(Scales.CPU, bin) : 0))
-                .toList();
-        int to = -1;
-        double fullAt = 1;
-        for (int bin : evacuees) {
-            int lane = readers.laneOf(bin);
-            if (to < 0 || isHeavy(bin) || scales.blend(to) >= fullAt || !readers.reads(to, lane) || !fits(bin, to)) {
-                to = ranked(
-                        host -> fits(bin, host)
-                                ? rank(scales.blend(host), readers.reads(host, lane))
-                                : Double.MAX_VALUE,
-                        1)[0];
-                fullAt = Math.max(1, scales.blend(to) + LEAST_RUN);
-            }
-            if (fits(bin, to)) {
-                move(bin, to);
-            }
-        }
-        binsOn.forEach(List::clear);
-        for (int bin = 0; bin < hostOf.length; bin++) {
-            binsOn.get(hostOf[bin]).add(bin);
-        }
-    }
-
-    private boolean isHeavy(int bin) {
-        return scales.weight(Scales.CPU, bin) > 2 * TOLERANCE;
-    }
-
-    /// Lower is better. Hosts with room come before all others.
-    private static double rank(double level, boolean sharesLane) {
-        return level >= 1 ? level + NEW_LANE : sharesLane ? level : level + NEW_LANE;
+        return draft.fits(bin, to)
+                && (draft.disks.relieves(bins.get(bin).bytes(), from, to)
+                        || scales.improves(bin, from, to, TOLERANCE / 2));
     }
 
     private boolean shed(int from, int dimension) {
@@ -183,8 +118,9 @@ public final class Planner {
         boolean moved = false;
         for (boolean progress = true; progress && scales.level(dimension, from) > 1 + TOLERANCE / 2; ) {
             progress = false;
-            for (int to :
-                    ranked(host -> rank(scales.level(dimension, host), readers.shareALane(from, host)), PARTNERS)) {
+            for (int to : draft.ranked(
+                    host -> Arrangement.rank(scales.level(dimension, host), readers.shareALane(from, host)),
+                    PARTNERS)) {
                 BooleanSupplier wanted = () -> scales.level(dimension, from) > 1 && scales.level(dimension, to) < 1;
                 progress |= transfer(from, to, dimension, lane -> readers.reads(to, lane), wanted)
                         || transferOneLane(from, to, dimension, wanted);
@@ -247,27 +183,6 @@ public final class Planner {
         return binsOn.get(host).size() < 2 ? 0 : scales.level(Scales.CPU, host) - (1 - TOLERANCE / 4);
     }
 
-    /// The takers with the lowest ranks, best first.
-    private int[] ranked(IntToDoubleFunction rank, int count) {
-        int[] best = new int[Math.min(count, takers.length)];
-        double[] ranks = new double[best.length];
-        int size = 0;
-        for (int host : takers) {
-            double own = rank.applyAsDouble(host);
-            if (size == best.length && own >= ranks[size - 1]) {
-                continue;
-            }
-            int at = size == best.length ? size - 1 : size++;
-            for (; at > 0 && ranks[at - 1] > own; at--) {
-                ranks[at] = ranks[at - 1];
-                best[at] = best[at - 1];
-            }
-            ranks[at] = own;
-            best[at] = host;
-        }
-        return best;
-    }
-
     /// Moves bins of these lanes for as long as it is `wanted` and helps. Returns whether any moved.
     private boolean transfer(int from, int to, int dimension, IntPredicate lanes, BooleanSupplier wanted) {
         if (from == to || !wanted.getAsBoolean()) {
@@ -288,11 +203,11 @@ public final class Planner {
         for (int i = 0; i < order.length && wanted.getAsBoolean(); i++) {
             int bin = (int) order[i];
             if (helps(bin, from, to)) {
-                move(bin, to);
+                draft.move(bin, to);
                 binsOn.get(to).add(bin);
             }
         }
-        return own.removeIf(bin -> hostOf[bin] != from);
+        return own.removeIf(bin -> draft.hostOf(bin) != from);
     }
 
     /// What moving a bin costs for what it sheds, in powers of four. It is coarse so that bins of about the same cost
@@ -301,13 +216,6 @@ public final class Planner {
         double unwanted =
                 scales.weight(dimension == Scales.CPU ? Scales.BYTES : Scales.CPU, bin) + PER_BIN * scales.meanWeight();
         int cost = Math.clamp(Math.round(Math.log(unwanted / scales.weight(dimension, bin)) / Math.log(4)), -8, 8);
-        return cost - (hostOf[bin] == bins.get(bin).host() ? 0 : 2);
-    }
-
-    private void move(int bin, int to) {
-        disks.move(bins.get(bin).bytes(), hostOf[bin], to);
-        scales.move(bin, hostOf[bin], to);
-        readers.move(bin, hostOf[bin], to);
-        hostOf[bin] = to;
+        return cost - (draft.hostOf(bin) == bins.get(bin).host() ? 0 : 2);
     }
 }

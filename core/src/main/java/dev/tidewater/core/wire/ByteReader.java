@@ -67,11 +67,6 @@ public final class ByteReader {
         return length == -1 ? into.set(array, at, -1) : getBytes(length, into);
     }
 
-    /// The offset in the array of the next byte.
-    public int position() {
-        return at;
-    }
-
     public int remaining() {
         return end - at;
     }

@@ -66,7 +66,7 @@ final class PlannerBenchmark {
 
     private static void plan(String name, int writers, List<BinLoad> bins) {
         List<Host> hosts = IntStream.range(0, writers)
-                .mapToObj(host -> new Host(new Slot("w", host), 1, true))
+                .mapToObj(host -> new Host(new Slot("w", host), 1, true, Host.UNKNOWN_DISK))
                 .toList();
         long startNs = System.nanoTime();
         List<Step> steps = new Planner(hosts, bins).rebalance().steps();

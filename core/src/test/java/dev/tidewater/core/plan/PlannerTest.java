@@ -58,7 +58,7 @@ class PlannerTest {
     @Test
     void slowHostGetsLess() {
         cluster(4, 4, 4, 1_000, _ -> 0.001, _ -> 1L << 20);
-        hosts.set(0, new Host(hosts.getFirst().slot(), 0.25, true));
+        hosts.set(0, new Host(hosts.getFirst().slot(), 0.25, true, Host.UNKNOWN_DISK));
         rebalance();
         assertThat(bins.stream().filter(bin -> bin.host() == 0)).hasSizeBetween(70, 85);
     }
@@ -98,7 +98,7 @@ class PlannerTest {
     @Test
     void evacuationMovesNothingElseAndKeepsStepsSmall() {
         cluster(4, 4, 1, 8_192, _ -> 0, bin -> bin == 3 ? 10L << 30 : 1L << 10);
-        hosts.set(0, new Host(hosts.getFirst().slot(), 1, false));
+        hosts.set(0, new Host(hosts.getFirst().slot(), 1, false, Host.UNKNOWN_DISK));
         bins.replaceAll(bin -> bin.host() == 0 ? on(bin, 0, Freedom.MUST_MOVE) : bin);
         List<Step> steps = new Planner(hosts, bins).evacuate().steps();
 
@@ -144,14 +144,14 @@ class PlannerTest {
         cluster(400, 400, 128, 32_768, _ -> uneven(random) / 1e3, _ -> (long) (uneven(random) * 1e6));
         for (int host = 2; host < 400; host += 10) {
             int drained = host;
-            hosts.set(host, new Host(hosts.get(host).slot(), 1, false));
+            hosts.set(host, new Host(hosts.get(host).slot(), 1, false, Host.UNKNOWN_DISK));
             bins.replaceAll(bin -> bin.host() == drained ? on(bin, drained, Freedom.MUST_MOVE) : bin);
             carryOut(new Planner(hosts, bins).evacuate().steps());
         }
 
         assertThat(lanesPerHost().getMax()).isLessThanOrEqualTo(5);
 
-        hosts.replaceAll(host -> new Host(host.slot(), 1, true));
+        hosts.replaceAll(host -> new Host(host.slot(), 1, true, Host.UNKNOWN_DISK));
         rebalance();
         assertThat(peakOverMean(BinLoad::cpu)).isLessThan(1.12);
         assertThat(lanesPerHost().getMax()).isLessThanOrEqualTo(7);
@@ -172,7 +172,8 @@ class PlannerTest {
     private void cluster(
             int count, int owners, int lanes, int total, IntToDoubleFunction cpu, IntToLongFunction bytes) {
         hosts = new ArrayList<>();
-        IntStream.range(0, count).forEach(host -> hosts.add(new Host(new Slot("w" + host, 0), 1, true)));
+        IntStream.range(0, count)
+                .forEach(host -> hosts.add(new Host(new Slot("w" + host, 0), 1, true, Host.UNKNOWN_DISK)));
         int perLane = total / lanes;
         bins = new ArrayList<>();
         for (int bin = 0; bin < total; bin++) {

@@ -20,10 +20,6 @@ public record Blueprint(
         return new Blueprint(count, coordinators, brokers, basePort, settings);
     }
 
-    public Blueprint withCoordinators(int count) {
-        return new Blueprint(workers, count, brokers, basePort, settings);
-    }
-
     public Blueprint withPorts(Ports ports) {
         return new Blueprint(workers, coordinators, brokers, ports.base(), settings);
     }

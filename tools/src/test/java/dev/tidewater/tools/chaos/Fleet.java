@@ -53,9 +53,7 @@ final class Fleet implements AutoCloseable {
 
     Fleet(Path dir) {
         local = LocalCluster.attached(dir, _ -> {});
-        var cluster = local.up(Blueprint.DEFAULT
-                .withWorkers(2)
-                .withCoordinators(1)
+        var cluster = local.up(new Blueprint(2, 1, null, null, Map.of())
                 .withPorts(Ports.free())
                 .withParam("window", "500ms")
                 .withParam("grace", "100ms")

@@ -1,0 +1,163 @@
+package dev.tidewater.core.coordinator;
+
+import dev.tidewater.core.ledger.LedgerReader;
+import dev.tidewater.core.ledger.LedgerRecord.Fenced;
+import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.message.WorkerMessage.Heartbeat;
+import dev.tidewater.core.model.LaneId;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// A coordinator's duty cycle. It reads the ledgers, starts and ends a [Leader] as the [Election] goes, and passes it
+/// what arrives.
+final class Candidate {
+    private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+    /// How many records of one ledger a duty cycle reads.
+    private static final int READ_LIMIT = 256;
+
+    private final String name;
+    private final Base base;
+    private final ClusterLedger ledger;
+    private final Election election;
+    private final Every minutes = new Every(60_000);
+    private final Every ledgerPolls = new Every(1);
+    private boolean pollDue;
+    private @Nullable Leader leader;
+    private @Nullable String gap;
+
+    Candidate(String name, Base base) {
+        this.name = name;
+        this.base = base;
+        this.ledger = base.ledger();
+        this.election = new Election(
+                name,
+                base.settings().leaderTimeoutMs(),
+                base.log(),
+                base.layout(),
+                ledger,
+                base.roster(),
+                base.clock());
+    }
+
+    void onMessage(WorkerMessage message) {
+        if (message instanceof Heartbeat heartbeat) {
+            Member known = base.roster().find(heartbeat.writer().id());
+            boolean isNew = known == null || known.firstHeardMs() == Member.NEVER;
+            Member member = base.roster().onHeartbeat(heartbeat);
+            if (leader != null) {
+                leader.onHeartbeat(member, isNew);
+            }
+        } else if (leader != null) {
+            leader.onReport(message);
+        }
+    }
+
+    boolean doWork() {
+        if (failure() != null) {
+            stepDown();
+            return false;
+        }
+        try {
+            boolean worked = readClusterLedger();
+            worked |= election.doWork();
+            followElection();
+            worked |= readLaneLedgers();
+            if (minutes.isDue(base.clock().nowMs())) {
+                base.roster().forgetDeparted();
+            }
+            return (leader != null && leader.doWork()) || worked;
+        } catch (LogGapException e) {
+            gap = String.valueOf(e.getMessage());
+            return true;
+        }
+    }
+
+    private boolean readClusterLedger() {
+        int count = 0;
+        for (ClusterRecord record; count < READ_LIMIT && (record = ledger.next()) != null; count++) {
+            if (leader != null && record instanceof ClusterRecord.Decided decided) {
+                leader.onDecision(decided.decision());
+            }
+            followElection();
+        }
+        return count > 0;
+    }
+
+    private void followElection() {
+        if (leader != null && leader.term() != ledger.state().leader().term()) {
+            LOG.info("{} has been deposed by {}", name, ledger.state().leader().name());
+            stepDown();
+        }
+        if (leader == null && election.hasWon()) {
+            leader = new Leader(base);
+            LOG.info("{} leads in term {}", name, leader.term());
+        }
+    }
+
+    void stepDown() {
+        ledger.abandon();
+        if (leader != null) {
+            leader.close();
+            leader = null;
+        }
+    }
+
+    /// A standby reads them too, so that it has nothing to catch up on when it takes over. A leader may be woken by
+    /// every heartbeat, so it looks at them at most once a millisecond.
+    private boolean readLaneLedgers() {
+        pollDue = !ledgerPolls.isDue(base.clock().nowMs());
+        if (pollDue) {
+            return false;
+        }
+        boolean worked = false;
+        for (Map.Entry<LaneId, LedgerReader> lane : base.readers().entrySet()) {
+            LedgerReader.Entry entry;
+            for (int count = 0; count < READ_LIMIT && (entry = lane.getValue().next()) != null; count++) {
+                if (entry.record() instanceof Fenced fenced) {
+                    base.fences().add(new Fencer.Fence(lane.getKey(), fenced.writer()), entry.timestampMs());
+                }
+                if (leader != null) {
+                    leader.onEntry(lane.getKey(), entry);
+                }
+                worked = true;
+            }
+        }
+        return worked;
+    }
+
+    long idleNs() {
+        long idleMs = leader == null ? Leader.SWEEP_MS : leader.idleMs();
+        return TimeUnit.MILLISECONDS.toNanos(pollDue ? 1 : idleMs);
+    }
+
+    boolean isLeader() {
+        return leader != null;
+    }
+
+    @Nullable
+    String leader() {
+        ClusterRecord.Claim claim = ledger.state().leader();
+        return claim.term() == 0 ? null : claim.name();
+    }
+
+    @Nullable
+    String failure() {
+        return gap != null ? gap : base.log().failure();
+    }
+
+    /// @throws RefusedException unless it leads
+    Leader leading() {
+        if (leader == null) {
+            String other = leader();
+            throw new RefusedException(
+                    RefusedException.Kind.NOT_LEADER,
+                    name + " does not lead; "
+                            + (other == null || other.equals(name) ? "try again shortly" : "ask " + other));
+        }
+        return leader;
+    }
+}
