@@ -48,7 +48,7 @@ public final class Scale {
         ledgers.watch(outputs);
         cluster = new Cluster(world);
         progress = new Progress(cluster, ledgers, outputs, new ForwardsHaveNoGap(layout, world.brokers()));
-        cluster.tap(message -> {
+        cluster.tap((_, message) -> {
             messages++;
             messageBytes += Json.write(message).length;
         });

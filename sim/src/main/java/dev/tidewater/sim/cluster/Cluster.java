@@ -3,12 +3,13 @@ package dev.tidewater.sim.cluster;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Writer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ public final class Cluster {
     private final List<WorkerNode> workers = new ArrayList<>();
     private final List<CoordinatorNode> coordinators = new ArrayList<>();
     private final Map<Long, WriterThread> writers = new HashMap<>();
-    private Consumer<Object> tap = _ -> {};
+    private BiConsumer<Writer, Object> tap = (_, _) -> {};
 
     /// Starts every process.
     public Cluster(World world) {
@@ -70,8 +71,8 @@ public final class Cluster {
         return thread == null || thread.actor().isStopped() ? null : thread;
     }
 
-    /// Shows every message that is sent between workers and coordinators.
-    public void tap(Consumer<Object> observer) {
+    /// Shows every message that is sent between a writer and a coordinator, with that writer.
+    public void tap(BiConsumer<Writer, Object> observer) {
         tap = observer;
     }
 
@@ -80,14 +81,14 @@ public final class Cluster {
     }
 
     void send(WriterThread from, CoordinatorNode to, WorkerMessage message) {
-        tap.accept(message);
+        tap.accept(from.writer(), message);
         world.network().send(from.actor().machine(), to.machine(), () -> to.deliver(message));
     }
 
     void send(CoordinatorNode from, long writer, CoordinatorMessage message) {
         WriterThread to = writer(writer);
         if (to != null) {
-            tap.accept(message);
+            tap.accept(to.writer(), message);
             world.network().send(from.machine(), to.actor().machine(), () -> to.receive(from, message));
         }
     }

@@ -28,7 +28,7 @@ public enum Fault {
     BROKER_CLOCK_STEP,
     STORE_AWAY,
     FULL_DISK,
-    /// Any cell may have left memory, and reading it back can take seconds. Events then pass timers for as long.
+    /// Idle cells leave memory, and reading one back can take seconds. Events then pass timers for as long.
     SLOW_DISK,
     CORRUPT_DISK,
     CORRUPT_CHECKPOINT,

@@ -84,7 +84,9 @@ public final class Nemesis implements Invariant {
         }
         Fault fault = dice.pick(faults);
         long lastsNs = dice.scale(20 * MS, 6 * SECOND);
-        if (fault == Fault.HIBERNATION) {
+        if (fault == Fault.SLOW_DISK) {
+            lastsNs += 4 * SECOND; // Long enough for a closing and a handoff to meet.
+        } else if (fault == Fault.HIBERNATION) {
             lastsNs += Brokers.FENCE_MEMORY_NS;
             hibernatingUntilNs = Math.max(hibernatingUntilNs, world.scheduler().nowNs() + lastsNs);
         }

@@ -5,6 +5,7 @@ import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.sim.log.Brokers;
@@ -48,18 +49,19 @@ public final class FrontiersStopAtHandoffs implements Invariant {
         }
     }
 
-    /// Takes in a message between a worker and a coordinator.
-    public void onMessage(Object message) {
+    /// Takes in a message between a writer and a coordinator.
+    public void onMessage(Writer writer, Object message) {
         if (message instanceof WorkerMessage.Frontiers report) {
-            report.frontiers().forEach(this::check);
+            report.frontiers().forEach(frontier -> check(writer, frontier));
         }
     }
 
-    private void check(WorkerMessage.Frontier frontier) {
+    /// An earlier owner that has yet to hear of its eviction still sends all that it reports.
+    private void check(Writer writer, WorkerMessage.Frontier frontier) {
         for (int index : frontier.bins().toArray()) {
             Bin bin = new Bin(frontier.lane(), index);
             Tenure head = ledgers.of(bin.lane()).status(index).head();
-            long endMs = head == null
+            long endMs = head == null || !head.writer().equals(writer)
                     ? Long.MAX_VALUE
                     : endsMs.getOrDefault(new Term(bin, head.generation()), Long.MAX_VALUE);
             if (frontier.timeMs() > endMs) {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /// One writer's state. It takes every liberty that [StateBackend] allows, and refuses calls that it does not.
 public final class SimBackend implements StateBackend {
     private static final long RETRY_NS = 100 * MS;
+    private static final long IDLE_MS = 180;
 
     final SimStore store;
     final SimDrive disk;
@@ -138,11 +139,20 @@ public final class SimBackend implements StateBackend {
     }
 
     void fromDisk(Runnable arrival) {
-        actor.postAfter(disk.isSlow() ? dice.scale(MS, 5 * SECOND) : dice.between(50, 1_000) * US, arrival);
+        actor.postAfter(disk.isSlow() ? dice.scale(10 * MS, 5 * SECOND) : dice.between(50, 1_000) * US, arrival);
     }
 
     boolean missesMemory() {
-        return dice.chance(disk.isSlow() ? 0.3 : habits.coldShare());
+        return dice.chance(habits.coldShare());
+    }
+
+    /// Whether a slow disk has a cell that was written, and last used at this time.
+    boolean hasEvicted(@Nullable Long usedMs) {
+        return disk.isSlow() && usedMs != null && nowMs() - usedMs > IDLE_MS;
+    }
+
+    long nowMs() {
+        return actor.machine().nowMs();
     }
 
     void onWrite() {

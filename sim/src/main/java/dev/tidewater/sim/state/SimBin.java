@@ -23,6 +23,7 @@ final class SimBin implements BinState {
     private final List<SimFile> missing = new ArrayList<>();
     private final Set<ByteBuffer> fetching = new HashSet<>();
     private final Set<ByteBuffer> fetched = new HashSet<>();
+    private final Map<ByteBuffer, Long> usedMs = new HashMap<>();
     private Map<ByteBuffer, byte[]> changed = new HashMap<>();
     private Urgency urgency;
     private boolean closed;
@@ -41,9 +42,11 @@ final class SimBin implements BinState {
     public Lookup get(Slice name, ByteWriter into) {
         ByteBuffer cell = cell(name);
         byte[] value = changed.get(cell);
-        if (((value == null && !files.isEmpty()) || backend.disk.isSlow()) && isCold(cell)) {
+        boolean isEvicted = backend.hasEvicted(usedMs.get(cell));
+        if ((isEvicted || (value == null && !files.isEmpty())) && isCold(cell, isEvicted)) {
             return Lookup.COLD;
         }
+        usedMs.computeIfPresent(cell, (_, _) -> backend.nowMs());
         for (int i = files.size() - 1; value == null && i >= 0; i--) {
             value = files.get(i).cells.get(cell);
         }
@@ -54,11 +57,11 @@ final class SimBin implements BinState {
         return Lookup.FOUND;
     }
 
-    private boolean isCold(ByteBuffer cell) {
+    private boolean isCold(ByteBuffer cell, boolean isEvicted) {
         if (damage != null || fetching.contains(cell)) {
             return true;
         }
-        if (fetched.contains(cell) || (missing.isEmpty() && !backend.missesMemory())) {
+        if (fetched.contains(cell) || (missing.isEmpty() && !isEvicted && !backend.missesMemory())) {
             return false;
         }
         fetching.add(cell);
@@ -138,6 +141,7 @@ final class SimBin implements BinState {
     @Override
     public void put(Slice name, Slice value) {
         changed.put(cell(name), value.toArray());
+        usedMs.put(cell(name), backend.nowMs());
         backend.onWrite();
     }
 
