@@ -29,6 +29,17 @@ class CheckpointerTest {
         assertThat(rig.state.checkpoints).isOne();
     }
 
+    /// What it produces past the end is not sent. A successor would take the checkpoint to cover that, and skip it.
+    @Test
+    void aBinIsNotCapturedOnceItsTenureHasAnEnd() {
+        rig.assign(1, WorkerRig.SELF, Tenure.AT_ONCE);
+        rig.append(1, 4);
+        rig.assign(2, WorkerRig.OTHER, 4 * WorkerSettings.DEFAULT.checkpointMs());
+
+        workForAnInterval();
+        assertThat(rig.state.checkpoints).isZero();
+    }
+
     private void workForAnInterval() {
         rig.work();
         rig.time.nowMs += WorkerSettings.DEFAULT.checkpointMs();

@@ -29,7 +29,7 @@ class DetourTest {
 
     @Test
     void aCursorIsSettledOnlyWhereItsBinsHaveAppliedExactlyTheRecordsBeforeIt() {
-        Cursor cursor = cursorWhoseFirstBinIsCold();
+        Cursor cursor = rigWhoseFirstBinIsCold().cursor;
         for (int i = 0; i < RECORDS && !applied.contains(RECORDS - 1L); i++) {
             cursor.advance(Long.MAX_VALUE, 1);
         }
@@ -44,6 +44,34 @@ class DetourTest {
             }
         }
         assertThat(cursor.isSettled()).isTrue();
+    }
+
+    @Test
+    void aCursorThatTakesOverBinsWhichAreAheadIsNotSettled() {
+        LaneRig rig = rigWhoseFirstBinIsCold();
+        while (applied.stream().noneMatch(offset -> offset > rig.cursor.position())) {
+            rig.cursor.advance(Long.MAX_VALUE, 1);
+        }
+        isCold = false;
+        rig.cursor.advance(Long.MAX_VALUE, 1);
+        assertThat(mergedWithAnother(rig).isSettled()).isFalse();
+    }
+
+    @Test
+    void norIsOneThatTakesThemOverInTheMiddleOfARecord() {
+        LaneRig rig = new LaneRig(new Reading(), 1);
+        rig.hold(0, () -> isCold, _ -> {});
+        rig.append(0, new byte[1]);
+        rig.cursor.advance(Long.MAX_VALUE, 1);
+        assertThat(mergedWithAnother(rig).isSettled()).isFalse();
+    }
+
+    private static Cursor mergedWithAnother(LaneRig rig) {
+        Cursor arrived = rig.newCursor();
+        arrived.advance(rig.cursor.position(), RECORDS);
+        assertThat(arrived.isSettled()).isTrue();
+        arrived.absorb(rig.cursor);
+        return arrived;
     }
 
     @Test
@@ -93,7 +121,7 @@ class DetourTest {
                 .containsExactlyElementsOf(LongStream.range(0, RECORDS).boxed().toList());
     }
 
-    private Cursor cursorWhoseFirstBinIsCold() {
+    private LaneRig rigWhoseFirstBinIsCold() {
         LaneRig rig = new LaneRig(new Reading(), 4);
         for (int offset = 0; offset < RECORDS; offset++) {
             rig.append(1 + offset / 10, new byte[] {(byte) offset});
@@ -102,7 +130,7 @@ class DetourTest {
             boolean first = number == 0;
             rig.hold(number, () -> first && isCold, output -> applied.add(output.offset));
         }
-        return rig.cursor;
+        return rig;
     }
 
     private static final class Reading implements Job, KeyedFunction<byte[], byte[], Long> {

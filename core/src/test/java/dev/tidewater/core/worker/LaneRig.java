@@ -7,7 +7,6 @@ import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.MapCells;
 import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.ledger.Checkpoint;
-import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Clock;
@@ -34,6 +33,7 @@ final class LaneRig {
     final Host host;
     final Outlet outlet;
     final Cursor cursor;
+    final MemoryLog log;
     /// What every clock says. The lane's records are old unless a test brings this near their times.
     long nowMs = 1_000_000;
 
@@ -45,7 +45,7 @@ final class LaneRig {
         Clock clock = stub(Clock.class, _ -> nowMs);
         MemoryLog.Topics topics = new MemoryLog.Topics();
         events = topics.of(layout.stage(0).partition(0));
-        Log log = new MemoryLog(topics, 1, clock);
+        log = new MemoryLog(topics, 1, clock);
         host = new Host(
                 new Writer(1, "worker", 0),
                 layout,
@@ -57,8 +57,13 @@ final class LaneRig {
                 new Signer(layout.spec()),
                 new HeldOutput.Budget(0));
         outlet = new Outlet(log, layout, LANE, _ -> false);
+        cursor = newCursor();
+    }
+
+    /// Another one, at the lane's start.
+    Cursor newCursor() {
         Checkpoint start = new Checkpoint(CheckpointId.ORIGIN, 0, 0, List.of(), List.of());
-        cursor = new Cursor(host, LANE, new BinRunner(layout, LANE, host.signer()), (_, _) -> {}, start);
+        return new Cursor(host, LANE, new BinRunner(layout, LANE, host.signer()), (_, _) -> {}, start);
     }
 
     void append(long timeMs, byte[] key) {

@@ -17,6 +17,7 @@ import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.wire.Control;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 class LateHandoffTest {
     private static final int KEYS = 3_000;
     private static final long CLOSING_MS = 500;
+    private static final long PLANNED_MS = CLOSING_MS - 100;
     private static final long LATE_MS = CLOSING_MS + 100;
     private static final long MUCH_LATER_MS = 50_000;
     private static final int RINGS = 2;
@@ -38,7 +40,7 @@ class LateHandoffTest {
     private boolean areTimersCold;
     private final Holding crowded = rig.hold(0, () -> job.isRinging ? areTimersCold : areEventsCold, _ -> {});
     private final Holding plain = rig.hold(1, () -> false, _ -> {});
-    private final Handoff handoff = new Handoff(rig.host, rig.outlet, 1, List.of(crowded, plain), CLOSING_MS - 100);
+    private final Handoff handoff = new Handoff(rig.host, rig.outlet, 1, List.of(crowded, plain), PLANNED_MS);
     private int keys;
 
     @BeforeEach
@@ -70,6 +72,30 @@ class LateHandoffTest {
         assertThat(handoff.isOver()).isFalse();
 
         areTimersCold = false;
+        assertCutsAfterTheCrowd(releaseAt(MUCH_LATER_MS));
+    }
+
+    @Test
+    void aTimeThatHasPassedEndsNoTenure() {
+        areTimersCold = true;
+        passTimers();
+        handoff.onRecord(rig.cursor, new Control.Handoff(BinSet.range(0, 2), 1, PLANNED_MS));
+
+        assertThat(releaseAt(rig.nowMs).bins()).isEqualTo(BinSet.of(1));
+        areTimersCold = false;
+        assertCutsAfterTheCrowd(releaseAt(rig.nowMs));
+    }
+
+    @Test
+    void aBinThatStopsLaterWaitsForItsOwnAcknowledgements() {
+        passTimers();
+        rig.log.cutOff();
+        assertThat(tryReleaseAt(MUCH_LATER_MS)).isNull();
+        work(512);
+        assertThat(tryReleaseAt(MUCH_LATER_MS)).isNull();
+        rig.log.heal();
+
+        assertThat(releaseAt(MUCH_LATER_MS).bins()).isEqualTo(BinSet.of(1));
         assertCutsAfterTheCrowd(releaseAt(MUCH_LATER_MS));
     }
 
