@@ -49,6 +49,9 @@ public final class Backend implements StateBackend, AutoCloseable {
     @Override
     public CompletableFuture<List<Restored>> restore(LaneId lane, CheckpointId from, BinSet bins, Urgency urgency) {
         CompletableFuture<List<Restored>> result = new CompletableFuture<>();
+        if (urgency == Urgency.NOW) {
+            storage.remote.rightOfWay.claim(() -> !result.isDone() && !jobs.isClosed());
+        }
         jobs.start(Pool.STORE_READ, new Restore(storage, lane, from, bins, result, (files, extras) -> {
             List<CachedBin> opened =
                     files.stream().map(each -> table.open(each, reads)).toList();
@@ -94,6 +97,11 @@ public final class Backend implements StateBackend, AutoCloseable {
             new Upload(storage, lane, id, snapshots, done).start();
         });
         return done;
+    }
+
+    @Override
+    public double checkpointStretch() {
+        return storage.remote.congestion.stretch();
     }
 
     @Override
@@ -171,7 +179,7 @@ public final class Backend implements StateBackend, AutoCloseable {
                     jobs.wake();
                 });
         bins.forEach(bin -> bin.files.copy = copy);
-        if (urgency == Urgency.NOW) {
+        if (copy.isUrgent() && !copy.goesFirst()) {
             // The copy would take the disk and the network from it, and no output waits for the copy.
             new Preload(storage, table, bins, table.limit() / 8, copy::start).start();
         } else {

@@ -63,6 +63,12 @@ public interface CheckpointStore extends AutoCloseable {
         }
     }
 
+    /// What a request costs, as the bytes that could be read in that time. Reading that much more is cheaper than
+    /// asking again.
+    default int requestBytes() {
+        return 64 << 10;
+    }
+
     /// Asks a store that is on a file system to keep its files out of this machine's page cache from now on.
     default void avoidPageCache() {}
 

@@ -68,18 +68,13 @@ final class ColdReads {
     int start(CachedBin bin, int hash, byte[] key) {
         Read read = new Read(bin, hash, Slice.of(key), ++lastTicket);
         Copier.Copy copy = bin.files.copy;
-        if (copy != null && waitsFor(copy)) {
+        if (copy != null && copy.holdsReadsBack()) {
             heldBack.computeIfAbsent(copy, _ -> new ArrayList<>()).add(read);
         } else {
             enqueue(read);
         }
         jobs.wake();
         return lastTicket;
-    }
-
-    /// A copy may be stuck for as long as the disk is full, and reads from the store need no disk.
-    private boolean waitsFor(Copier.Copy copy) {
-        return copy.holdsReadsBack() && jobs.trouble() == null;
     }
 
     private void enqueue(Read read) {
@@ -90,7 +85,7 @@ final class ColdReads {
 
     private void releaseHeldBack() {
         for (Copier.Copy copy : List.copyOf(heldBack.keySet())) {
-            if (!waitsFor(copy)) {
+            if (!copy.holdsReadsBack()) {
                 requireNonNull(heldBack.remove(copy)).stream()
                         .filter(read -> read.bin().awaits(read.hash(), read.key(), read.ticket()))
                         .forEach(this::enqueue);

@@ -22,15 +22,12 @@ final class Copier {
     private static final int URGENT_SLOTS = 12;
     /// An urgent copy goes in parts of about this size, so that the slots can share one file.
     private static final int PART_BYTES = 2 << 20;
-    /// A store takes about as long over a cell as over a chunk, and a replay asks for thousands of cells. So up to
-    /// this size, the quickest way to them is to copy everything.
-    private static final long SMALL_BYTES = 64 << 20;
 
     /// The runs that one restore needs, grouped by file, newest first.
-    final class Copy {
+    final class Copy implements Download.Owner {
         private final Deque<List<Download.Wanted>> left;
         private final Runnable then;
-        private final boolean goesFirst;
+        private final boolean small;
 
         private volatile boolean urgent;
         private volatile boolean started;
@@ -42,9 +39,10 @@ final class Copier {
                     .map(run -> new Download.Wanted(run, requireNonNull(run.stored)))
                     .toList();
             Stream<List<Download.Wanted>> files = Spans.byFile(wanted, Download.Wanted::place).stream();
-            left = (urgent ? files.flatMap(Copier::inParts) : files).collect(Collectors.toCollection(ArrayDeque::new));
-            goesFirst =
-                    urgent && runs.stream().mapToLong(run -> run.info.length()).sum() <= SMALL_BYTES;
+            left = (urgent ? files.flatMap(Copier.this::inParts) : files)
+                    .collect(Collectors.toCollection(ArrayDeque::new));
+            small = storage.sizes.isQuickToCopy(
+                    runs.stream().mapToLong(run -> run.info.length()).sum());
             this.urgent = urgent;
             this.then = then;
         }
@@ -55,15 +53,46 @@ final class Copier {
             enqueue(this);
         }
 
-        /// Whether single reads should leave the store to it, or to the [Preload] that comes before it.
+        /// Whether output waits for all of it.
+        boolean goesFirst() {
+            return urgent && small;
+        }
+
+        /// Whether single reads should leave the store to it, or to the [Preload] that comes before it. A slow store is
+        /// no reason not to, since they would only add to its load. A full disk is, since they need none.
         boolean holdsReadsBack() {
-            return goesFirst ? !ended : !started;
+            return (goesFirst() ? !ended : !started) && !diskFails;
         }
 
         void hurry() {
             if (!urgent) {
                 urgent = true;
-                dispatch();
+                claimRightOfWay();
+                enqueue(this);
+            }
+        }
+
+        private void claimRightOfWay() {
+            storage.remote.rightOfWay.claim(() -> holdsReadsBack() && !storage.jobs.isClosed());
+        }
+
+        @Override
+        public boolean isUrgent() {
+            return urgent;
+        }
+
+        @Override
+        public void onDiskFailed() {
+            diskFails = true;
+            storage.jobs.wake();
+        }
+
+        @Override
+        public void onDownloaded() {
+            diskFails = false;
+            if (removeRunning(this)) {
+                ended = true;
+                then.run();
             }
         }
     }
@@ -73,6 +102,8 @@ final class Copier {
     private final Storage storage;
     private final SequencedSet<Copy> waiting = new LinkedHashSet<>();
     private final List<Copy> running = new ArrayList<>();
+    /// Whether a download has failed to write since the last one ended. Any copy may be queued behind it.
+    private volatile boolean diskFails;
 
     Copier(Storage storage) {
         this.storage = storage;
@@ -90,12 +121,17 @@ final class Copier {
             shards.removeIf(shard -> shard.runs().size() <= current);
             shards.forEach(shard -> newestFirst.add(shard.runs().get(current)));
         }
-        return new Copy(newestFirst, urgent, then);
+        Copy copy = new Copy(newestFirst, urgent, then);
+        if (urgent) {
+            copy.claimRightOfWay();
+        }
+        return copy;
     }
 
-    private static Stream<List<Download.Wanted>> inParts(List<Download.Wanted> inOneFile) {
+    private Stream<List<Download.Wanted>> inParts(List<Download.Wanted> inOneFile) {
         return Spans.join(
                         inOneFile,
+                        storage.remote.requestBytes(),
                         Download.Wanted::place,
                         each -> each.run().info.length())
                 .stream()
@@ -109,7 +145,7 @@ final class Copier {
 
     /// Reads wait for a small copy, so it must not queue behind a large one.
     private synchronized void enqueue(Copy copy) {
-        if (copy.goesFirst) {
+        if (copy.goesFirst()) {
             waiting.addFirst(copy);
         } else {
             waiting.addLast(copy);
@@ -127,9 +163,7 @@ final class Copier {
                             < (copy.urgent ? URGENT_SLOTS : PACED_SLOTS)) {
                 copy.running++;
                 running.add(copy);
-                storage.jobs.start(
-                        Pool.DOWNLOAD,
-                        new Download(storage, copy.left.removeFirst(), () -> copy.urgent, () -> onDone(copy)));
+                storage.jobs.start(Pool.DOWNLOAD, new Download(storage, copy.left.removeFirst(), copy));
             }
             if (copy.left.isEmpty()) {
                 copies.remove();
@@ -137,16 +171,11 @@ final class Copier {
         }
     }
 
-    private void onDone(Copy copy) {
-        boolean over;
-        synchronized (this) {
-            running.remove(copy);
-            over = --copy.running == 0 && copy.left.isEmpty();
-            dispatch();
-        }
-        if (over) {
-            copy.ended = true;
-            copy.then.run();
-        }
+    /// Frees one of the copy's slots, and returns whether the copy is complete.
+    private synchronized boolean removeRunning(Copy copy) {
+        running.remove(copy);
+        boolean over = --copy.running == 0 && copy.left.isEmpty();
+        dispatch();
+        return over;
     }
 }

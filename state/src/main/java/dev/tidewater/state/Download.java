@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +18,18 @@ final class Download implements Jobs.Job {
         }
     }
 
+    /// The copy that it is a part of.
+    interface Owner {
+        boolean isUrgent();
+
+        void onDiskFailed();
+
+        void onDownloaded();
+    }
+
     private final Storage storage;
     private final List<Wanted> wanted;
-    private final BooleanSupplier urgent;
-    private final Runnable then;
+    private final Owner owner;
     private final CRC32C checksum = new CRC32C();
     private final Deque<Spans.Span<Wanted>> spans = new ArrayDeque<>();
     private final List<Run> copied = new ArrayList<>();
@@ -32,11 +39,10 @@ final class Download implements Jobs.Job {
     private int offset;
     private int item;
 
-    Download(Storage storage, List<Wanted> wanted, BooleanSupplier urgent, Runnable then) {
+    Download(Storage storage, List<Wanted> wanted, Owner owner) {
         this.storage = storage;
         this.wanted = wanted;
-        this.urgent = urgent;
-        this.then = then;
+        this.owner = owner;
     }
 
     @Override
@@ -52,11 +58,14 @@ final class Download implements Jobs.Job {
             for (int i = 0; i < extents.size(); i++) {
                 copied.get(i).attach(extents.get(i));
             }
+        } catch (IOException e) {
+            owner.onDiskFailed();
+            throw e;
         }
         for (Wanted each : wanted) {
             loadIndex(each.run());
         }
-        then.run();
+        owner.onDownloaded();
         return Jobs.DONE;
     }
 
@@ -83,7 +92,11 @@ final class Download implements Jobs.Job {
         }
         copied.clear();
         spans.clear();
-        spans.addAll(Spans.join(missing, Wanted::place, each -> each.run().info.length()));
+        spans.addAll(Spans.join(
+                missing,
+                storage.remote.requestBytes(),
+                Wanted::place,
+                each -> each.run().info.length()));
         beginSpan();
         out = storage.cache.newPack();
         return out;
@@ -106,8 +119,13 @@ final class Download implements Jobs.Job {
         }
 
         CopyRate rate = storage.copier.rate;
-        boolean paced = !urgent.getAsBoolean();
-        int length = Math.min(span.end() - offset, paced ? rate.chunkBytes() : CopyRate.MAX_CHUNK_BYTES);
+        boolean paced = !owner.isUrgent();
+        if (paced && storage.remote.rightOfWay.isClaimed()) {
+            return RightOfWay.WAIT_NS;
+        }
+        offset = Math.max(offset, left.getFirst().place().offset());
+        int length = wantedWithin(
+                left, paced ? Math.max(rate.chunkBytes(), storage.remote.requestBytes()) : CopyRate.MAX_CHUNK_BYTES);
         long waitNs = paced ? rate.take(length) : 0;
         if (waitNs > 0) {
             return waitNs;
@@ -120,6 +138,7 @@ final class Download implements Jobs.Job {
                 write(left, length, pack);
             } catch (IOException e) {
                 abandon();
+                owner.onDiskFailed();
                 throw e;
             }
             offset += length;
@@ -127,6 +146,15 @@ final class Download implements Jobs.Job {
             left.forEach(Download::corrupt);
         }
         return 0;
+    }
+
+    /// The length of the next chunk, which does not end in a gap.
+    private int wantedWithin(List<Wanted> left, int maxBytes) {
+        return left.stream()
+                .takeWhile(each -> each.place().offset() - offset < maxBytes)
+                .mapToInt(each -> Math.min(each.end() - offset, maxBytes))
+                .max()
+                .orElseThrow();
     }
 
     private void write(List<Wanted> left, int length, PackWriter pack) throws IOException {

@@ -10,8 +10,8 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 
-/// After a takeover, loads the bins' newest runs from the store straight into memory, in a few large reads. They hold
-/// what the last checkpoints changed, which is what the replay is about to ask for, one cell and one read at a time.
+/// After a large takeover, loads the bins' newest runs from the store straight into memory, in a few large reads. They
+/// hold what the last checkpoints changed, which is what the replay is about to ask for, a cell and a read at a time.
 ///
 /// Unlike the [Warmer] it pushes other cells out, and does not wait for the copy. It is right for the same reason:
 /// a run is loaded only after all newer ones of its shard. So whatever goes wrong ends it for good.
@@ -78,7 +78,11 @@ final class Preload {
     }
 
     private void plan(List<Piece> inOneFile) {
-        Spans.join(inOneFile, Piece::place, piece -> piece.run().info.length())
+        Spans.join(
+                        inOneFile,
+                        storage.remote.requestBytes(),
+                        Piece::place,
+                        piece -> piece.run().info.length())
                 .forEach(
                         span -> span.split(READ_BYTES, Piece::place, Piece::end).forEach(reads::add));
     }

@@ -10,8 +10,9 @@ import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
-/// The store as a process's writers use it: errors name it, and recent manifests and damage are remembered.
+/// The store as a process's writers share it: errors name it, and recent manifests and damage are remembered.
 final class Remote {
     /// How long restores refuse a checkpoint that names bytes found corrupt. Without that, a damaged bin would be
     /// restored from the same checkpoint for ever; without the limit, repairing the file would not be enough.
@@ -22,6 +23,9 @@ final class Remote {
 
     private record Key(LaneId lane, Object what) {}
 
+    final RightOfWay rightOfWay;
+    final Congestion congestion = new Congestion();
+
     private final CheckpointStore store;
     private final Clock clock;
     private final LinkedHashMap<Key, Manifest> manifests = new LinkedHashMap<>();
@@ -30,6 +34,7 @@ final class Remote {
     Remote(CheckpointStore store, Clock clock) {
         this.store = store;
         this.clock = clock;
+        rightOfWay = new RightOfWay(clock);
     }
 
     /// Reads a manifest, or throws [DamagedCheckpointException] if it is corrupt or gone.
@@ -71,6 +76,10 @@ final class Remote {
         return manifest;
     }
 
+    int requestBytes() {
+        return store.requestBytes();
+    }
+
     /// Returns false if the file is gone or too short.
     boolean read(LaneId lane, StoreFile file, int offset, byte[] into, int length) throws IOException {
         try {
@@ -86,9 +95,22 @@ final class Remote {
     void put(LaneId lane, String name, CheckpointStore.Content content) throws IOException {
         try {
             store.put(StoreFile.folder(lane), name, content);
+        } catch (Run.ReleasedException e) {
+            throw e;
         } catch (IOException e) {
             throw failure("written", e);
         }
+    }
+
+    void putManifest(Manifest manifest) throws IOException {
+        byte[] bytes = manifest.encode();
+        // A wait for this process's own turn to write says nothing about the store.
+        AtomicLong beganMs = new AtomicLong();
+        put(manifest.lane(), StoreFile.manifestName(manifest.id()), out -> {
+            beganMs.set(clock.nowMs());
+            out.write(bytes);
+        });
+        congestion.onSmallWrite(clock.nowMs() - beganMs.get());
     }
 
     void noteDamaged(LaneId lane, StorePlace place) {

@@ -101,8 +101,8 @@ final class Restore implements Jobs.Job {
                 .toList();
         Map<Manifest.Extra, ByteBuffer> read = new HashMap<>();
         for (List<Manifest.Packed> inFile : Spans.byFile(packed, Manifest.Packed::place)) {
-            for (Spans.Span<Manifest.Packed> span :
-                    Spans.join(inFile, Manifest.Packed::place, Manifest.Packed::length)) {
+            for (Spans.Span<Manifest.Packed> span : Spans.join(
+                    inFile, storage.remote.requestBytes(), Manifest.Packed::place, Manifest.Packed::length)) {
                 byte[] bytes = new byte[span.end() - span.start()];
                 boolean present = storage.remote.read(lane, span.file(), span.start(), bytes, bytes.length);
                 for (Manifest.Packed extra : span.items()) {

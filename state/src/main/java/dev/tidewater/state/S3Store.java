@@ -7,6 +7,7 @@ import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
@@ -49,8 +50,8 @@ final class S3Store implements CheckpointStore {
     private final String bucket;
     private final String prefix;
     /// A body is on the heap until the store has answered, and a slow store would have every uploader hold one.
-    private final WriteSlots writes = new WriteSlots(
-            Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_BODY, 1, MAX_CONNECTIONS), new SystemClock());
+    private final Semaphore bodies =
+            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_BODY, 1, MAX_CONNECTIONS));
 
     private S3Store(String bucket, String prefix, Region region, @Nullable URI endpoint) {
         this.bucket = bucket;
@@ -117,13 +118,16 @@ final class S3Store implements CheckpointStore {
 
     @Override
     public void put(String folder, String name, Content content) throws IOException {
-        writes.run(() -> {
+        bodies.acquireUninterruptibly();
+        try {
             S3Body body = new S3Body();
             content.writeTo(body);
             call(() -> client.putObject(
                     request -> request.bucket(bucket).key(key(folder, name)).checksumCRC32C(body.checksum()),
                     body.toRequestBody()));
-        });
+        } finally {
+            bodies.release();
+        }
     }
 
     @Override
@@ -195,6 +199,12 @@ final class S3Store implements CheckpointStore {
                         + errors.getFirst().message());
             }
         }
+    }
+
+    /// Some servers read a whole block of this size for any part of it.
+    @Override
+    public int requestBytes() {
+        return 1 << 20;
     }
 
     @Override

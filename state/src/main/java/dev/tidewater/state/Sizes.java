@@ -11,4 +11,15 @@ public record Sizes(int shardBytes, int packBytes) {
     boolean standsAlone(long runBytes) {
         return runBytes >= packBytes / 4;
     }
+
+    /// Whether a takeover is over sooner by copying all of its runs than by reading the cells that it needs. A store
+    /// takes about as long over a cell as over a chunk, and a replay asks for thousands of cells.
+    boolean isQuickToCopy(long runsBytes) {
+        return runsBytes <= 4L * packBytes;
+    }
+
+    /// Whether all of a checkpoint's extras go in its manifest, which saves a file.
+    boolean fitsInManifest(long extrasBytes) {
+        return extrasBytes <= packBytes / 256;
+    }
 }

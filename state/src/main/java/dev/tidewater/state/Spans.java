@@ -12,9 +12,6 @@ import java.util.stream.Stream;
 
 /// Groups pieces of the store's files so that neighbours are read together.
 final class Spans {
-    /// Reading this much more is cheaper than another request.
-    private static final int MAX_GAP_BYTES = 64 << 10;
-
     /// A stretch of one file, and the pieces in it in order.
     record Span<T>(StoreFile file, int start, int end, List<T> items) {
         /// Its pieces, in groups that each span at most `bytes` or are a single piece.
@@ -44,14 +41,15 @@ final class Spans {
         return files.values();
     }
 
-    /// The pieces must all be in one file.
-    static <T> List<Span<T>> join(List<T> items, Function<T, StorePlace> placeOf, Function<T, Integer> lengthOf) {
+    /// The pieces must all be in one file. A gap of more than `maxGapBytes` ends a span.
+    static <T> List<Span<T>> join(
+            List<T> items, int maxGapBytes, Function<T, StorePlace> placeOf, Function<T, Integer> lengthOf) {
         List<Span<T>> spans = new ArrayList<>();
         for (T item : items.stream()
                 .sorted(Comparator.comparingInt(each -> placeOf.apply(each).offset()))
                 .toList()) {
             StorePlace place = placeOf.apply(item);
-            Span<T> span = spans.isEmpty() || place.offset() - spans.getLast().end() > MAX_GAP_BYTES
+            Span<T> span = spans.isEmpty() || place.offset() - spans.getLast().end() > maxGapBytes
                     ? new Span<>(place.file(), place.offset(), place.offset(), new ArrayList<>())
                     : spans.removeLast();
             span.items().add(item);

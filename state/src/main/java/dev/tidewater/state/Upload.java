@@ -126,7 +126,7 @@ final class Upload {
         }));
     }
 
-    /// Extras get files of their own, since they die with the checkpoint and runs do not.
+    /// Extras go in the manifest or in files of their own, since they die with the checkpoint and runs do not.
     private void packExtras() {
         List<byte[]> group = new ArrayList<>();
         long packedBytes = 0;
@@ -145,10 +145,11 @@ final class Upload {
 
     private void addExtras(List<byte[]> group, long packedBytes) {
         StoreFile file = new StoreFile(id, files++, Math.toIntExact(packedBytes));
+        boolean allInline = storage.sizes.fitsInManifest(packedBytes);
         List<byte[]> packed = new ArrayList<>();
         int offset = 0;
         for (byte[] extra : group) {
-            if (extra.length <= INLINE_BYTES) {
+            if (allInline || extra.length <= INLINE_BYTES) {
                 extras.add(new Manifest.Inline(ByteBuffer.wrap(extra)));
             } else {
                 extras.add(new Manifest.Packed(new StorePlace(file, offset), extra.length, Checksums.of(extra)));
@@ -175,8 +176,7 @@ final class Upload {
         }
         DamagedCheckpointException failed = failure;
         if (failed == null) {
-            byte[] manifest = manifest().encode();
-            storage.remote.put(lane, StoreFile.manifestName(id), out -> out.write(manifest));
+            storage.remote.putManifest(manifest());
             places.forEach((run, place) -> run.stored = place);
         }
         bins.forEach(bin -> bin.tree().unhold());
@@ -219,6 +219,9 @@ final class Upload {
                     storage.jobs.start(Pool.UPLOAD, Upload.this::putManifest);
                 }
                 return Jobs.DONE;
+            }
+            if (storage.remote.rightOfWay.isClaimed()) {
+                return RightOfWay.WAIT_NS;
             }
             try {
                 storage.remote.put(lane, put.file().name(), put.content());

@@ -185,8 +185,8 @@ final class Driver implements AutoCloseable {
     public void close() throws IOException {
         backend.close();
         if (time != null) {
-            time.step(0);
-            pass(1);
+            // The next millisecond may begin before the task that frees the memory is due.
+            pass(2);
         }
         host.close();
     }

@@ -10,15 +10,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /// Files in memory, as a disk or as a store, which can be taken away, filled up and corrupted.
 final class FakeFiles implements Disk, CheckpointStore {
     final TreeMap<String, byte[]> files = new TreeMap<>();
     boolean away;
     boolean full;
+    Predicate<String> unreadable = _ -> false;
+    Runnable whileWriting = () -> {};
+    int requestBytes = CheckpointStore.super.requestBytes();
     int deletesLeft = Integer.MAX_VALUE;
     long puts;
     long reads;
+    long refusedReads;
     long bytesRead;
     long bytesWritten;
 
@@ -91,6 +96,7 @@ final class FakeFiles implements Disk, CheckpointStore {
         requireRoom();
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         content.writeTo(bytes);
+        whileWriting.run();
         puts++;
         bytesWritten += bytes.size();
         files.put(folder + "/" + name, bytes.toByteArray());
@@ -105,7 +111,16 @@ final class FakeFiles implements Disk, CheckpointStore {
 
     @Override
     public void read(String folder, String name, long offset, byte[] into, int length) throws IOException {
+        if (unreadable.test(name)) {
+            refusedReads++;
+            throw new IOException("Read timed out");
+        }
         read(folder + "/" + name, offset, into, length);
+    }
+
+    @Override
+    public int requestBytes() {
+        return requestBytes;
     }
 
     @Override

@@ -44,6 +44,11 @@ final class FakeTime implements Scheduler, Clock {
         }
     }
 
+    /// Moves the clock on, as a task that blocks would.
+    void skip(long ms) {
+        nowNs += ms * 1_000_000;
+    }
+
     @Override
     public long nowNs() {
         return nowNs;

@@ -119,7 +119,7 @@ class RestoreTest extends OnFakeTime {
     void aSmallTakeoverDoesNotWaitForALargeOne() throws IOException {
         Driver a = boot(disk, 64 * MIB);
         CheckpointId large = a.checkpoint(List.of(a.filled(0, 1_500, 100_000)));
-        CheckpointId small = a.checkpoint(List.of(a.filled(0, 3_000, 1_000)));
+        CheckpointId small = a.checkpoint(List.of(a.filled(0, 900, 1_000)));
         Driver b = boot(otherDisk, 2 * MIB);
         BinState first = b.restore(large, 0, Urgency.NOW);
         b.assertFilled(b.restore(small, 0, Urgency.NOW), 1, 1_000);
@@ -135,11 +135,14 @@ class RestoreTest extends OnFakeTime {
         IntStream.range(0, 500).forEach(key -> a.put(bin, key, Driver.value(-1, 8)));
         a.checkpoint(List.of(bin));
         IntStream.range(500, 3_000).forEach(key -> a.put(bin, key, Driver.value(-1, 8)));
-        CheckpointId id = a.checkpoint(List.of(bin));
+        BinState tooLargeToCopyFirst = a.filled(1, 1, 3 * MIB);
+        CheckpointId id = a.checkpoint(List.of(bin, tooLargeToCopyFirst));
 
         Driver b = boot(otherDisk, 32 * MIB);
         time.meanwhile = () -> IntStream.range(0, steps).forEach(_ -> b.step());
-        BinState taken = b.restore(id, 0, Urgency.NOW);
+        BinState taken = b.await(b.backend.restore(Driver.LANE, id, BinSet.range(0, 2), Urgency.NOW))
+                .getFirst()
+                .state();
         b.await(taken::isWarm);
         time.meanwhile = () -> {};
         assertThat(IntStream.range(0, 3_000)).allMatch(key -> Arrays.equals(b.get(taken, key), Driver.value(-1, 8)));

@@ -44,6 +44,11 @@ public interface StateBackend {
     /// It fails with [DamagedCheckpointException] if a captured bin turns out damaged, and is then no bin's base.
     CompletableFuture<Void> checkpoint(LaneId lane, CheckpointId id, List<Capture> bins);
 
+    /// How many times rarer than usual checkpoints should be for now, because the store is overloaded. At least 1.
+    default double checkpointStretch() {
+        return 1;
+    }
+
     default Prefetcher prefetcher() {
         return Prefetcher.NONE;
     }

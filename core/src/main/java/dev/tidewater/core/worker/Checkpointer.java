@@ -41,7 +41,8 @@ final class Checkpointer {
 
     private sealed interface Phase {}
 
-    private record Resting(long untilMs) implements Phase {}
+    /// It lasts longer than `forMs` while the store is overloaded.
+    private record Resting(long sinceMs, long forMs) implements Phase {}
 
     /// The sinks' ends are asked for before the bins are captured, so that no later output can lie before them.
     private record Locating(Cursor cursor, List<CompletableFuture<Long>> sinkEnds) implements Phase {}
@@ -80,14 +81,14 @@ final class Checkpointer {
         long stagger = new SplittableRandom(host.writer().id() * 1_000_003 + lane.hashCode())
                 .nextLong(host.settings().checkpointMs());
         this.refreshedMs = host.clock().nowMs();
-        this.phase = new Resting(refreshedMs + stagger);
+        this.phase = new Resting(refreshedMs, stagger);
     }
 
     /// Returns a record for the ledger when a checkpoint is durable and all output before it is acknowledged.
     LedgerRecord.@Nullable Published advance(long nowMs) {
         switch (phase) {
-            case Resting(long untilMs)
-            when nowMs >= untilMs -> {
+            case Resting(long sinceMs, long forMs)
+            when nowMs - sinceMs >= forMs * host.state().checkpointStretch() -> {
                 if (nowMs - refreshedMs >= REFRESH_MS) {
                     refreshedMs = nowMs;
                     stale.set(0, host.layout().stage(lane.stage()).binsPerLane());
@@ -151,7 +152,7 @@ final class Checkpointer {
                 .sum();
         boolean isBehind = turns > 0 && cursors.all().stream().allMatch(Cursor::isBehind);
         long intervalMs = host.settings().checkpointMs() * (isBehind ? BACKLOG_STRETCH : 1);
-        return new Resting(host.clock().nowMs() + intervalMs / Math.clamp(turns, 1, MOST_TURNS_PER_INTERVAL));
+        return new Resting(host.clock().nowMs(), intervalMs / Math.clamp(turns, 1, MOST_TURNS_PER_INTERVAL));
     }
 
     private Phase locate(Cursor cursor) {

@@ -40,6 +40,19 @@ class CheckpointerTest {
         assertThat(rig.state.checkpoints).isZero();
     }
 
+    @Test
+    void aCheckpointIsPutOffOnlyWhileTheStoreIsOverloaded() {
+        rig.state.stretch = 1_000_000;
+        rig.assign(1, WorkerRig.SELF, Tenure.AT_ONCE);
+        rig.append(1, 4);
+        workForAnInterval();
+        assertThat(rig.state.checkpoints).isZero();
+
+        rig.state.stretch = 1;
+        rig.work();
+        assertThat(rig.state.checkpoints).isOne();
+    }
+
     private void workForAnInterval() {
         rig.work();
         rig.time.nowMs += WorkerSettings.DEFAULT.checkpointMs();

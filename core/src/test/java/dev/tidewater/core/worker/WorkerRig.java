@@ -112,6 +112,7 @@ final class WorkerRig {
     /// It has no store, so its checkpoints never complete.
     static final class HeapState implements StateBackend {
         int checkpoints;
+        double stretch = 1;
 
         @Override
         public BinState empty(LaneId lane, int bin) {
@@ -130,6 +131,11 @@ final class WorkerRig {
         public CompletableFuture<Void> checkpoint(LaneId lane, CheckpointId id, List<Capture> bins) {
             checkpoints++;
             return new CompletableFuture<>();
+        }
+
+        @Override
+        public double checkpointStretch() {
+            return stretch;
         }
 
         @Override

@@ -1,0 +1,130 @@
+package dev.tidewater.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.state.BinState;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.StateBackend.Capture;
+import dev.tidewater.core.state.StateBackend.Restored;
+import dev.tidewater.core.state.StateBackend.Urgency;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/// How little is asked of a store for which requests are dear, and what goes first.
+class SlowStoreTest extends OnFakeTime {
+    @ParameterizedTest
+    @EnumSource
+    void cellsWaitForASmallCopyEvenWhileTheStoreFails(Urgency atFirst) throws IOException {
+        Driver a = boot(disk, 8 * MIB);
+        CheckpointId id = a.checkpoint(List.of(a.filled(0, 500, 1_000)));
+        Driver b = boot(otherDisk, 8 * MIB);
+        BinState taken = stuckTakeover(b, id, atFirst);
+        IntStream.range(0, 500).forEach(key -> taken.get(Driver.key(key), new ByteWriter()));
+        b.pass(3_000);
+        assertThat(b.backend.trouble()).isNotNull();
+        assertThat(store.refusedReads).isLessThan(100);
+
+        store.unreadable = _ -> false;
+        b.assertFilled(taken, 500, 1_000);
+    }
+
+    @Test
+    void checkpointsAndPacedCopiesGiveWayToATakeoverButNotForEver() throws IOException {
+        Driver a = boot(disk, 8 * MIB);
+        CheckpointId lost = a.checkpoint(List.of(a.filled(0, 500, 1_000)));
+        CheckpointId moving = a.checkpoint(List.of(a.filled(0, 500, 1_000)));
+        Driver b = boot(otherDisk, 8 * MIB);
+        BinState own = b.filled(1, 100, 1_000);
+
+        stuckTakeover(b, lost, Urgency.NOW);
+        BinState followed = b.restore(moving, 0, Urgency.PACED);
+        CompletableFuture<Void> stored = b.start(b.nextId(), List.of(own));
+        b.pass(RightOfWay.LONGEST_CLAIM_MS - 1_000);
+        assertThat(stored).isNotDone();
+        assertThat(followed.missingBytes()).isEqualTo(followed.sizeBytes());
+
+        b.pass(2_000);
+        assertThat(stored).isCompleted();
+        assertThat(followed.isWarm()).isTrue();
+    }
+
+    @Test
+    void aCheckpointGoesOnWhenTheTakeoverIsCopied() throws IOException {
+        Driver a = boot(disk, 8 * MIB);
+        CheckpointId lost = a.checkpoint(List.of(a.filled(0, 500, 1_000)));
+        Driver b = boot(otherDisk, 8 * MIB);
+        BinState own = b.filled(1, 100, 1_000);
+        b.restore(lost, 0, Urgency.NOW);
+        CompletableFuture<Void> stored = b.start(b.nextId(), List.of(own));
+        b.pass(1_000);
+        assertThat(stored).isCompleted();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void binsThatLieApartInAFileAreReadOnceAndTogether(Urgency urgency) throws IOException {
+        Driver a = boot(disk, 8 * MIB);
+        CheckpointId id = a.checkpoint(
+                IntStream.range(0, 5).mapToObj(bin -> a.filled(bin, 50, 1_000)).toList());
+        store.requestBytes = MIB;
+        Driver b = boot(otherDisk, 8 * MIB);
+        b.backend.setCopyRate(MIB);
+        store.reads = 0;
+        List<Restored> ends = b.await(b.backend.restore(Driver.LANE, id, BinSet.of(IntStream.of(0, 4)), urgency));
+        b.await(() -> ends.stream().allMatch(bin -> bin.state().isWarm()));
+        assertThat(store.reads).as("the manifest and one file").isEqualTo(2);
+        ends.forEach(bin -> b.assertFilled(bin.state(), 50, 1_000));
+    }
+
+    @Test
+    void smallExtrasNeedNoFileOfTheirOwn() throws IOException {
+        Driver a = boot(disk, 8 * MIB);
+        byte[] extra = Driver.value(1, 1_000);
+        CheckpointId id = a.nextId();
+        a.await(a.backend.checkpoint(Driver.LANE, id, List.of(new Capture(0, a.filled(0, 10, 10), () -> extra))));
+        assertThat(store.puts).isEqualTo(2);
+        List<Restored> restored = a.await(a.backend.restore(Driver.LANE, id, BinSet.of(0), Urgency.NOW));
+        assertThat(restored.getFirst().extra().array()).isEqualTo(extra);
+    }
+
+    @Test
+    void checkpointsAreStretchedWhileMostWritesAreSlow() throws IOException {
+        Driver a = boot(disk, 8 * MIB);
+        assertThat(stretchAfter(a, 5, 100)).isOne();
+        assertThat(stretchAfter(a, 2, 14_000)).isOne();
+        assertThat(stretchAfter(a, 5, 400)).isEqualTo(4);
+        assertThat(stretchAfter(a, 5, 14_000)).isEqualTo(6);
+        assertThat(stretchAfter(a, 3, 100)).isOne();
+    }
+
+    @Test
+    void aRunThatIsGoneIsNotBlamedOnTheStore() {
+        assertThatThrownBy(() -> new Remote(store, time).put(Driver.LANE, "any", _ -> {
+                    throw new Run.ReleasedException();
+                }))
+                .isInstanceOf(Run.ReleasedException.class);
+    }
+
+    /// Output waits for the bin, and its checkpoint's runs cannot be read.
+    private BinState stuckTakeover(Driver taker, CheckpointId id, Urgency atFirst) {
+        store.unreadable = name -> name.endsWith(".pack") && id.equals(StoreFile.checkpointOf(name));
+        BinState taken = taker.restore(id, 0, atFirst);
+        taker.backend.hurry(taken);
+        return taken;
+    }
+
+    private double stretchAfter(Driver driver, int checkpoints, long eachWriteMs) {
+        store.whileWriting = () -> time.skip(eachWriteMs);
+        BinState bin = driver.filled(0, 1, 1);
+        IntStream.range(0, checkpoints).forEach(_ -> driver.checkpoint(List.of(bin)));
+        return driver.backend.checkpointStretch();
+    }
+}
