@@ -144,7 +144,7 @@ def operate(rng):
 def upgrade_job(rng, accepted):
     """A version that is due late is often overridden by the next. In an outage, lanes hear of one after its time."""
     while not faults_over.wait(rng.uniform(1, 6)):
-        grace, at = f"{rng.randrange(500, 4000)}ms", rng.choice([[], [], ["--at", "+25s"]])
+        grace, at = f"{rng.randrange(500, 4000)}ms", rng.choice([[], [], ["--at", "+60s"]])
         try:
             say("operator", tidewater("upgrade", "--param", f"grace={grace}", *at).strip())
             accepted.append(grace)
@@ -210,20 +210,27 @@ class Faults:
                 self.hit -= pids.keys()
 
     def inject_at_commit(self, rng):
-        """Strikes a step's destination once `moves` shows that the step is committed, and the leader with it or after."""
+        """Strikes a step's destination once `moves` shows that the step is committed, and the leader with it or after.
+
+        The release would follow within milliseconds, so the source or two brokers are often paused to hold it up.
+        """
         while not faults_over.wait(0.01):
             leader, pids = (api("GET", "leader") or {}).get("leader"), self.pids()
             steps = [step for step in api("GET", "moves") or [] if step["detail"].endswith("to release the bins")]
             if not leader or not steps:
                 continue
-            step, signal, seconds = rng.choice(steps), rng.choice([SIGKILL, SIGSTOP]), rng.uniform(0.5, 6)
-            delay, (blow, lasting) = rng.choice([0, 0, 0.05, 0.3, 1.5]), rng.choice([(SIGKILL, 0), (SIGSTOP, 4)])
-            deposing = threading.Timer(delay, self.strike, ({leader: pids[leader]}, blow, lasting))
-            deposing.start()
-            say(f"fault (commit of step {step['plan']}.{step['step']}): {signal.name} for {seconds:.1f} s to",
-                f"{step['to']}, and after {delay} s {blow.name} to {leader}")
-            self.strike({step["to"]: pids[step["to"]]}, signal, seconds)
-            deposing.join()
+            step, either = rng.choice(steps), [SIGKILL, SIGSTOP]
+            held = rng.choice([[], [step["from"]], [step["from"]], ["broker-0", "broker-1"]])
+            blows = [(0, held, SIGSTOP, rng.uniform(0.5, 3)), (0, [step["to"]], rng.choice(either), rng.uniform(0.5, 6)),
+                     (rng.choice([0, 0.05, 0.3, 1.5, 2]), [leader], rng.choice(either), 4)]
+            timers = [threading.Timer(delay, self.strike, ({name: pids[name] for name in names}, signal, seconds))
+                      for delay, names, signal, seconds in blows if names]
+            for timer in timers:
+                timer.start()
+            say(f"fault (commit of step {step['plan']}.{step['step']}):",
+                *(f"after {delay} s {signal.name} for {seconds:.1f} s to {names};" for delay, names, signal, seconds in blows))
+            for timer in timers:
+                timer.join()
 
     def replace_nodes(self):
         """Upgrades as the changelog says, with the coordinators last. The other faults go on, except during `down`."""
@@ -284,8 +291,9 @@ class Faults:
             return [threading.Thread(target=self.inject_at_commit, args=(random.Random(args.seed + 1),))]
         small = both("worker", "worker at a closing", "end of a move", "leader") + [("worker", SIGTERM)]
         large = both("broker", "broker", "coordinators", "backlog") + [("everything", SIGKILL)]
-        return [threading.Thread(target=self.inject, args=(random.Random(args.seed + i), kinds))
-                for i, kinds in enumerate([small, large], 1)] + [threading.Thread(target=self.replace_nodes)] * bool(args.old)
+        threads = [threading.Thread(target=self.inject, args=(random.Random(args.seed + i), kinds))
+                   for i, kinds in enumerate([small, large], 1)]
+        return threads + [threading.Thread(target=self.replace_nodes)] * bool(args.old)
 
 
 class Trims:
