@@ -4,24 +4,25 @@
 So the claims of the README and the manual were listed without reading the engine's code, and checked by
 [a harness](../experiments/outside-check) that has none of Tidewater's classes on its class path.
 
-**At `3adda41`, the run on 11 machines passed, and the run on one machine failed.** It broke the rule that every release
-has a step: `moves` [does not account for one release](#open) of 31 bins. No input was lost, no output was wrong, no bin had
-two owners and no node stopped by itself, in either run or at `0bb0eac` and `09e71e9`. That includes power cuts and, at
-`0bb0eac`, trimming. Promise 4 held too, but only three of these runs had a steady state fast enough to test it
-sharply, and it [fails on nearly full processors](small-moves.md).
+**From `82cd23d` to `16f0b89`, 11 of 12 runs on one machine passed.** The other broke [a rule about trimming](#open) that seems to be wrong itself.
+They include the seed that [failed at `3adda41`](#what-turned-up-earlier),
+upgrades of the nodes and of the job, transactions, and faults aimed at a step's commit. No input was lost, no output was wrong, no bin had
+two owners and no node stopped by itself. But their processors were overloaded by other work, so they made fewer moves than
+earlier runs and **did not judge promise 4**. It last held at `3adda41`, and [fails on nearly full processors](small-moves.md).
 
-**The two runs on 11 machines before it failed, for different reasons.**
-At `0bb0eac`, one rule about the cut that `moves` shows was broken, and a score waited 166 s. At `09e71e9`
-[that rule held](#the-cut-that-a-step-shows), but six steps missed the harness's two minutes to settle. One pass does not show that slow recovery is
-cured, so it stays [open](#open). The checker had become too lax about moves, and [is now stricter](#how-strict-the-checker-is).
+**Separate machines were last checked at `3adda41`.** That run passed, power cuts included, but the two before it had failed. See [what is open](#open).
 
 ## Method
 
 ```sh
-experiments/outside-check/run.py RELEASE FOLDER --seed 56093   # one machine; host.sh runs it on several
-experiments/outside-check/run.py RELEASE FOLDER --seed 30593 --rate 2000 --calm 0 --retention 30 \
-    --set checkpoint-interval=200ms --set threads=2 --set cleanup-interval=5s      # with trimming
-experiments/outside-check/run-java RELEASE Doctor FOLDER fleet/src/test/resources/golden
+cd experiments/outside-check
+./run.py RELEASE FOLDER --seed 34412                                 # one machine; host.sh runs it on several
+more="--rate 2000 --calm 0 --upgrades --transactions"
+./run.py RELEASE FOLDER --seed 52661 $more --at-commit --seconds 300
+./run.py RELEASE FOLDER --seed 27390 $more --old EARLIER_RELEASE     # one node at a time; or add --stopped
+./run.py RELEASE FOLDER --seed 30593 $more --retention 30 \
+    --set checkpoint-interval=200ms --set threads=2 --set cleanup-interval=5s
+./run-java RELEASE Doctor FOLDER ../../fleet/src/test/resources/golden
 ```
 
 - **Clients.** Kafka's Java producer, with its defaults, sends for 20,000 uneven vehicles. 3% of records go to a random
@@ -39,7 +40,13 @@ experiments/outside-check/run-java RELEASE Doctor FOLDER fleet/src/test/resource
 - **Trimming.** A consumer copies the input as it comes, and the history is read every 3 s and pieced together. Faults
   wait until every input lane and ledger has lost its start. A tenure that has ended must never change, nor vanish within
   `input-retention`, and `owners --history` must say that some are gone.
-- **The checker's own test.** Its model gives the golden outputs. `Doctor` corrupts a record in 23 ways, such as a lost
+- **Faults at a commit.** Once `moves` shows that a step waits for its release, its destination is killed or paused, and so
+  is the leader, up to 2 s later. Three times in four, the source or two brokers are paused too, to hold the release up.
+- **New nodes.** The cluster starts as `9b4b55e`. Amid the other faults, and with steps pending, its nodes are replaced one at a time with the
+  coordinators last (*rolling*), or by `down` and `up` (*stopped*).
+- **Job upgrades** change `grace` again and again. The model takes each lane's switch from the upgrade records in the input, which must match `versions`.
+- **Transactions.** A second producer commits 55% of its transactions, aborts 40% and abandons 5%. Some stay open for 4 s.
+- **The checker's own test.** Its model gives the golden outputs. `Doctor` corrupts a record in up to 27 ways, such as a lost
   input, a flipped bit in each sink or overlapping tenures, and each is noticed under the right claim.
 
 Settings are the defaults, so `synced`, with 10 s windows. The one machine was 12 processors of a shared one, or 16
@@ -69,6 +76,23 @@ Every output in this table equalled the model's, no send was in doubt, and no no
 | `09e71e9`, 47251 | 11 machines | 1,462,783 | 2,292,931 | 11,640 | 504, 655 | 103 s | None, but **not settled in two minutes** |
 | `3adda41`, 34412 | One, on tmpfs, 31 faults | 2,627,071 | 3,565,366 | 28,447 | 681, 30 | 25 s | **Moves end** |
 | `3adda41`, 47251 | 11 machines | 1,182,207 | 1,866,239 | 15,419 | 1,022, 521 | 68 s | None |
+| `82cd23d`, 34412 | One, 21 faults | 1,966,079 | 2,718,781 | 5,854 | 12, 49 | 251 s | None |
+| `8cdf3ff`, 71903 | One, 10 at commits, transactions, 1 upgrade | 344,433 | 546,366 | 10,133 | 142, 45 | 10 s | None |
+| `8cdf3ff`, 18244 | One, rolling, 25 faults | 555,263 | 903,290 | 15,470 | 180, 29 | 37 s | None |
+| `8cdf3ff`, 60517 | One, stopped, 14 faults, transactions, 2 upgrades | 413,785 | 663,449 | 6,835 | 35, 17 | 95 s | None |
+| `0c20320`, 88126 | One, 23 at commits, transactions, 14 upgrades | 718,369 | 1,141,864 | 20,962 | 434, 121 | 12 s | None |
+| `1e6dac9`, 34412 | One, 20 faults | 1,939,199 | 2,686,205 | 9,409 | 92, 23 | 115 s | None |
+| `1e6dac9`, 45078 | One, 29 faults, transactions, 14 upgrades | 1,195,022 | 1,775,976 | 12,611 | 168, 78 | 79 s | None |
+| `1e6dac9`, 27390 | One, rolling, `standbys=1`, 24 faults, transactions, 9 upgrades | 618,685 | 996,437 | 11,514 | 95, 47 | 86 s | None |
+| `bde1a08`, 52661 | One, 18 at commits, 13 upgrades | 612,863 | 990,212 | 20,540 | 280, 111 | 11 s | None |
+| `bde1a08`, 93815 | One, 19 faults | 2,120,191 | 3,003,163 | 8,359 | 85, 48 | 105 s | None |
+| `bde1a08`, 30593 | One, trimmed, 18 faults, transactions, 9 upgrades | 1,094,640 | 1,761,945 | 26,283, of which 19,201 trimmed | 1,599, 217 | 136 s | **Gone before its time** |
+| `16f0b89`, 14736 | One, stopped, 11 faults, transactions, 5 upgrades | 370,034 | 593,060 | 6,513 | 113, 50 | 54 s | None |
+
+From `82cd23d` on, runs were on tmpfs, two at a time on 12 processors, with the machine's load average at 40 to 140. Seeds 34412 and 93815 sent
+8,000 events/s, 45078 sent 4,000 and the others 2,000. Seed 34412 was run twice because its first run hardly moved a bin.
+In seed 30593, 2,600 extra switches of the autopilot filled the cluster's ledger, so that it was trimmed sooner.
+The first two runs at commits did not hold the release up, and all 33 of their steps completed. In the third, two rolled back and a takeover completed one.
 
 The second and third runs of seed 47251 each had other VMs, and their faults were pieced together from the earlier logs. Their times
 agree within about 2 s, but the sides of the partitions are inferred. The load goes on until a run has settled, so the third had fewer inputs.
@@ -92,16 +116,21 @@ machine.
 | Promise 1 | Each acknowledged input is in the log at its offset and time, and nothing else is. A misplaced one is forwarded, and counts once | Holds, also through power cuts |
 | Promise 2 | Four sinks equal the model key by key, in order, and the rejects as a multiset. A key stays in one partition | Holds |
 | Promise 3: one owner | Tenures tile. Ordinals have no gap, generations never go back, and each output lies in its tenure or in an exception that the manual gives | Holds by generation and ordinal. A millisecond can have two owners |
-| Promise 3: moves end | No step stays pending, a completed step's bins reached its destination, and every release has a step | **Failed on one machine at `3adda41`:** a release has no step. Held in the other runs since `ba1255a` |
-| Held at the cut | Unless a step fell back, its destination had all its bins at its cut | Failed on 11 machines at `0bb0eac`. Held in both runs of `09e71e9`, and of `3adda41` |
+| Promise 3: moves end | No step stays pending, a completed step's bins reached its destination, and every release has a step | Failed at `3adda41`. Holds since `82cd23d` |
+| Held at the cut | Unless a step fell back, its destination had all its bins at its cut | Failed on 11 machines at `0bb0eac`. Holds since `09e71e9` |
+| Upgrading the nodes | All of these, from `9b4b55e`, rolling and stopped | Holds |
+| Upgrading the job | Each version is in every lane. Outputs follow the newest one that has begun, also in a replay | Holds |
+| Transactions | Committed inputs count once. Aborted ones are not scored, rejected or forwarded | Holds |
 | Settling | Two minutes after the faults end, every worker is alive and no step is pending | Failed on 11 machines at `09e71e9`. At `3adda41`, the last step ended after 48 s there, and after 16 s on one machine |
-| Trimming | All the above after a trim, through new leaders, returning workers and restarts of everything | Holds |
+| Trimming | All the above after a trim, through new leaders, returning workers and restarts of everything | Holds, but see [the open rule](#open) |
 | Promise 4 | The p99 of scores that were due during moves is at most twice the steady one | Held at `0bb0eac`, `09e71e9` and `3adda41`; not in every earlier run |
 | Promise 5 | The live consumer got exactly what the sinks hold, and every input was answered | Holds |
 | No node stops by itself | Every process that was not killed still runs | Failed on `d855802` |
 
-Not checked: TLS, SASL, upgrades, trimming with S3 or power cuts, full disks, clock steps, producers' transactions, inner layouts of state files, joins,
-sessions, `orderBy`, `JobTester`, NEXMark, the dashboard, `demo`, `test`, and the figures for speed and scale. State was under 1 GB.
+Not checked: TLS, SASL, a rolling upgrade from `df4e324` or on separate machines, an upgrade of a job's code, a lane that hears of an upgrade
+late (none did), bridges, `replicated` durability, fencing by transaction, trimming with S3 or power cuts, full or damaged disks, a damaged store, clock
+steps, inner layouts of state files, joins, sessions, `orderBy`, `JobTester`, NEXMark, the dashboard, `demo`, `test`, and the figures for speed and scale.
+State was under 1 GB.
 
 ## Promise 4
 
@@ -148,71 +177,41 @@ the cut. Ownership and outputs were right. The rule is unchanged, and has a name
 
 Since `09e71e9`, a step is shown as fallen back if its bins arrived by a takeover or at different times. The checker was not changed.
 
-| Completed steps | `0bb0eac`, 47251 | `09e71e9`, 47251 | `09e71e9`, 52832 |
-|---|--:|--:|--:|
-| "Completed by a takeover" | 47 | 24 | 17 |
-| Of those, not fallen back | 0 | 0 | 0 |
-| With a bin that arrived before the cut, by `owners --history` | 96 | 32 | 19 |
-| Of those, not fallen back | **39** | 0 | 0 |
-| With a bin that the destination lost again before the cut | 23 | 1 | 0 |
-| Of those, not fallen back | **18** | 0 | 0 |
-| In the calm phase | 176 | 145 | 420 |
-| Of those, fallen back | 0 | 0 | 0 |
-
-The 18 steps had an empty `detail`, so the first two rows say nothing about the fix. The rule's own case came up only once
-afterwards, in a step completed by a takeover. The better evidence is the fourth row.
+By `owners --history`, 39 steps of that run had a bin that arrived before the cut and were not shown as fallen back. In the two runs
+of `09e71e9`, 51 steps had such a bin, and all were. The rule's own case came up only once there. No step of a calm phase fell back.
 
 ## Open
 
-**`moves` does not account for one release.** In seed 34412 at `3adda41`, worker-2 released 31 bins of the last stage, 81 ms
-before two brokers were killed. Worker-0 was then paused and evicted, and the other coordinator took the lead. The bins'
-next tenure is worker-2's again, from the same millisecond and the same ordinals. `moves` has a step of exactly these bins from
-worker-2 to worker-0, in a plan made 2 s before the release. But it is shown as rolled back with "worker-0 is gone", with no planned time, and as
-started 12 s *after* the release, under the new leader.
+**The present code has not been checked on separate machines, nor for promise 4.**
 
-The checker lets a rolled-back step explain a release only if it had started by then and its destination "was evicted". So it
-reported 30 faults under `MOVES_END`: 25 for this release, and 5 for a later one whose step it had matched to this one.
-Outputs and ownership were right. Probably the handoff had begun, a takeover gave the bins back, and the new leader did not know
-that the step had started. That is inferred from the record alone, as is the link between the two groups of faults. Whether `8872f7c`, which changed late handoffs, plays a
-part is not known. The checker was not changed, and the run was not repeated.
+**The harness takes a `toMs` of 0 for a tenure that lasts.** In seed 30593 at `bde1a08`, 32 bins of the later stages were released at logical time 0, in the
+run's first seconds. They were trimmed about two minutes later, which a retention of 30 s allows, and were reported as gone before their time.
+The rule was not changed, and the run was not repeated.
 
-**Recovery on 11 machines takes a minute or more.** In seed 47251 at `0bb0eac`, most scores stopped at those evictions. The second power cut
-followed 19 s later. The last bins resumed about 140 s after the servers were started again, and a score waited 166 s. Workers logged time-outs of
-the store's reads and writes until then. Earlier runs waited at most 68 s, but with other timings of the faults.
+**Recovery on 11 machines took a minute or more.** All three runs were of seed 47251, and workers logged time-outs of the store in each.
 
-At `09e71e9` the longest wait was 103 s, but the run failed: six steps were still pending two minutes after the faults
-ended. All four workers were alive, and `status` said that each one's writes to the store timed out. The six completed
-within 17 s more, the last 171 s after the servers were started again. At `0bb0eac`, the last step had ended 17 s inside
-the limit. Nothing was done about recovery between the two, and the run was not repeated. Whether the store or the load that
-Tidewater put on it was at fault is not known.
+| Commit | Longest wait for a score | The last step ended |
+|---|--:|---|
+| `0bb0eac` | 166 s | 17 s inside the limit of two minutes after the faults |
+| `09e71e9`, with no change to recovery | 103 s | 17 s past it, so the run **failed** |
+| `3adda41`, which writes to S3 one at a time after a failure | 68 s | 72 s inside it |
 
-Since `3adda41`, a worker writes to S3 one at a time for 30 s after a write has failed. **That was a guess at the cause:** that
-the workers' writes, all at once, kept a slow store from catching up. With the same seed, rate and faults, the longest wait was 68 s.
-The last step ended 48 s after the faults, and 79 s after the servers were started again. Writes still timed out: two workers
-logged that 57 and 67 s after the faults.
+That change was a guess at the cause, and one run cannot show that it is the cure. The VMs were others and faster, and the same seed does not give
+the same moves or leader. Whether the store or the load that Tidewater put on it was at fault is not known from these runs.
 
-One run shows that this commit can pass this schedule. It cannot show that the change is the reason, or how often a run would pass.
-The VMs were others, and faster before any fault, with a steady p99 of 695 ms against 898 ms. The same seed does not give the same
-moves or the same leader, and `8872f7c` came in between too. The two earlier runs, with no change to recovery between them,
-ended their last steps 34 s apart, and their longest waits differed by 63 s.
+**On overloaded processors, a score waited up to 251 s.** Nodes took 20 s to start, so faults followed each other with little time to
+recover. Every run settled in time. The record cannot tell how much of the wait is the engine's.
 
-**A fenced tenure's count of outputs can be too low.** Its `toOrdinals` can equal its `fromOrdinals` in a sink that holds
-its outputs: 16,833 of them in the trial. The manual does not describe these fields.
+**A fenced tenure's count of outputs can still be too low,** in the cases that the API's page gives. That left out 7 and 16 outputs in two runs, and
+up to 14,057 in those that began as `9b4b55e`.
 
 ## How strict the checker is
 
 `c174960` eased two rules. It let an owner whose handoff fell back send at its `toMs`, and it accepted any tenure of the
-destination that touched a step's cut. No later commit had changed a rule. Seven more corruptions were tried:
-
-| Corruption | Eased checker | Present rule |
-|---|---|---|
-| An owner that fell back sends its successor's first score | **Missed,** by the first easing | Tenures tile in ordinals too, and each output's lies in its tenure's |
-| A step that went the other way | **Missed,** by the second | All bins arrive by the cut, and one exactly at it |
-| A cut that is a millisecond late | **Missed,** by the second | The same |
-| A step that fell back, with a cut of 1 | **Missed** | The same |
-| A rolled-back step that moved its bins | **Missed** | Each release has a step of its own |
-| A tenure that sent more than it released | **Missed** | Ordinals again |
-| A step lists a bin that had left its destination | Noticed | Unchanged |
+destination that touched a step's cut. No later commit had changed a rule. Seven more corruptions were tried on it.
+It missed six: an owner that fell back sends its successor's first score, a tenure sent more than it released, a step went the other way, a cut is
+a millisecond late, a step fell back with a cut of 1, and a rolled-back step moved its bins. So tenures must now tile in ordinals too, all of a
+step's bins must arrive by its cut and one exactly at it, and each release needs a step of its own.
 
 All are noticed now, and no old rule was dropped. The new rules were written while the runs went on, and **their first
 drafts failed every full run that they saw.** They asked for more than the manual gives, and were corrected:
@@ -223,12 +222,17 @@ drafts failed every full run that they saw.** They asked for more than the manua
 - They wanted every rolled-back step to leave its bins alone. In seed 9203, two steps' destination was evicted, and their
   18 bins were released to a third worker. The API's page allows a takeover to do that. Only this case is now let through,
   and it is counted.
-- They held fenced tenures to their `toOrdinals`, as above.
+- They held fenced tenures to their `toOrdinals`, which left out 16,833 outputs in a trial. Since `8cdf3ff` the manual promises
+  them, but for outputs up to `checkpointedMs`, and the checker asks for just that.
 
 The verdicts in the table are from checking the same records again, and no run was repeated for it. The three local runs
 also pass the checker as it was before. Still unchecked: when exactly a step's other bins arrived, if it fell back.
 
 ## What turned up earlier
+
+**`moves` did not account for one release.** In seed 34412 at `3adda41`, a worker released 31 bins just before two brokers were killed,
+the destination was evicted and the leader changed. The step was shown as rolled back, and as started 12 s after the release. Outputs and
+ownership were right. [A step's result is now kept in the ledger](step-results.md), and the checker was not changed for it.
 
 **Workers crashed while loading state.** All nine stops in seed 195052 were a `NoSuchElementException` in `Preload`.
 None came in any run after `74d5a66`.
@@ -242,9 +246,7 @@ tenure, which the manual allowed only for fenced ones. All were of handoffs that
 API's page now says so. Read to the letter, promise 3 does not hold at such a boundary: in seed 56093 at `dc3d844`, a bin's outputs
 in one sink changed generation within a millisecond 8 times. They stayed in order, with no gap or repeat.
 
-**The checker was eased twice,** in `c174960`, after the manual had changed. It allowed that boundary, and it accepted a
-completed bin that had reached the destination earlier by another way. It still failed the records of seeds 6011 and
-7309, for 119 and 34 bins.
+**The checker as eased in `c174960`** still failed the records of seeds 6011 and 7309, for 119 and 34 bins.
 
 **The harness had two faults.** It expected a misplaced record whose key is not UTF-8 to be forwarded. The engine rejects
 it where it lies, as the golden outputs do, and the trial passed when its record was checked again. And a first run of
@@ -273,19 +275,11 @@ and paused in a drain. All 125,682 and 115,477 outputs were right. These claims 
 | An upgrade takes over the state; one that does not fit is refused | `grace` changed, and `verify` passed. Another `window` and an unknown parameter were refused | Holds |
 | Exit codes 1 and 2 | Wrong arguments | Holds |
 
-**A coordinator stopped in seed 70419.** Every result was right, but the run failed with "coordinator-1 stopped by
-itself". Its log had no error, only an orderly stop 0.7 s into a pause of 4.3 s, when it should not have been running at
-all. The shell that had started the run in the background ended in that second. `chaos` keeps its nodes in its own
-process group. A small program with one stopped and one running child, started the same way, showed the cause: when
-the shell ended, the stopped child alone got SIGHUP. The signal to the coordinator itself was not recorded, so that
-last step is inference. The same seed on the same commit, started once more under `setsid`, passed. Both runs are in the
-results, and the manual now says to use `setsid`.
+**A coordinator stopped in seed 70419,** in an orderly way, 0.7 s into a pause. Every result was right. The shell that had started
+the run ended in that second, and a small program showed that a stopped child then gets SIGHUP. That this hit the coordinator is
+inference. The same seed passed under `setsid`, which the manual now says to use.
 
-**A second directory for a running job is not refused.** With the same job, Kafka and store, its coordinator took the
-lead, and lost it again after 2 s. Its `up` was still waiting when it was stopped
-after two minutes. Both script runs include this, so the results stayed right. `up` now refuses a new directory while
-the job has a leader, which `EndToEndTest` checks.
+**A second directory for a running job was not refused.** Its coordinator took the lead for 2 s, and results stayed right.
+`up` now refuses a new directory while the job has a leader.
 
-**`drain --wait` can show a rolled-back plan as finished.** With the destination killed, its bar read "5 of 5 steps,
-370.9 KiB of 370.9 KiB, finished" for a plan whose five steps had rolled back. It did wait until the next plan had
-emptied the worker. The bar now counts the steps that rolled back.
+**`drain --wait` showed a rolled-back plan as finished.** Its bar now counts the steps that rolled back.
