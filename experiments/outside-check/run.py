@@ -301,23 +301,30 @@ class Trims:
 
     def __init__(self):
         self.tenures, self.over = {}, threading.Event()
+        # A time before which each tenure had not ended. Its `toMs` is logical, and may be far earlier, or even 0.
+        self.lasted_ms, self.asked_ms = {}, 0
         self.thread = threading.Thread(target=self.watch, daemon=True)
         self.thread.start()
 
     def watch(self):
         while not self.over.wait(3):
+            asked_ms = now_ms()
             if history := api("GET", "owners?history=true"):
                 self.add(history)
+                self.asked_ms = asked_ms
 
     def add(self, history):
         shown = {(t["stage"], t["bin"], t["generation"]): t for t in history}
         if len(shown) < len(history):
             problems.append("a generation has two tenures")
         for key, known in self.tenures.items():
-            if key not in shown and (known["toMs"] or now_ms()) > now_ms() - args.retention * 1000:
+            if key not in shown and self.lasted_ms.get(key, now_ms()) > now_ms() - args.retention * 1000:
                 problems.append(f"gone before its time: {known}")
             elif key in shown and known["toMs"] is not None and shown[key] != known:
                 problems.append(f"{known} became {shown[key]}")
+        for key, tenure in shown.items():
+            if tenure["toMs"] is not None:
+                self.lasted_ms.setdefault(key, max(tenure["toMs"], self.asked_ms))
         self.tenures |= shown
 
     def starts(self):
