@@ -43,12 +43,57 @@ for 568, so its cut fitted only one of its sinks. It takes a late handoff in the
 
 Such an owner now fires those timers first, for up to 3 s, and both seeds then passed. The simulator had checked outputs against the cut's time
 only in seeds without faults. `TenuresTile` now does so in all, but with the fix removed, none of 3,000 seeds
-reached this case. `TimerBurstTest` now drives one bin into it by hand, and fails without the fix.
+reached this case. `LateHandoffTest` now drives one bin into it by hand, and fails without the fix.
 
 Seed 20012996, one of 30,000, later found a gap. The owner's disk was damaged between the event and the release, so its copy of
 the bin was being loaded again and knew of no passed timers. It released at once, and the successor sent a window from 100 ms
 before its tenure. Nothing was lost or repeated. An owner now also waits while its copy is behind what it has sent. A bin that
-cannot be loaded within the 3 s is still released, and can show this again.
+could not be loaded within the 3 s was still released, and could show this again.
+
+That limit of 3 s has since been removed. The options, by reasoning:
+
+| Option | Verdict |
+|---|---|
+| Choose a cut that is true for what was sent | There is none. Scores up to 614 have gone, and windows for 568 have not. |
+| Release, and label the tenure as fenced | The same outputs would lie before their tenure, under another name. |
+| The owner evicts itself after 3 s | True, but its other bins then need the store, which may be what it is waiting for. |
+| **Keep the bin until its timers have fired** | Chosen. The leader already fences an owner that has not released in 60 s, or 5 s if it reports a problem. |
+
+So that the longer wait costs little, a late handoff releases its other bins without that one. Two cases that used to
+wait need not: a bin that was whole when its copy was dropped, and one that is merely ahead on a detour. One condition
+is left, that the bin has sent output from after its frontier. The second one only made a fenced owner's successor wait for
+timers from before its own tenure. Test: `LateHandoffTest`.
+
+### A fenced tenure that counted too few outputs
+
+A scan starts at the checkpoint, so it found nothing in a sink that had been quiet since. `toOrdinals` in
+`owners --history` was then too low, and checkers had to excuse it.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Publish each bin's ordinals with its checkpoint | Always exact, but some 8 bytes a bin every few seconds, for every reader of the ledger. |
+| Read them from the store during the scan | A standby could no longer take over while the store is away. |
+| Amend the cut by a later record | A successor that dies first leaves it wrong, with no sign of that. |
+| **Count them from the successor's copy** | Chosen. The checkpoint covers what the copy has produced, less what it holds from later offsets. |
+
+`Scanned` now waits for the copy, and says `exact`. It gives up, and says so, if the copy has dropped held output, or if
+the bin is assigned onwards first: a worker that cannot reach the store must still be able to pass its bins on. In 4,000
+seeds, with budgets for held output down to one byte, 1,853 of 44,616 scans gave up. Records of earlier releases lack the
+field, and are read as before.
+
+The wait can add one trip through the ledger after the load, during which the replay goes on.
+
+| Measure | Before | After |
+|---|---|---|
+| From the fence to the first output, in 400 simulated runs with crashes and default settings: median, 75th and 90th percentile | 8.3, 10.6, 19.0 ms | 8.5, 13.5, 20.2 ms |
+| The longest wait for a score, median of ten kills on six busy processors, in two runs each | 4.8 and 2.5 s | 5.8 and 3.4 s |
+
+The second row (`chaos --seed 30012 --faults 10 --at-once 1 --only kill-worker --rate 2000`) is worse in both pairs, so a third run
+logged the wait itself. Its median was 3.4 s too. But 118 of 140 scans did not wait at all, nine in ten waited 1 ms or less, and the most that a
+wait can have delayed a tenure's start was 96 ms. So that is not where a second went. We take the rest for noise, which is not shown. Of 141 results, 138 were exact.
+
+At `93ddf8c`, `chaos --seed 30011 --faults 60` passed on six processors with the stricter check: 802,309 inputs, 1,045
+tenures, and 398 handoffs, of which 52 fell back. Its longest wait for a score was 42 s.
 
 ### A worker that cannot reach Kafka kept its bins too long
 
@@ -61,7 +106,7 @@ lasted more than 3 s, the longest wait for a score fell from 4.4 s to 3.3 s on a
 
 - **Ordinals in a scanned cut.** The first run reported 132 cases of two owners, such as "wrote #0 to #11, but its
   tenure ends before #0". A scan starts at the checkpoint, so it counts nothing in a sink that has been quiet since.
-  The verifier now allows for output that the checkpoint covers.
+  The verifier allows for output that the checkpoint covers, unless [the scan is exact](#a-fenced-tenure-that-counted-too-few-outputs).
 - **"The ledger no longer holds offset 41."** Two runs stopped with this from a stock consumer. All three replicas
   held that record. A paused broker had woken believing that it still led, with a log that ended at 40, and the consumer
   had been given an offset but no leader epoch.

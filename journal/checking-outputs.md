@@ -24,4 +24,5 @@ merges them. Passing them through queues in memory would need back-pressure betw
   at its home, while the reference rejected it where it was found. The engine now does as the reference does.
 - The first killed worker gave 259 findings of two owners, all false. The checker took a scanned cut's ordinals as
   exact. They are lower bounds, because a scan starts at the checkpoint and finds nothing for a bin that has been silent
-  since. A fenced tenure's end is now checked by time, and a released one's by time and ordinal.
+  since. Scans have since been [made exact](chaos.md#a-fenced-tenure-that-counted-too-few-outputs), and those that say so
+  are held to their ordinals.

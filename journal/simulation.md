@@ -28,6 +28,11 @@ At `6992d8d`, one of the 60,000 seeds from 7,000,000 failed; it is the first bug
 under [What it could not reach](#what-it-could-not-reach), the 40,000 from 10,000,000 passed: 726,494 faults, 383,506
 handoffs, 466,523 scans and 23,902,345 outputs.
 
+At `bde1a08`, with a slow disk and the checks on cuts and frontiers, 23,999 of the 24,000 seeds from 30,010,000 passed: 457,848
+faults, 238,242 handoffs, 268,279 scans and 14,170,595 outputs. Seed 30010359 was a false alarm. `StepsAccountForReleases` gave a release
+to a step that had lost its destination, although the step that made it was there, with a later cut. It then had none left for a
+later release. It now tries that step first.
+
 ## Bugs found
 
 | Bug | How it showed | Fix |
@@ -59,6 +64,11 @@ needed for safety. An operator named two times for one bin in the wrong order, w
 | A copied record was picked from a lane's whole past, so it hardly ever fell within the handoff that it began. | Tidewater's own records are also copied within 100 ms. | Without the fix, seed 125 failed, and seed 3826 once the job below had changed. That is still rare, so the rule has a test of its own. |
 | With at most 30 keys, a bin hardly ever had the 64 timers of one time that are indexed by key, or the 512 that are sorted in steps. | `sim/shrink` lowers such thresholds to two or three, and makes keys collide in the index. A few seeds have 300 keys. | No fault in 28,000 seeds, of which 8,000 had 300 keys in two runs of five. |
 | Timers fed every exchange of the order job, so no frontier of its ran ahead of them. | It has an exchange that no timer feeds. | We had hoped that this would catch a frontier past a handoff. It did not, in 3,000 seeds, nor in 1,500 with low thresholds and many keys. |
+| A frontier past a handoff showed only if a record fell in the gap, and the leader acted before the successor sent it. | `FrontiersStopAtHandoffs` checks each report against the lane's handoff records. | Still none of 3,000 seeds. A bin's due timers were nearly always fired within one cycle. |
+| So events passed timers only for microseconds. | A slow disk, in about one seed in six. At first it made 30% of reads cold. Now a cell goes cold after 180 ms without use, so timers wait while busy keys' events go on. | Without the fix, seed 1112 failed, and with the second form seed 167. A late release with passed timers is reached too, but only by seed 3512. |
+
+`FrontiersStopAtHandoffs` gave one false alarm, seed 1776. It held every writer's reports to the owner's handoff, but a fenced
+writer that has not heard of it yet still sends all that it reports.
 
 ## Does it notice a missing rule?
 
@@ -124,6 +134,18 @@ At `a3c47f6` all 69 rules were removed again, with 2,000 seeds each, and 58 were
 the rule on checked files, the frontier past a handoff, the copied handoff record, a summary that replaces its reader's
 state, and capturing a bin only when it has sent all that it has produced. That last one used to be caught and now
 survives 10,000 seeds, so it got a test of its own.
+
+Eighteen more rules were removed at `8cdf3ff`, with 1,500 seeds each. They concern late releases, exact scans, held output,
+merged cursors and captures.
+
+| Rules | Caught by |
+|---|---|
+| Five on what a scan counts | `CutsAreTrue`, at seeds 1 to 564 |
+| A successor reads every held chunk past the cut; merged cursors keep due timers; a stopped bin is in no frontier; an early timer may set another | Seeds 4, 448, 2 and 47 |
+| Three on late releases; a time that has passed ends no tenure | No seed then. Each fails a case of `LateHandoffTest`. |
+| A merged cursor is in mid-record, or ahead, if either was; no capture after a detour | No seed. `DetourTest`. |
+| No capture once a tenure has an end | No seed. `CheckpointerTest`. |
+| Merged cursors know the versions of both | Nothing. Cursors at one offset have met the same upgrades, so it was taken off the list. |
 
 Two more rules have no mutation. Only a started tenure releases or publishes, because a worker has nothing to release
 or capture before it starts. That no batch is skipped is the log client's rule, which `LogContract` tests.

@@ -69,7 +69,9 @@ public final class StepsAccountForReleases implements Invariant {
                                 && cutMs(step) >= next.fromMs())
                         .toList();
                 unused.remove(completed.stream()
-                        .filter(step -> cutMs(step) == next.fromMs())
+                        .filter(step -> cutMs(step) == next.fromMs()
+                                || (step.fellBack()
+                                        && cutMs(step) < Objects.requireNonNullElse(next.toMs(), Long.MAX_VALUE)))
                         .findFirst()
                         .or(() -> unused.stream()
                                 .filter(step -> step.detail().equals(step.to() + " was evicted"))
