@@ -58,7 +58,7 @@ every pass fetches the lane again, and followers that cannot share a cursor unti
 ## What we would try next
 
 - Give a lost worker's bins to the workers with processor time to spare, not to those with the fewest bins.
-- Hold a plan's copying back while its destination is also a taker.
+- Hold a plan's copying back for all of a large takeover. It [now waits](slow-store.md) only until the preload has ended.
 - Bound the scout to a share of the thread. The threads that it waits for have the lowest priority, so it may starve them.
 
-A standby is what works today, for one failure at a time.
+These runs predate the changes for [an overloaded store](slow-store.md), and were not repeated. A standby is what works today, for one failure at a time.
