@@ -9,7 +9,6 @@ import dev.tidewater.core.wire.ByteReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +27,8 @@ final class Agenda {
     private static final int ENTRIES_PER_PAGE = 128;
     private static final int ENTRY_OVERHEAD_BYTES = 24;
     private static final int MOMENT_OVERHEAD_BYTES = 208;
+    /// Searching so many costs less than building an index of them.
+    private static final int FEW_MOMENTS = 4;
 
     private record Page(long firstMs, long number) implements Comparable<Page> {
         @Override
@@ -50,10 +51,12 @@ final class Agenda {
     /// By [Turn].
     private final TreeMap<Long, Moment> moments = new TreeMap<>();
     private final TreeSet<Page> pages = new TreeSet<>();
-    /// Nearly every search of the moments is for the first, or for one later crowd. These are the last found of each.
-    private final @Nullable Moment[] crowds = new Moment[2];
+    /// Nearly every search of the moments is for the first, or for one later crowd, of which this bin may have few.
+    private @Nullable Moment head;
 
-    private final long[] crowdTurns = new long[crowds.length];
+    private long headTurn = Turn.NEVER;
+    private @Nullable Moment later;
+    private long laterTurn = Turn.NEVER;
     private @Nullable DueIndex due;
     private long pagesWritten;
     private long heapBytes;
@@ -105,6 +108,7 @@ final class Agenda {
         if (moment == null) {
             moment = new Moment(timeMs);
             moments.put(turn, moment);
+            remember(turn, moment);
             heapBytes += MOMENT_OVERHEAD_BYTES;
         }
         moment.add(entry);
@@ -117,16 +121,27 @@ final class Agenda {
     }
 
     private @Nullable Moment momentAt(long turn) {
-        int slot = turn == nextTurn ? 0 : 1;
-        if (crowds[slot] != null && crowdTurns[slot] == turn) {
-            return crowds[slot];
+        if (turn == headTurn) {
+            return head;
+        }
+        if (turn == laterTurn && turn != nextTurn) {
+            return later;
         }
         Moment moment = moments.get(turn);
-        if (moment != null && moment.isCrowded()) {
-            crowds[slot] = moment;
-            crowdTurns[slot] = turn;
+        if (moment != null) {
+            remember(turn, moment);
         }
         return moment;
+    }
+
+    private void remember(long turn, Moment moment) {
+        if (turn <= nextTurn) {
+            head = moment;
+            headTurn = turn;
+        } else if (later == null || laterTurn == nextTurn || later.size() <= moment.size()) {
+            later = moment;
+            laterTurn = turn;
+        }
     }
 
     boolean isPreparedThrough(long timeMs) {
@@ -177,7 +192,7 @@ final class Agenda {
         keptThroughMs = Math.max(keptThroughMs, nextMs());
         return hasPageBy(nextMs())
                 ? loadPages(nextMs()) * ENTRIES_PER_PAGE
-                : requireNonNull(moments.get(nextTurn)).sortStep();
+                : requireNonNull(momentAt(nextTurn)).sortStep();
     }
 
     /// The entries for [#nextTurn], or null until they have been prepared.
@@ -217,6 +232,9 @@ final class Agenda {
 
     /// The moments up to `timeMs`, which must have been prepared, that may have an entry that starts with `prefix`.
     Collection<Moment> through(long timeMs, Slice prefix) {
+        if (due == null && moments.size() <= FEW_MOMENTS) {
+            return moments.headMap(Turn.ofRecords(timeMs), true).values();
+        }
         if (due == null) {
             due = new DueIndex(moments);
         }
@@ -243,7 +261,14 @@ final class Agenda {
 
     /// For a moment that has left the heap.
     private void forget(Moment moment) {
-        Arrays.fill(crowds, null);
+        if (moment.equals(head)) {
+            head = null;
+            headTurn = Turn.NEVER;
+        }
+        if (moment.equals(later)) {
+            later = null;
+            laterTurn = Turn.NEVER;
+        }
         heapBytes -= MOMENT_OVERHEAD_BYTES + moment.bytes() + (long) moment.added() * ENTRY_OVERHEAD_BYTES;
     }
 

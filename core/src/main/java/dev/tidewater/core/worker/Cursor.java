@@ -30,7 +30,10 @@ final class Cursor implements AutoCloseable {
     /// Events pass timers only if they are fresher than this. In a backlog, that would be work for nothing.
     private static final long FRESH_MS = 1_000;
 
-    private static final long LONGEST_DEFERRAL_MS = 5_000;
+    /// After this long, events wait for all timers that are due. It is the last resort of an overloaded thread.
+    private static final long LONGEST_DEFERRAL_MS = Leeway.PATIENCE_MS + 5_000;
+
+    private static final long SCOUTED_MS = 5_000;
     /// An exchange's records come from every writer, and are of no use until a frontier follows them.
     private static final long EXCHANGE_GATHER_MS = 4;
 
@@ -113,13 +116,21 @@ final class Cursor implements AutoCloseable {
         if (mayDefer ? isMidRecord || !isLogCongested : !isMidRecord) {
             // Timers that may be passed get less while events are waiting too, or if no output waits for them.
             boolean yields = hasFreshEventsWaiting || (mayDefer && !isMidRecord && timetable.isNextSilent());
-            allowance.grant(Math.ceilDiv(items, yields ? 8 : 2));
-            if (timetable.applyDue() && mayDefer) {
-                foresight.prepare(timeMs(), Math.max(presentMs, timeMs()));
-            }
-            worked |= allowance.isUsed();
+            int dueItems = Math.ceilDiv(items, yields ? 8 : 2);
+            worked |= (isPrompt && mayDefer && !isMidRecord)
+                    ? host.leeway().run(dueItems, this::applyDue)
+                    : applyDue(dueItems);
         }
         return worked;
+    }
+
+    /// Works off what is due, and then gets ready for what will be. Returns whether it got anywhere.
+    private boolean applyDue(int items) {
+        allowance.grant(items);
+        if (timetable.applyDue() && mayDefer) {
+            foresight.prepare(timeMs(), Math.max(host.presentMs(), timeMs()));
+        }
+        return allowance.isUsed();
     }
 
     private LogReader open(long offset) {
@@ -132,7 +143,7 @@ final class Cursor implements AutoCloseable {
             scout.close();
         } else if (isPrompt && isMidRecord && allowance.remains()) {
             scout.repeatIfOver(presentMs);
-            scout.rehearseAgendas(presentMs + LONGEST_DEFERRAL_MS);
+            scout.rehearseAgendas(presentMs + SCOUTED_MS);
             if (stage.kind() == Stage.Kind.SOURCE) {
                 scout.rehearseEvents(position, timeMs());
             }
@@ -286,6 +297,14 @@ final class Cursor implements AutoCloseable {
     /// Whether its last slice was too short for the events of the present.
     boolean hasFreshEventsWaiting() {
         return hasFreshEventsWaiting;
+    }
+
+    boolean isInCrowd() {
+        return timetable.isInCrowd();
+    }
+
+    boolean isInExchange() {
+        return stage.kind() == Stage.Kind.EXCHANGE;
     }
 
     /// Whether events are passing timers that are due.

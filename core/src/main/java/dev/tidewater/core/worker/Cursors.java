@@ -51,7 +51,9 @@ final class Cursors implements AutoCloseable {
             Cursor cursor = cursors.get((turn + i) % cursors.size());
             cursor.setLogCongested(isCongested);
             if (cursor.isPrompt()) {
-                worked |= advance(cursor, sliceOf(cursor));
+                worked |= cursor.isInExchange()
+                        ? advanceInLeeway(cursor, sliceOf(cursor))
+                        : advance(cursor, sliceOf(cursor));
             } else if (canMerge(cursor) && (rearmost == null || cursor.position() < rearmost.position())) {
                 rearmost = cursor;
             }
@@ -77,12 +79,16 @@ final class Cursors implements AutoCloseable {
             return false;
         }
         long fromMs = cursor.timeMs();
-        boolean worked = advance(cursor, items);
+        boolean worked = advanceInLeeway(cursor, items);
         catchUp.onReplayed(fromMs, cursor.timeMs());
         if (cursor.isAtEnd()) {
             cursor.makePrompt();
         }
         return worked;
+    }
+
+    private boolean advanceInLeeway(Cursor cursor, int usualItems) {
+        return host.leeway().run(usualItems, items -> advance(cursor, items));
     }
 
     private boolean advance(Cursor cursor, int items) {
@@ -135,6 +141,15 @@ final class Cursors implements AutoCloseable {
     boolean hasFreshEventsWaiting() {
         for (Cursor cursor : cursors) {
             if (cursor.hasFreshEventsWaiting() && !cursor.sending().isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean isInCrowd() {
+        for (Cursor cursor : cursors) {
+            if (cursor.isInCrowd()) {
                 return true;
             }
         }

@@ -23,8 +23,6 @@ final class Handoff {
     /// A planned time is never waited for longer than this, in case this worker's clock is behind.
     private static final long LONGEST_WAIT_MS = 30_000;
 
-    private static final long LONGEST_DELAY_MS = 3_000;
-
     private final int generation;
     private final BinSet bins;
     private final Outlet outlet;
@@ -48,7 +46,7 @@ final class Handoff {
         this.running = new ArrayList<>(holdings);
         this.host = host;
         this.plannedMs = plannedMs;
-        this.announceByMs = host.clock().nowMs() + (plannedMs == Tenure.AT_ONCE ? LONGEST_DELAY_MS : 0);
+        this.announceByMs = host.clock().nowMs() + (plannedMs == Tenure.AT_ONCE ? Leeway.PATIENCE_MS : 0);
     }
 
     /// Returns the record for the lane, once. It waits out a burst of timers, which the bins' events would wait for.

@@ -18,7 +18,8 @@ record Host(
         StateBackend state,
         Clock clock,
         Signer signer,
-        HeldOutput.Budget held) {
+        HeldOutput.Budget held,
+        Leeway leeway) {
     /// The present by the log's clock, with which a lane's time can be compared even if this machine's clock is wrong.
     long presentMs() {
         return clock.wallMs() + log.clockOffsetMs();

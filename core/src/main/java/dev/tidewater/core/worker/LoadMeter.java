@@ -87,7 +87,7 @@ final class LoadMeter {
     /// The last second's figures, once a second, and otherwise null.
     WorkerMessage.@Nullable Load report(List<LaneWorker> lanes, long nowMs) {
         long elapsedMs = nowMs - reportedMs;
-        if (census == null && elapsedMs >= REPORT_MS) {
+        if (census == null && elapsedMs >= REPORT_MS && (detail.isEmpty() || nowMs - countedMs >= DETAIL_MS)) {
             census = new Census(lanes);
         }
         if (census != null && census.advance()) {

@@ -74,6 +74,11 @@ final class Timetable {
         return !isExchange && frontierMs != timeMs && turn != Turn.NEVER && Turn.isSecond(turn);
     }
 
+    /// Whether it is working off a time that has turned out to be crowded.
+    boolean isInCrowd() {
+        return headItems >= CROWD_ITEMS && nextDueMs() == headMs;
+    }
+
     /// Takes in the time of the record at `offset`.
     void moveTo(long toMs, long offset) {
         if (toMs > timeMs) {

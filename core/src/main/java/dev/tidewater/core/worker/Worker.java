@@ -63,7 +63,8 @@ public final class Worker implements AutoCloseable {
                 state,
                 clock,
                 new Signer(layout.spec()),
-                new HeldOutput.Budget(settings.heldBytes()));
+                new HeldOutput.Budget(settings.heldBytes()),
+                new Leeway(clock));
         this.link = link;
         this.frontiers = new FrontierReporter(link);
         this.meter = new LoadMeter(host);
@@ -93,7 +94,7 @@ public final class Worker implements AutoCloseable {
         }
         boolean worked = host.state().doWork();
         stride.beginCycle(Stride.backlogs(lanes));
-        favourFreshEvents();
+        favourFreshEvents(nowMs);
         for (int i = 0; i < lanes.size() && !retirement.hasBegun(); i++) {
             worked |= giveTurn(lanes.get(i), nowMs);
             if (lanes.get(i).isEvicted()) {
@@ -123,13 +124,16 @@ public final class Worker implements AutoCloseable {
     /// A closing brings a later stage as many records as there are keys, and events must not queue behind those. If
     /// the thread is overloaded, its events soon stop being fresh, and the stages share it evenly again.
     /// Nor must events queue behind the replay of a lost writer's bins, which gets the time that they leave.
-    private void favourFreshEvents() {
+    private void favourFreshEvents(long nowMs) {
         boolean areWaiting = false;
         boolean areServed = false;
+        boolean isCrowded = false;
         for (LaneWorker lane : lanes) {
             areWaiting |= lane.cursors.hasFreshEventsWaiting();
             areServed |= lane.stage.kind() != Stage.Kind.EXCHANGE && lane.cursors.sendsFreshOutput();
+            isCrowded |= lane.cursors.isInCrowd();
         }
+        host.leeway().beginCycle(areServed && isCrowded, nowMs);
         for (LaneWorker lane : lanes) {
             lane.cursors.giveWay(areWaiting && lane.stage.kind() == Stage.Kind.EXCHANGE, areServed);
         }

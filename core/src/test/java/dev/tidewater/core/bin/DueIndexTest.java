@@ -37,7 +37,7 @@ class DueIndexTest {
 
     @Test
     void anAgendaNoticesAnEntryThatIsAddedAmongThoseItHasIndexed() {
-        Agenda agenda = new Agenda(new MapCells(), 1 << 20, new AgendaReserve(0));
+        Agenda agenda = agendaWorthIndexing();
         Slice prefix = Timers.prefix(7);
         agenda.add(1, Timers.entry(5, 0));
         agenda.prepareThrough(3);
@@ -51,7 +51,7 @@ class DueIndexTest {
 
     @Test
     void anAgendaNoticesAnEntryThatIsAddedBeforeTheNextThatItKnewOf() {
-        Agenda agenda = new Agenda(new MapCells(), 1 << 20, new AgendaReserve(0));
+        Agenda agenda = agendaWorthIndexing();
         agenda.add(1, Timers.entry(5, 0));
         agenda.add(100, Timers.entry(5, 0));
         agenda.prepareThrough(3);
@@ -64,6 +64,15 @@ class DueIndexTest {
         agenda.prepareThrough(10);
 
         assertThat(agenda.through(10, Timers.prefix(7))).anyMatch(moment -> moment.firstWaiting(Timers.prefix(7)) >= 0);
+    }
+
+    /// It has many moments, all far ahead. One with few is searched without an index.
+    private static Agenda agendaWorthIndexing() {
+        Agenda agenda = new Agenda(new MapCells(), 1 << 20, new AgendaReserve(0));
+        for (int timeMs = 1_000; timeMs < 1_010; timeMs++) {
+            agenda.add(timeMs, Timers.entry(3, 0));
+        }
+        return agenda;
     }
 
     private void add(long timeMs, int key, int entries) {

@@ -55,7 +55,8 @@ final class LaneRig {
                 stub(StateBackend.class, _ -> Prefetcher.NONE),
                 clock,
                 new Signer(layout.spec()),
-                new HeldOutput.Budget(0));
+                new HeldOutput.Budget(0),
+                new Leeway(clock));
         outlet = new Outlet(log, layout, LANE, _ -> false);
         cursor = newCursor();
     }

@@ -91,6 +91,22 @@ class TimerBurstTest {
     }
 
     @Test
+    void eventsPassACrowdForManySecondsButNotForEver() {
+        rig.cursor.setLogCongested(true);
+        for (long nowMs = CLOSING_MS; nowMs <= CLOSING_MS + 12_000; nowMs += 500) {
+            rig.append(nowMs, "passing".getBytes(UTF_8));
+            workAt(nowMs);
+        }
+        assertThat(sent).contains(new Sent(ECHOES, CLOSING_MS + 12_000)).noneMatch(each -> each.channel() == RINGS);
+
+        for (long nowMs = CLOSING_MS + 12_500; nowMs <= CLOSING_MS + 16_000; nowMs += 500) {
+            rig.append(nowMs, "passing".getBytes(UTF_8));
+            workAt(nowMs);
+        }
+        assertThat(sent).filteredOn(new Sent(RINGS, CLOSING_MS)::equals).hasSize(KEYS);
+    }
+
+    @Test
     void anEventRunsAFewDueTimersInPlaceOfPassingThem() {
         workAt(CLOSING_MS - 1);
         rig.append(CLOSING_MS, "first".getBytes(UTF_8));
