@@ -84,3 +84,43 @@ We suspected that compiling every branch ([closings](closings.md)) had made the 
 
 The first pair measures the host, so the comparison was not made. The second row is the best of one thread on such a VM, but
 is one run, and the same flags made [T3](whole-fleet.md) far worse. They were left as they are.
+
+## A limit in time
+
+A profile of the destination at 9b4b55e was flat. Events took about half of the thread and timers a fifth, with the most
+samples where a bin's objects are first touched. `perf` put a fifth of the thread in the JVM, chiefly ZGC's barriers:
+collections came twice a second, and each bin is touched less often than that. These went in together (8e0f86a):
+
+| Found | Changed |
+|---|---|
+| Slices are counted in items, so four lanes and their exchanges make a closing's cycles long (reasoning). | While a crowd is worked off, `Leeway` keeps its timers, the exchanges and followers' replays to 2 ms a cycle. Unlike the shrinking slices above, events keep theirs. After 10 s on end it gives up. |
+| A closing lasts about 5 s, and after 5 s events had to wait for all of it. A handoff waited only 3 s. | They are now 15 s and 10 s. |
+| Finding a moment was 7% of the samples, since only crowded ones were remembered. Indexing a few was 3%. | Any is remembered, and up to four need no index. |
+| Checking bins for damage and counting their load were 5%. | Both go round more slowly where bins are many. |
+
+Each pair is `M3 --seconds 10` before (1e6dac9) and after, in turn, on a 32-core VM with its data in memory. Runs marked †
+were cut off before their check had ended, and their phases are taken from the latency log to within a second or so.
+
+| Set-up | Before: steady → with the move (max) | After | The VM's wait for its host, s |
+|---|---|---|---|
+| Alone | 41 → 87 (332) † | 60 → 46 (108) | 1, 1 |
+| | 1,490 → 79 (279) | 56 → 52 (504) † | 1, 1 |
+| | 50 → 104 (303) † | 50 → 62 (142) † | 1, 1 |
+| On 10 processors, beside M1 at 350,000 events/s | 173 → 1,475 † | 3,490 → 4,820 | 70, 10 |
+| | 8,716 → 12,517 † | 3,785 → 5,046 † | 1,054, 89 |
+| | 5,243 → 598 † | 4,420 → 106 | 115, 47 |
+| That M1, on the other 22 | 59 → 144 | 28 → 116 | |
+| | No result | 34 → 446 | |
+| | 35 → 109 | 24 → 97 | |
+
+Alone, p99 with the move fell from 79-104 to 46-62, and the steady p99 did not improve. That is why it was kept. M1
+shows no difference beyond its spread.
+
+**It has a price.** Beside M1 the thread was overloaded from the start, and windows ran up to 19 s late. Once 15 s had
+passed, events waited for a larger debt than before: 4 to 6 s, where the old code mostly stalled for 1 to 2 s at each
+closing. No order of work helps a thread that has more than it can do.
+
+| Also tried, on 12 processors of a heavily loaded machine | Result |
+|---|---|
+| A limit of 1 ms, halving the slices after any long cycle | One pair of M1 at 200,000 events/s: 38 → 73 with the move, and windows took twice as long. We suspect that losing the processor passed for work. Hence 2 ms, and equal small steps either way. |
+| A heap of 2 GiB; G1 with huge pages | Neither run ended in 260 s, nor did the one that they were to be compared with. The larger heap logged a quarter as many lines of collections. |

@@ -80,3 +80,19 @@ has held at any rate. The workers do keep up with 2M events/s, one to three seco
 in a backlog. In the steady phase they used 15 cores with their compilers and collectors, and the brokers 9. The same
 load for each thread took a third more processor time there than with most cores idle. A drain is paced by latency, so
 it crawls when the latency is bad before it starts.
+
+## Was it a regression?
+
+The run that gave 61 and 94 named no commit. So b9fcce8, from before the work on closings, ran in turn with 9b4b55e, at
+500,000 events/s with the data on disk. At b9fcce8 the case had 12 workers and no spare, so **the pairs are not alike**.
+
+| | b9fcce8 | Wait | 9b4b55e | Wait |
+|---|---|--:|---|--:|
+| 1 | The disk filled before the load had ended | 240 | No result in 215 s | 25 |
+| 2 | The same | 221 | 117 → 6,910, drain 18 s, checked | 9 |
+| 3 | 4,096 with the move; the disk filled during the check | 29 | 218 → 9,630, drain 14 s, checked | 37 |
+
+The older code is seconds late too, so the work on closings did not bring that about. Whether it made it worse is still
+open. In both checked runs the worst seconds came *after* the drain, and in one the drain itself had a p99 of 231. In
+the steady phase the brokers' threads already waited for a processor about as long as they ran, and the writers a third
+as long. Our guess is that the machine's processors or disk give out, but neither was measured in those seconds.
