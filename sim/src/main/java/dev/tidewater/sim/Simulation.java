@@ -122,7 +122,7 @@ public final class Simulation {
         Counter counter = new Counter();
         ledgers.watch(counter);
         ledgers.watch(new TenuresTile());
-        ledgers.watch(new CutsAreTrue(ledgers));
+        ledgers.watch(new CutsAreTrue(layout, ledgers));
         ledgers.watch(new OneSender());
         ledgers.watch(new SummariesAreTrue(layout));
         ledgers.watch(new OutputHasNoGapOrRepeat());

@@ -63,7 +63,8 @@ final class Arrivals {
             case AWAITED -> awaited.set(bin);
             case RELEASED -> {
                 agreedMs = Math.max(agreedMs, transfer.agreedMs());
-                fellBack |= transfer.cutMs() != (plannedMs == Tenure.AT_ONCE ? transfer.agreedMs() : plannedMs);
+                fellBack |= transfer.cutMs() != transfer.agreedMs()
+                        || (plannedMs != Tenure.AT_ONCE && transfer.cutMs() != plannedMs);
                 noteCut(bin, transfer.cutMs());
             }
             case TAKEN_OVER -> noteTakeover(bin, transfer.cutMs());

@@ -37,6 +37,9 @@ final class Handoff {
     /// 0 until the handoff record has been met.
     private long agreedMs;
 
+    /// Whether the record came too late for a bin that has stopped. Such a bin may stand within the agreed millisecond.
+    private boolean missedRecord;
+
     private @Nullable Barrier sent;
 
     Handoff(Host host, Outlet outlet, int generation, List<Holding> holdings, long plannedMs) {
@@ -83,6 +86,7 @@ final class Handoff {
     void stopWhereTheyStand() {
         stop(_ -> true);
         agreedMs = cuts.values().iterator().next().timeMs();
+        missedRecord = false;
     }
 
     /// The time that the lane has to reach, or [Long#MAX_VALUE].
@@ -109,9 +113,10 @@ final class Handoff {
         LedgerRecord.Released released = new LedgerRecord.Released(
                 generation,
                 BinSet.of(cuts.keySet().stream().mapToInt(Integer::intValue)),
-                agreedMs,
+                missedRecord ? 0 : agreedMs,
                 List.copyOf(cuts.values()));
         cuts.clear();
+        missedRecord = false;
         sent = null;
         return released;
     }
@@ -140,6 +145,7 @@ final class Handoff {
     private void stop(Predicate<Holding> isDue) {
         for (Holding holding : running) {
             if (isDue.test(holding)) {
+                missedRecord |= !ownershipOf(holding).hasEnd();
                 cuts.put(holding.number, ownershipOf(holding).stop(holding.frontierMs()));
                 holding.ownershipChanged();
             }

@@ -80,7 +80,7 @@ final class Ownership {
                 return false;
             }
         }
-        return !stopped && endMs == OPEN_ENDED;
+        return !stopped && !hasEnd();
     }
 
     /// Marks the tenure as superseded, and returns whether that is news.
@@ -93,7 +93,7 @@ final class Ownership {
     /// Ends the tenure at an agreed time. `untouchedMs` is the first time of which the bin has applied nothing.
     /// Returns false if the time has passed. An end never moves, since the output after it has not been sent.
     boolean endAt(long agreedMs, long untouchedMs) {
-        if (endMs != OPEN_ENDED) {
+        if (hasEnd()) {
             return true;
         }
         if (agreedMs < Math.max(untouchedMs, timeMs)) {
@@ -101,6 +101,10 @@ final class Ownership {
         }
         endMs = agreedMs;
         return true;
+    }
+
+    boolean hasEnd() {
+        return endMs != OPEN_ENDED;
     }
 
     /// Whether a bin that has applied everything before `frontierMs` has reached the agreed end.

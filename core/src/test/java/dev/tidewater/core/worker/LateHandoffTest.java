@@ -87,6 +87,17 @@ class LateHandoffTest {
     }
 
     @Test
+    void aBinThatHasSentOutputOfTheAgreedMillisecondIsNotReleasedAsAgreed() {
+        append(plain, PLANNED_MS);
+        work(512);
+        handoff.onRecord(rig.cursor, new Control.Handoff(BinSet.range(0, 2), 1, PLANNED_MS));
+
+        LedgerRecord.Released released = releaseAt(rig.nowMs);
+        assertThat(released.cuts()).map(Cut::timeMs).containsOnly(PLANNED_MS);
+        assertThat(released.agreedMs()).isZero();
+    }
+
+    @Test
     void aBinThatStopsLaterWaitsForItsOwnAcknowledgements() {
         passTimers();
         rig.log.cutOff();

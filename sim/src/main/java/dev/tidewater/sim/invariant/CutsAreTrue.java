@@ -1,9 +1,12 @@
 package dev.tidewater.sim.invariant;
 
 import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.OutputPosition;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,11 +19,13 @@ import java.util.Set;
 public final class CutsAreTrue implements Invariant {
     private record Stream(Bin bin, int sink) {}
 
+    private final Layout layout;
     private final Ledgers ledgers;
     private final Map<Stream, OutputPosition> last = new HashMap<>();
     private final Set<Bin> undercounted = new HashSet<>();
 
-    public CutsAreTrue(Ledgers ledgers) {
+    public CutsAreTrue(Layout layout, Ledgers ledgers) {
+        this.layout = layout;
         this.ledgers = ledgers;
     }
 
@@ -37,6 +42,24 @@ public final class CutsAreTrue implements Invariant {
         }
         if (record instanceof LedgerRecord.Scanned || record instanceof LedgerRecord.Released) {
             named.forEach(this::check);
+        }
+        if (record instanceof LedgerRecord.Released released
+                && layout.stage(lane.stage()).kind() != Stage.Kind.BRIDGE) {
+            named.forEach(bin -> checkAgreed(bin, released));
+        }
+    }
+
+    /// A handoff that is on time cuts between two milliseconds. A bridge has no handoff record to do that by.
+    private void checkAgreed(Bin bin, LedgerRecord.Released released) {
+        LaneLedger ledger = ledgers.of(bin.lane());
+        for (int sink = 0; sink < ledger.fenceOffsets().size(); sink++) {
+            OutputPosition position = last.get(new Stream(bin, sink));
+            if (position != null
+                    && position.generation() == released.generation()
+                    && position.timeMs() == released.agreedMs()
+                    && ledger.lastCut(bin.index()).timeMs() == released.agreedMs()) {
+                throw broken(bin + " was released as agreed, but its sink " + sink + " ends with " + position);
+            }
         }
     }
 
