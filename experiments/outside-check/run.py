@@ -80,15 +80,28 @@ def command(path):
     return answer or {}
 
 
-def settle():
-    """Waits until every worker is alive and every step has ended."""
-    deadline = time.time() + 120
+def settle(deadline=None):
+    """Waits until every worker is alive and every step has ended. Returns whether that happened in time."""
+    deadline = deadline or time.time() + 120
+    status = None
     while time.time() < deadline:
         status = api("GET", "status")
         if status and status["running"] and not status["movesPending"] and all(w["alive"] for w in status["workers"]):
-            return
+            return True
         time.sleep(0.05)
     problems.append(f"not settled after two minutes: {status}")
+    return False
+
+
+def last_look():
+    """`moves` and the history at one settled moment. The leader may begin a plan of its own at any time."""
+    deadline = time.time() + 120
+    while True:
+        settled = settle(deadline)
+        moves = tidewater("moves", "--json")
+        owners = tidewater("owners", "--history", "--json")
+        if not settled or '"state":"PENDING"' not in moves and moves == tidewater("moves", "--json"):
+            return moves, owners
 
 
 def next_closing_ms():
@@ -383,9 +396,9 @@ def record():
     (args.folder / "stop").touch()
     if clients.wait():
         problems.append("the clients failed")
-    settle()
-    (args.folder / "moves").write_text(tidewater("moves", "--json"))
-    (args.folder / "owners").write_text(tidewater("owners", "--history", "--json"))
+    moves, owners = last_look()
+    (args.folder / "moves").write_text(moves)
+    (args.folder / "owners").write_text(owners)
     (args.folder / "versions").write_text(tidewater("versions", "--json"))
     listed = iter(version["params"].get("grace") for version in api("GET", "versions"))
     if not all(grace in listed for grace in graces):
