@@ -7,10 +7,8 @@ import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.coordinator.CoordinatorNode;
 import dev.tidewater.node.worker.WorkerNode;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -34,12 +32,8 @@ public final class NodeMain {
         Launch launch = Launch.parse(args);
         Config config = launch.config();
         Token.of(config);
-        Path data = Files.createDirectories(launch.data(config));
-        try (FileChannel lock =
-                FileChannel.open(data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            if (!Waits.until(LOCK_TIME, POLL, () -> tryLock(lock))) {
-                throw new UserError("Another node is using " + data + ". Give this one another name or directory.");
-            }
+        Path data = launch.data(config);
+        try (var _ = DataLock.take(data, LOCK_TIME)) {
             Files.deleteIfExists(data.resolve(READY_FILE));
             Thread warmUp = Thread.ofPlatform().name("warm-up").start(WarmUp::run);
             Cluster cluster = awaitJob(config);
@@ -67,14 +61,6 @@ public final class NodeMain {
             lastWork.run();
             Runtime.getRuntime().halt(0);
         }));
-    }
-
-    private static boolean tryLock(FileChannel file) {
-        try {
-            return file.tryLock() != null;
-        } catch (IOException e) {
-            throw new UserError("Cannot lock the node's directory: " + e, e);
-        }
     }
 
     private static Cluster awaitJob(Config config) {

@@ -3,6 +3,7 @@ package dev.tidewater.node.local;
 import static dev.tidewater.node.config.ConfigFile.ALL;
 
 import dev.tidewater.broker.Parent;
+import dev.tidewater.node.DataLock;
 import dev.tidewater.node.Launch;
 import dev.tidewater.node.NodeMain;
 import dev.tidewater.node.Role;
@@ -80,6 +81,7 @@ final class Processes {
                                 .formatted(node, port));
             }
         }
+        DataLock.awaitFree(directory.data(node), KILL_TIME);
         List<String> flags = detached ? List.of() : List.of(Parent.flag());
         List<String> command = new Launch(role, node, file.path(), Map.of()).command(flags);
         Directory.delete(directory.data(node).resolve(NodeMain.READY_FILE));
