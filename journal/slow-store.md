@@ -101,11 +101,24 @@ The outside check runs while one worker is killed, and then twice all four, with
 | `bde1a08`, 2 | 35 | 0.3 | 7,234, 1,614 MiB | 0.08 | 1,169, 945 MiB | 0.15 | 830 |
 
 The eight processors were overloaded by other work, and restarting four workers took about 20 s. Every output was right.
+In the last run, the one worker had just been drained. A third pair was given up for the runs of F1 below.
 **Both new runs broke the rule that moves end.** They were over so soon that the check took its last look at `moves` just as
 the leader began to refill workers that had come back, a minute after the restart. The second shows that plan under way.
 In the first, `status` counted three more steps than `moves` had listed a moment before.
 
 A first pair of runs is left out: the proxy took `100 Continue` for the answer, so that large writes hung.
+
+## With a directory as the store
+
+`tidewater bench F1`, in turns on those overloaded processors. All runs were verified.
+
+| Build | Steady p99, ms | Longest wait, s | Under 50 ms again, s |
+|---|---|---|---|
+| `93ddf8c` | 54, 108, 461, 86 | 2.9, 3.1, 5.3, 3.7 | 4, 4, 41, 38 |
+| `bde1a08` | 46, 96, 60, 447 | 3.4, 3.4, 3.5, 6.8 | 10, 17, 8, 41 |
+
+**At a like steady p99, the new build was the slower each time.** The noise is too large to tell whether that is real, so F1
+has to be measured again on a quiet machine. Starved upload threads would look to `Congestion` like a slow store, and lengthen the replay.
 
 ## Still open
 
