@@ -117,7 +117,7 @@ A first pair of runs is left out: the proxy took `100 Continue` for the answer, 
 | `93ddf8c` | 54, 108, 461, 86 | 2.9, 3.1, 5.3, 3.7 | 4, 4, 41, 38 |
 | `bde1a08` | 46, 96, 60, 447 | 3.4, 3.4, 3.5, 6.8 | 10, 17, 8, 41 |
 
-**At a like steady p99, the new build was the slower each time.** The noise is too large to tell whether that is real, so F1
+**The new build waited longer in three pairs of four.** The noise is too large to tell whether that is real, so F1
 has to be measured again on a quiet machine. Starved upload threads would look to `Congestion` like a slow store, and lengthen the replay.
 
 ## Still open
