@@ -56,9 +56,11 @@ final class FailureDetector {
             }
             if (nowMs - member.lastHeardMs() > REPLACED_MS && isReplaced(member)) {
                 roster.doom(member, "a new writer runs on its thread");
-            } else if (silenceMs(member, nowMs) > settings.silenceMs()) {
+            } else if (silenceMs(member, nowMs) > settings.silenceMs() * member.patience(nowMs)) {
                 silent.add(member);
-            } else if (member.heartbeat().logStalledMs() > stallLimitMs && isLogHealthy() && othersReachLog(member)) {
+            } else if (member.heartbeat().logStalledMs() > Math.max(stallLimitMs, STALLED_MS * member.patience(nowMs))
+                    && isLogHealthy()
+                    && othersReachLog(member)) {
                 roster.doom(member, "it cannot reach the log, and other workers can");
             }
         }

@@ -19,6 +19,10 @@ final class Member {
     static final long NEVER = Long.MIN_VALUE / 2;
     /// A writer that lasts this long has its thread's earlier troubles forgotten.
     private static final long LASTING_MS = 1_200_000;
+    /// A writer that lasts this long has got over whatever had its predecessors evicted.
+    private static final long RECOVERED_MS = 60_000;
+
+    private static final int MOST_DOUBLINGS = 3;
 
     /// Bins of one lane that have been in the writer's problems without a break.
     record Trouble(BinSet bins, long sinceMs, String text) {}
@@ -27,6 +31,8 @@ final class Member {
     private long firstHeardMs = NEVER;
     private long lastHeardMs = NEVER;
     private int returns;
+    /// How many writers in quick succession its process has had before it on its thread.
+    private int survivals;
     private SortedMap<LaneId, Trouble> troubles = new TreeMap<>();
 
     /// From the lanes' ledgers, and from decisions on their way there. Like all below, it is known only to a leader.
@@ -75,7 +81,15 @@ final class Member {
 
     /// Notes that it has replaced another writer on its thread.
     void succeed(Member earlier) {
-        returns = 1 + (earlier.lastHeardMs - earlier.firstHeardMs < LASTING_MS ? earlier.returns : 0);
+        long lastedMs = earlier.lastHeardMs - earlier.firstHeardMs;
+        returns = 1 + (lastedMs < LASTING_MS ? earlier.returns : 0);
+        survivals = heartbeat.first() ? 0 : 1 + (lastedMs < RECOVERED_MS ? earlier.survivals : 0);
+    }
+
+    /// How many times longer than usual to wait before evicting it. A thread that keeps coming back is slow and not
+    /// dead, and each eviction throws away its replay.
+    int patience(long nowMs) {
+        return nowMs - firstHeardMs < RECOVERED_MS ? 1 << Math.clamp(survivals - 1, 0, MOST_DOUBLINGS) : 1;
     }
 
     /// How many writers it has had before it on its thread, back to one that lasted.

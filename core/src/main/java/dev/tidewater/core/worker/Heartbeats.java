@@ -16,6 +16,7 @@ final class Heartbeats {
     private List<BinSet> announcedReady = List.of();
     private boolean isFollowing;
     private long sentMs = Long.MIN_VALUE / 2;
+    private long stalledMs;
     private volatile boolean isLeaving;
 
     Heartbeats(Host host, Link link, boolean isFirst) {
@@ -37,11 +38,18 @@ final class Heartbeats {
                 followed.stream().map(WorkerMessage.Followed::ready).toList();
         isFollowing = !followed.isEmpty();
         if (nowMs >= dueMs() || !ready.equals(announcedReady)) {
+            noteStall(nowMs - sentMs);
             sentMs = nowMs;
             announcedReady = ready;
             link.sendToAll(new WorkerMessage.Heartbeat(
-                    host.writer(), isFirst, isLeaving, host.log().stalledMs(), followed, problems(lanes)));
+                    host.writer(), isFirst, isLeaving, stalledMs, followed, problems(lanes)));
         }
+    }
+
+    /// A thread that is held up reads no answers, so the time by which a heartbeat is late is not blamed on the log.
+    private void noteStall(long elapsedMs) {
+        long listenedMs = Math.min(elapsedMs, host.settings().heartbeatMs() * 3 / 2);
+        stalledMs = Math.min(host.log().stalledMs(), stalledMs + listenedMs);
     }
 
     private List<WorkerMessage.Problem> problems(List<LaneWorker> lanes) {

@@ -238,6 +238,26 @@ class TakeoverTest {
         assertThat(rig.worker("w3").bins() == 0).isEqualTo(areNew);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void threadThatKeepsComingBackInOneProcessIsBorneLongerForAMinute(boolean areNew) {
+        Rig rig = Rig.running(3, 0);
+        for (int eviction = 0; eviction < 2; eviction++) {
+            rig.writer("w0").running = false;
+            rig.run(3_000);
+            rig.startWriter("w0").first = areNew;
+            rig.run(1_000);
+            rig.await(rig.leader().rebalance(Start.NOW));
+            rig.run(3_000);
+        }
+        silence(rig, "w0", 2_000);
+        assertThat(rig.worker("w0").bins() == 0).isEqualTo(areNew);
+
+        rig.run(60_000);
+        silence(rig, "w0", 2_000);
+        assertThat(rig.worker("w0").bins()).isZero();
+    }
+
     private static void silence(Rig rig, String worker, long durationMs) {
         rig.writer(worker).running = false;
         rig.run(durationMs);

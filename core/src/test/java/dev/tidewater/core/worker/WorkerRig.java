@@ -42,7 +42,7 @@ final class WorkerRig {
     final MemoryLog.Topics topics = new MemoryLog.Topics();
     final Leader leader = new Leader();
     final HeapState state = new HeapState();
-    private final MemoryLog log = new MemoryLog(topics, SELF.id(), time);
+    final MemoryLog log = new MemoryLog(topics, SELF.id(), time);
     private final Worker worker;
 
     WorkerRig(Job job) {
@@ -91,10 +91,15 @@ final class WorkerRig {
 
     static final class Leader implements Link {
         final Queue<CoordinatorMessage> messages = new ArrayDeque<>();
+        final List<WorkerMessage.Heartbeat> heartbeats = new ArrayList<>();
         final List<WorkerMessage.Frontier> frontiers = new ArrayList<>();
 
         @Override
-        public void sendToAll(WorkerMessage message) {}
+        public void sendToAll(WorkerMessage message) {
+            if (message instanceof WorkerMessage.Heartbeat heartbeat) {
+                heartbeats.add(heartbeat);
+            }
+        }
 
         @Override
         public void sendToLeader(WorkerMessage message) {
