@@ -66,4 +66,4 @@ the run with four loops and both changes, the check of the sinks gave up on 16 r
 No other output was missing, and none was wrong.
 
 Three of these runs also found a fault in starting local nodes. A killed worker looks dead at once, but its threads of the lowest priority took
-over 15 s to end, and held its directory's lock. Its successor gave up after 5 s. Starting a local node now waits for the lock.
+over 10 s to end, and held its directory's lock. Its successor gave up after 5 s. Starting a local node now waits for the lock.
