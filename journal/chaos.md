@@ -81,6 +81,9 @@ the bin is assigned onwards first: a worker that cannot reach the store must sti
 seeds, with budgets for held output down to one byte, 1,853 of 44,616 scans gave up. Records of earlier releases lack the
 field, and are read as before.
 
+That wait was at first unbounded, which a review caught. If a step's destination was stuck and its source then died, the step waited
+for the scan, and the bins could not be moved on until the step had ended. So the scan also gives up after 30 s.
+
 The wait can add one trip through the ledger after the load, during which the replay goes on.
 
 | Measure | Before | After |

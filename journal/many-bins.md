@@ -96,7 +96,7 @@ collections came twice a second, and each bin is touched less often than that. T
 | Slices are counted in items, so four lanes and their exchanges make a closing's cycles long (reasoning). | While a crowd is worked off, `Leeway` keeps its timers, the exchanges and followers' replays to 2 ms a cycle. Unlike the shrinking slices above, events keep theirs. After 10 s on end it gives up. |
 | A closing lasts about 5 s, and after 5 s events had to wait for all of it. A handoff waited only 3 s. | They are now 15 s and 10 s. |
 | Finding a moment was 7% of the samples, since only crowded ones were remembered. Indexing a few was 3%. | Any is remembered, and up to four need no index. |
-| Checking bins for damage and counting their load were 5%. | Both go round more slowly where bins are many. |
+| Checking bins for damage and counting their load were 5%. | Both went round more slowly in the runs below. The check for damage is now as quick as before, since a damaged bin holds up its lane until it is found, for up to 100 s at the slower rate (arithmetic). |
 
 Each pair is `M3 --seconds 10` before (1e6dac9) and after, in turn, on a 32-core VM with its data in memory. Runs marked †
 were cut off before their check had ended, and their phases are taken from the latency log to within a second or so.

@@ -18,7 +18,7 @@ public record Sizes(int shardBytes, int packBytes) {
         return runsBytes <= 4L * packBytes;
     }
 
-    /// Whether all of a checkpoint's extras go in its manifest, which saves a file.
+    /// Whether a pack's worth of extras is so small that it goes in the manifest instead, which saves a file.
     boolean fitsInManifest(long extrasBytes) {
         return extrasBytes <= packBytes / 256;
     }

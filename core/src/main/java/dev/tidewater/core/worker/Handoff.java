@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /// The old owner's side of a move: stop at the agreed time, wait for the acknowledgements, and release.
 ///
 /// If the time does not come within a bound, or has passed, the bins are released where they stand. A bin whose events
-/// have passed its timers stands at no one time, so it is kept until they have fired, and holds up no other. If that
+/// have passed its timers stands at no one time, so it is kept until they have fired, while the others go. If that
 /// never happens, the leader has this writer fenced.
 final class Handoff {
     /// A planned time is never waited for longer than this, in case this worker's clock is behind.

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /// The bins of one lane that the ledger has a writer hold, whether it owns or follows them.
 final class Holdings implements AutoCloseable {
-    private static final int BINS_CHECKED_AT_ONCE = 32;
+    private static final int BINS_CHECKED_AT_ONCE = 128;
 
     private final Host host;
     private final LaneId lane;

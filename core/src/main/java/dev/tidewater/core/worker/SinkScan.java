@@ -32,11 +32,13 @@ import org.jspecify.annotations.Nullable;
 final class SinkScan implements AutoCloseable {
     private static final byte[] POSITION_HEADER = OutputPosition.HEADER.getBytes(UTF_8);
     private static final int RECORDS_PER_ITEM = 8;
+    /// A step ends only once its bins' tenures have begun, and only then can a stuck bin be moved again.
+    static final long LONGEST_WAIT_MS = 30_000;
 
     private enum Count {
         AWAITED,
         EXACT,
-        /// The copy has dropped output that it would have to count, or the bin is to move on before it is loaded.
+        /// The copy has dropped output that it would have to count, is slow to load, or is to move on first.
         GIVEN_UP
     }
 
@@ -90,6 +92,7 @@ final class SinkScan implements AutoCloseable {
     private final int generation;
     private final BinSet bins;
     private final int firstBinNumber;
+    private final long giveUpMs;
     private final @Nullable Found[] found;
     /// The bins that no result has named yet, in ascending order.
     private final List<Found> unreported = new ArrayList<>();
@@ -107,6 +110,7 @@ final class SinkScan implements AutoCloseable {
         this.bins = BinSet.of(holdings.stream().mapToInt(holding -> holding.number));
         Stage stage = host.layout().stage(lane.stage());
         this.firstBinNumber = stage.binNumber(lane.index(), 0);
+        this.giveUpMs = host.clock().nowMs() + LONGEST_WAIT_MS;
         this.found = new Found[stage.binsPerLane()];
         for (Holding holding : holdings) {
             int bin = holding.number;
@@ -128,11 +132,13 @@ final class SinkScan implements AutoCloseable {
     /// Reads a slice of each sink, and returns whether there was anything to read. It should see a copy that has just
     /// been loaded before that replays, and perhaps drops, any output.
     boolean advance() {
+        boolean isOverdue = host.clock().nowMs() >= giveUpMs;
         for (Found bin : unreported) {
             if (bin.count == Count.AWAITED) {
                 bin.countCheckpointed();
             }
-            if (bin.count == Count.AWAITED && ledger.status(bin.holding.number).newestGeneration() > generation) {
+            if (bin.count == Count.AWAITED
+                    && (isOverdue || ledger.status(bin.holding.number).newestGeneration() > generation)) {
                 bin.count = Count.GIVEN_UP;
             }
         }

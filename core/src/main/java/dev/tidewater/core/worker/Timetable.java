@@ -76,7 +76,11 @@ final class Timetable {
 
     /// Whether it is working off a time that has turned out to be crowded.
     boolean isInCrowd() {
-        return headItems >= CROWD_ITEMS && nextDueMs() == headMs;
+        return isCrowded(nextDueMs());
+    }
+
+    private boolean isCrowded(long dueMs) {
+        return headItems >= CROWD_ITEMS && dueMs == headMs;
     }
 
     /// Takes in the time of the record at `offset`.
@@ -132,7 +136,7 @@ final class Timetable {
     /// Works off what one bin has due before its first crowd, and returns whether that was all.
     boolean applySparse(Holding holding) {
         while (hasDue(holding)) {
-            boolean isInCrowd = headItems >= CROWD_ITEMS && Turn.timeMs(alarms.turnOf(holding.number)) == headMs;
+            boolean isInCrowd = isCrowded(Turn.timeMs(alarms.turnOf(holding.number)));
             if (isInCrowd || !Members.binOf(holding).isNextSparse() || !applySome(holding)) {
                 return false;
             }

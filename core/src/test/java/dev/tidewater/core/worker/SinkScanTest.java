@@ -57,6 +57,16 @@ class SinkScanTest {
         assertThat(tenures().getFirst().checkpointedMs()).isEqualTo(CHECKPOINT_MS);
     }
 
+    @Test
+    void theTenureOfASuccessorThatCannotLoadTheBinBeginsInTheEnd() {
+        takeOver();
+        rig.time.nowMs += SinkScan.LONGEST_WAIT_MS;
+        rig.work();
+
+        assertThat(tenures()).map(Span::worker).containsExactly("other", "self");
+        assertThat(tenures().getFirst().checkpointedMs()).isEqualTo(CHECKPOINT_MS);
+    }
+
     private void takeOver() {
         List<Long> sinkEnds = List.of(0L, 0L);
         rig.record(new LedgerRecord.Published(
