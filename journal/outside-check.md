@@ -4,13 +4,12 @@
 So the claims of the README and the manual were listed without reading the engine's code, and checked by
 [a harness](../experiments/outside-check) that has none of Tidewater's classes on its class path.
 
-**From `82cd23d` to `16f0b89`, 11 of 12 runs on one machine passed.** The other broke [a rule about trimming](#open) that seems to be wrong itself.
-They include the seed that [failed at `3adda41`](#what-turned-up-earlier),
-upgrades of the nodes and of the job, transactions, and faults aimed at a step's commit. No input was lost, no output was wrong, no bin had
-two owners and no node stopped by itself. But their processors were overloaded by other work, so they made fewer moves than
-earlier runs and **did not judge promise 4**. It last held at `3adda41`, and [fails on nearly full processors](small-moves.md).
+**At `b9c87c5`, six of seven runs passed,** one of them on 11 machines with power cuts. They include upgrades of the nodes and of the job,
+trimming, transactions and faults aimed at a step's commit. No input was lost, no output was wrong, no bin had two owners and no node
+stopped by itself. Promise 4 held in all three calm phases, but [fails on nearly full processors](small-moves.md).
 
-**Separate machines were last checked at `3adda41`.** That run passed, power cuts included, but the two before it had failed. See [what is open](#open).
+**The stopped upgrade failed one rule.** `moves` shows a step as rolled back that had moved its two bins. `9b4b55e` recorded that, before
+it was replaced. See [what is open](#open).
 
 ## Method
 
@@ -50,7 +49,7 @@ more="--rate 2000 --calm 0 --upgrades --transactions"
   input, a flipped bit in each sink or overlapping tenures, and each is noticed under the right claim.
 
 Settings are the defaults, so `synced`, with 10 s windows. The one machine was 12 processors of a shared one, or 16
-from `0bb0eac` on, with a shared disk. In those runs, a cut of all ten servers went role by role within 2.5 s.
+from `0bb0eac` on, with a shared disk. In those runs, a cut of all ten servers went role by role within about 3 s.
 *Tight* is `standbys=1`, `threads=2` and `worker-memory=400m`.
 
 ## Runs
@@ -88,14 +87,22 @@ Every output in this table equalled the model's, no send was in doubt, and no no
 | `bde1a08`, 93815 | One, 19 faults | 2,120,191 | 3,003,163 | 8,359 | 85, 48 | 105 s | None |
 | `bde1a08`, 30593 | One, trimmed, 18 faults, transactions, 9 upgrades | 1,094,640 | 1,761,945 | 26,283, of which 19,201 trimmed | 1,599, 217 | 136 s | **Gone before its time** |
 | `16f0b89`, 14736 | One, stopped, 11 faults, transactions, 5 upgrades | 370,034 | 593,060 | 6,513 | 113, 50 | 54 s | None |
+| `b9c87c5`, 47251 | 11 machines | 1,275,647 | 2,026,068 | 14,326 | 797, 540 | 85 s | None |
+| `b9c87c5`, 34412 | One, 34 faults | 2,620,415 | 3,562,275 | 29,375 | 679, 34 | 27 s | None |
+| `b9c87c5`, 30593 | One, trimmed, 21 faults, transactions, 10 upgrades | 1,034,840 | 1,656,234 | 29,370, of which 21,311 trimmed | 1,722, 239 | 38 s | None |
+| `b9c87c5`, 52661 | One, 24 at commits, transactions, 23 upgrades | 729,182 | 1,152,882 | 24,157 | 442, 86 | 10 s | None |
+| `b9c87c5`, 27390 | One, rolling, `standbys=1`, 26 faults, transactions, 12 upgrades | 701,349 | 1,124,764 | 17,255 | 124, 64 | 53 s | None |
+| `b9c87c5`, 14736 | One, stopped, 14 faults, transactions, 11 upgrades | 362,927 | 583,067 | 7,743 | 91, 36 | 38 s | **Moves end** |
+| `b9c87c5`, 61483 | One, 33 faults | 2,775,807 | 3,768,047 | 32,597 | 687, 88 | 46 s | None |
 
-From `82cd23d` on, runs were on tmpfs, two at a time on 12 processors, with the machine's load average at 40 to 140. Seeds 34412 and 93815 sent
-8,000 events/s, 45078 sent 4,000 and the others 2,000. Seed 34412 was run twice because its first run hardly moved a bin.
-In seed 30593, 2,600 extra switches of the autopilot filled the cluster's ledger, so that it was trimmed sooner.
-The first two runs at commits did not hold the release up, and all 33 of their steps completed. In the third, two rolled back and a takeover completed one.
+From `82cd23d` on, runs on one machine were on tmpfs. Up to `16f0b89` they ran two at a time on 12 processors, at a load average of 40 to 140, and
+did not judge promise 4. Seed 34412 was run twice then, because its first run hardly moved a bin. At `b9c87c5`, seeds 34412 and 61483 had
+16 processors and the others eight. Those two and 93815 sent 8,000 events/s, 45078 sent 4,000 and the others 2,000.
+In seed 30593 at `bde1a08` and `b9c87c5`, 2,600 extra switches of the autopilot filled the cluster's ledger, so that it was trimmed sooner.
+The first two runs at commits did not hold the release up, and all 33 of their steps completed.
 
-The second and third runs of seed 47251 each had other VMs, and their faults were pieced together from the earlier logs. Their times
-agree within about 2 s, but the sides of the partitions are inferred. The load goes on until a run has settled, so the third had fewer inputs.
+Each later run of seed 47251 had other VMs, and faults pieced together from the earlier logs. Their times agree within about 4 s, but the
+sides of the partitions are inferred. The load goes on until a run has settled, so the inputs differ.
 
 A trial of 15 s on the 11 machines, with no faults, passed. A trial of trimming was stopped before its faults to free the
 machine.
@@ -115,22 +122,22 @@ machine.
 |---|---|---|
 | Promise 1 | Each acknowledged input is in the log at its offset and time, and nothing else is. A misplaced one is forwarded, and counts once | Holds, also through power cuts |
 | Promise 2 | Four sinks equal the model key by key, in order, and the rejects as a multiset. A key stays in one partition | Holds |
-| Promise 3: one owner | Tenures tile. Ordinals have no gap, generations never go back, and each output lies in its tenure or in an exception that the manual gives | Holds by generation and ordinal. A millisecond can have two owners |
-| Promise 3: moves end | No step stays pending, a completed step's bins reached its destination, and every release has a step | Failed at `3adda41`. Holds since `82cd23d` |
+| Promise 3: one owner | Tenures tile. Ordinals have no gap, generations never go back, and each output lies in its tenure or fills in after a fence | Holds by generation and ordinal. A millisecond can have two owners |
+| Promise 3: moves end | No step stays pending, a completed step's bins reached its destination, and every release has a step | Failed at `3adda41`. Holds since `82cd23d`, but not for steps that `9b4b55e` ended |
 | Held at the cut | Unless a step fell back, its destination had all its bins at its cut | Failed on 11 machines at `0bb0eac`. Holds since `09e71e9` |
-| Upgrading the nodes | All of these, from `9b4b55e`, rolling and stopped | Holds |
+| Upgrading the nodes | All of these, from `9b4b55e`, rolling and stopped | Holds, but for [one such step](#open) |
 | Upgrading the job | Each version is in every lane. Outputs follow the newest one that has begun, also in a replay | Holds |
 | Transactions | Committed inputs count once. Aborted ones are not scored, rejected or forwarded | Holds |
-| Settling | Two minutes after the faults end, every worker is alive and no step is pending | Failed on 11 machines at `09e71e9`. At `3adda41`, the last step ended after 48 s there, and after 16 s on one machine |
-| Trimming | All the above after a trim, through new leaders, returning workers and restarts of everything | Holds, but see [the open rule](#open) |
-| Promise 4 | The p99 of scores that were due during moves is at most twice the steady one | Held at `0bb0eac`, `09e71e9` and `3adda41`; not in every earlier run |
+| Settling | Two minutes after the faults end, every worker is alive and no step is pending | Failed on 11 machines at `09e71e9`. At `b9c87c5`, the last step ended after 82 s there, and within 16 s on one machine |
+| Trimming | All the above after a trim, through new leaders, returning workers and restarts of everything | Holds |
+| Promise 4 | The p99 of scores that were due during moves is at most twice the steady one | Held in every calm phase from `0bb0eac` on; not in every earlier one |
 | Promise 5 | The live consumer got exactly what the sinks hold, and every input was answered | Holds |
 | No node stops by itself | Every process that was not killed still runs | Failed on `d855802` |
 
 Not checked: TLS, SASL, a rolling upgrade from `df4e324` or on separate machines, an upgrade of a job's code, a lane that hears of an upgrade
 late (none did), bridges, `replicated` durability, fencing by transaction, trimming with S3 or power cuts, full or damaged disks, a damaged store, clock
 steps, inner layouts of state files, joins, sessions, `orderBy`, `JobTester`, NEXMark, the dashboard, `demo`, `test`, and the figures for speed and scale.
-State was under 1 GB.
+Nor are the limits on how long a late owner keeps a bin or a takeover stays unlisted, or when exactly a fallen-back step's other bins arrived. State was under 1 GB.
 
 ## Promise 4
 
@@ -158,77 +165,68 @@ Every calm phase that was recorded:
 | `09e71e9` | 11 machines | 898 | 833 | 0.9 |
 | `3adda41` | tmpfs | 16.3 | 20.6 | 1.3 |
 | `3adda41` | 11 machines | 695 | 625 | 0.9 |
+| `b9c87c5` | tmpfs, two runs | 18.2, 14.7 | 25.1, 21.5 | 1.4, 1.5 |
+| `b9c87c5` | 11 machines | 1,301 | 1,325 | 1.0 |
 
 The tight steady state was over twice as slow as in [the runs of `7b0da5b`](small-moves.md#after), so it was measured again,
 and so was that commit. It was now as slow, which points to the machine and not to a later change.
 
-Where the steady p99 is hundreds of milliseconds, a pass says little. In `dc3d844`'s failure on disk, the producer's own wait for
-acknowledgements had a p99 of 84, 78 and 185 ms in the steady spans, and 89, 90 and 344 ms in the moving ones. So the
-log itself was slow in the third round. The record cannot tell whether the moves' copying or other work slowed the disk.
-The cause with tight settings, and later runs, have [an entry of their own](small-moves.md).
-
-## The cut that a step shows
-
-**At `0bb0eac`, a step's cut did not have to be a time at which its destination had the bins.** In seed 47251, two workers were evicted with
-steps under way, and takeovers gave their bins to the steps' destinations. Each bin's tenure began at its own last output.
-Eighteen steps were shown as completed and not fallen back, each with one later cut. The destinations then lost
-power before they had sent anything for 126 of those bins, whose tenures are therefore empty, and end 24 ms to 2.2 s before
-the cut. Ownership and outputs were right. The rule is unchanged, and has a name of its own, `HELD_AT_CUT`.
-
-Since `09e71e9`, a step is shown as fallen back if its bins arrived by a takeover or at different times. The checker was not changed.
-
-By `owners --history`, 39 steps of that run had a bin that arrived before the cut and were not shown as fallen back. In the two runs
-of `09e71e9`, 51 steps had such a bin, and all were. The rule's own case came up only once there. No step of a calm phase fell back.
+Where the steady p99 is hundreds of milliseconds, a pass says little. In `dc3d844`'s failure on disk, the log itself was slow: the producer's p99 rose from 185 to 344 ms
+in the third round, whether from the moves' copying or other work. Tight settings have [an entry of their own](small-moves.md).
 
 ## Open
 
-**The present code has not been checked on separate machines, nor for promise 4.**
+**A wrong result that `9b4b55e` recorded for a step stays wrong after an upgrade.** In seed 14736 at `b9c87c5`, a drain's step 8.1 took bins 881 and 922
+from one worker to another just as all workers were paused. The leader was killed, and its successor listed the step as rolled back, since "the bins have gone
+to another worker": its own destination. That was 8 s before the first node was replaced, and it looks like [the fault that was fixed since](step-results.md).
+Ownership and outputs were right. The rule was not changed, and the run was not repeated.
 
-**The harness takes a `toMs` of 0 for a tenure that lasts.** In seed 30593 at `bde1a08`, 32 bins of the later stages were released at logical time 0, in the
-run's first seconds. They were trimmed about two minutes later, which a retention of 30 s allows, and were reported as gone before their time.
-The rule was not changed, and the run was not repeated.
-
-**Recovery on 11 machines took a minute or more.** All three runs were of seed 47251, and workers logged time-outs of the store in each.
+**Recovery on 11 machines still takes over a minute.** All four runs were of seed 47251, and workers logged time-outs of the store in each.
 
 | Commit | Longest wait for a score | The last step ended |
 |---|--:|---|
 | `0bb0eac` | 166 s | 17 s inside the limit of two minutes after the faults |
-| `09e71e9`, with no change to recovery | 103 s | 17 s past it, so the run **failed** |
-| `3adda41`, which writes to S3 one at a time after a failure | 68 s | 72 s inside it |
+| `09e71e9` | 103 s | 17 s past it, so the run **failed** |
+| `3adda41` | 68 s | 72 s inside it |
+| `b9c87c5` | 85 s | 38 s inside it |
 
-That change was a guess at the cause, and one run cannot show that it is the cure. The VMs were others and faster, and the same seed does not give
-the same moves or leader. Whether the store or the load that Tidewater put on it was at fault is not known from these runs.
+The last is slower than [the runs that followed the cure for an overloaded store](slow-store.md#on-11-machines). Its steady p99 was also twice that of
+`3adda41`, which may be its VMs. Writes to the store began to time out again 75 s after the last restart, and `status` still reported that for every writer
+at the end, 90 s later. The check does not ask that checkpoints resume, and the run ended before they were seen to.
+
+**Changes after `b9c87c5` have not been checked,** among them `b2efd5d`, which changes takeovers.
 
 **On overloaded processors, a score waited up to 251 s.** Nodes took 20 s to start, so faults followed each other with little time to
-recover. Every run settled in time. The record cannot tell how much of the wait is the engine's.
+recover. The record cannot tell how much of the wait is the engine's.
 
-**A fenced tenure's count of outputs can still be too low,** in the cases that the API's page gives. That left out 7 and 16 outputs in two runs, and
-up to 14,057 in those that began as `9b4b55e`.
+**A fenced tenure's count of outputs can still be too low,** in the cases that the API's page gives. At `b9c87c5` that left out 1,409 outputs
+in the trimmed run and 1,634 in the rolling upgrade, and none in the other five.
 
 ## How strict the checker is
 
-`c174960` eased two rules. It let an owner whose handoff fell back send at its `toMs`, and it accepted any tenure of the
-destination that touched a step's cut. No later commit had changed a rule. Seven more corruptions were tried on it.
-It missed six: an owner that fell back sends its successor's first score, a tenure sent more than it released, a step went the other way, a cut is
-a millisecond late, a step fell back with a cut of 1, and a rolled-back step moved its bins. So tenures must now tile in ordinals too, all of a
-step's bins must arrive by its cut and one exactly at it, and each release needs a step of its own.
+`c174960` eased two rules: an owner whose handoff fell back could send at its `toMs`, and any tenure of the destination could touch a step's cut.
+That checker still failed seeds 6011 and 7309, but missed six of seven new corruptions, which `Doctor` now has. So tenures must tile in ordinals too,
+all of a step's bins must arrive by its cut and one exactly at it, and each release needs a step of its own. **The first drafts of these rules failed every
+full run that they saw.** They asked for more than the manual gives, and were corrected. The same records were then checked again.
 
-All are noticed now, and no old rule was dropped. The new rules were written while the runs went on, and **their first
-drafts failed every full run that they saw.** They asked for more than the manual gives, and were corrected:
+- They wanted each bin to arrive exactly at the cut, but a step shows only one of its cuts. This failed seeds 56093, 9203, 68417 and 30593.
+- They wanted every rolled-back step to leave its bins alone. A takeover may divert them if the destination is evicted, as with 18 bins in seed 9203.
+- They held fenced tenures to their `toOrdinals`. Since `8cdf3ff` the manual promises that but for outputs up to `checkpointedMs`, and the checker asks for just that.
 
-- They wanted each bin to arrive exactly at the cut, unless a fence or a fall-back explained it. But a step's bins can
-  have several cuts, and it shows one. This failed seeds 56093, 9203, 68417 and 30593, with 7, 168, 3 and
-  549 faults.
-- They wanted every rolled-back step to leave its bins alone. In seed 9203, two steps' destination was evicted, and their
-  18 bins were released to a third worker. The API's page allows a takeover to do that. Only this case is now let through,
-  and it is counted.
-- They held fenced tenures to their `toOrdinals`, which left out 16,833 outputs in a trial. Since `8cdf3ff` the manual promises
-  them, but for outputs up to `checkpointedMs`, and the checker asks for just that.
+Three things changed for `b9c87c5`:
 
-The verdicts in the table are from checking the same records again, and no run was repeated for it. The three local runs
-also pass the checker as it was before. Still unchecked: when exactly a step's other bins arrived, if it fell back.
+- A late owner's timers may no longer be fired by its successor. The manual has dropped that exception.
+- A trimmed tenure is judged by when it was last seen lasting, if that is after its `toMs`, and never by a time before the run. A `toMs` of 0 had been
+  taken for "lasting", which failed seed 30593 at `bde1a08`.
+- The last look at `moves` and `owners` is repeated if the leader begins a plan of its own. A pending step of any earlier plan fails.
+  Seeds 47251 and 34412 began without that last condition, but no run had to look twice.
 
 ## What turned up earlier
+
+**A step's cut did not have to be a time at which its destination had the bins.** In seed 47251 at `0bb0eac`, takeovers completed 18 steps, and the
+destinations lost 126 of those bins again before the cut that was shown. Since `09e71e9` such a step is shown as fallen back. The rule, `HELD_AT_CUT`, is unchanged.
+
+**A handoff that fell back in the agreed millisecond was shown as on time,** in [a run with a slow store](slow-store.md#on-11-machines). `991d806` fixed it.
 
 **`moves` did not account for one release.** In seed 34412 at `3adda41`, a worker released 31 bins just before two brokers were killed,
 the destination was evicted and the leader changed. The step was shown as rolled back, and as started 12 s after the release. Outputs and
@@ -241,12 +239,8 @@ None came in any run after `74d5a66`.
 elsewhere, `moves` still listed it under `COMPLETED`. In seed 6011, 119 bins were not with the step's destination at its
 cut. Overlapping plans were enough, with no failure. Since `ba1255a`, those bins are listed as rolled back.
 
-**A handoff that falls back can split a millisecond.** In four runs, 168 scores had exactly the `toMs` of a released
-tenure, which the manual allowed only for fenced ones. All were of handoffs that fell back. That is by design, and the
-API's page now says so. Read to the letter, promise 3 does not hold at such a boundary: in seed 56093 at `dc3d844`, a bin's outputs
-in one sink changed generation within a millisecond 8 times. They stayed in order, with no gap or repeat.
-
-**The checker as eased in `c174960`** still failed the records of seeds 6011 and 7309, for 119 and 34 bins.
+**A handoff that falls back can split a millisecond.** In four runs, 168 scores had exactly the `toMs` of such a tenure. They stayed in order,
+with no gap or repeat. That is by design, and the manual now says so.
 
 **The harness had two faults.** It expected a misplaced record whose key is not UTF-8 to be forwarded. The engine rejects
 it where it lies, as the golden outputs do, and the trial passed when its record was checked again. And a first run of
@@ -275,9 +269,8 @@ and paused in a drain. All 125,682 and 115,477 outputs were right. These claims 
 | An upgrade takes over the state; one that does not fit is refused | `grace` changed, and `verify` passed. Another `window` and an unknown parameter were refused | Holds |
 | Exit codes 1 and 2 | Wrong arguments | Holds |
 
-**A coordinator stopped in seed 70419,** in an orderly way, 0.7 s into a pause. Every result was right. The shell that had started
-the run ended in that second, and a small program showed that a stopped child then gets SIGHUP. That this hit the coordinator is
-inference. The same seed passed under `setsid`, which the manual now says to use.
+**A coordinator stopped in seed 70419,** 0.7 s into a pause, with every result right. The shell that had started the run ended in that second, so we
+infer SIGHUP. The same seed passed under `setsid`, which the manual now says to use.
 
 **A second directory for a running job was not refused.** Its coordinator took the lead for 2 s, and results stayed right.
 `up` now refuses a new directory while the job has a leader.

@@ -193,11 +193,9 @@ final class Check {
             } else if (!holds(tenure, row.topic(), at)) {
                 fail(Claim.ONE_OWNER, row.topic() + ": " + at + " is outside the ordinals of " + tenure);
             } else if (at.timeMs < number(tenure, "fromMs")) {
-                // The manual's two exceptions: filling in after a fence, and timers that a late owner left.
+                // The manual's one exception: filling in after a fence.
                 var since = history.headMap(at.generation).values().stream().filter(t -> toMs(t) >= at.timeMs).toList();
-                boolean late = since.stream().anyMatch(Check::fellBack);
                 if (since.stream().anyMatch(Check::fenced)) count("outputs filled in after a fence");
-                else if (late && row.topic().endsWith("windows")) count("outputs of timers left to a successor");
                 else fail(Claim.ONE_OWNER, row.topic() + ": " + at + " is before " + tenure);
             }
         }

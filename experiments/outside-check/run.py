@@ -94,14 +94,17 @@ def settle(deadline=None):
 
 
 def last_look():
-    """`moves` and the history at one settled moment. The leader may begin a plan of its own at any time."""
+    """`moves` and the history at one settled moment. Only a plan that the leader has just begun excuses a pending step."""
     deadline = time.time() + 120
     while True:
+        earlier = {plan["id"] for plan in api("GET", "plans") or []}
         settled = settle(deadline)
         moves = tidewater("moves", "--json")
         owners = tidewater("owners", "--history", "--json")
-        if not settled or '"state":"PENDING"' not in moves and moves == tidewater("moves", "--json"):
+        pending = {step["plan"] for step in map(json.loads, moves.splitlines()) if step["state"] == "PENDING"}
+        if not settled or pending & earlier or not pending and moves == tidewater("moves", "--json"):
             return moves, owners
+        say("looking again, after plans", pending)
 
 
 def next_closing_ms():
@@ -315,7 +318,7 @@ class Trims:
     def __init__(self):
         self.tenures, self.over = {}, threading.Event()
         # A time before which each tenure had not ended. Its `toMs` is logical, and may be far earlier, or even 0.
-        self.lasted_ms, self.asked_ms = {}, 0
+        self.lasted_ms, self.asked_ms = {}, began_ms
         self.thread = threading.Thread(target=self.watch, daemon=True)
         self.thread.start()
 
@@ -412,6 +415,7 @@ def record():
 
 threading.excepthook = lambda failure: problems.append(f"this script failed: {failure.exc_value!r}")
 args.folder.mkdir()
+began_ms = now_ms()
 if not args.config:
     args.set += [f"input-retention={args.retention}s"] if args.retention else []
     up(args.old or args.release)
