@@ -18,7 +18,6 @@ import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.SdkHttpClient;
-import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -30,8 +29,6 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /// profile file, in that order.
 final class S3Store implements CheckpointStore {
     private static final int RANGE_NOT_SATISFIABLE = 416;
-    /// Enough for every thread that uses the store.
-    private static final int MAX_CONNECTIONS = 128;
     /// The most that S3 takes in one request.
     private static final int MAX_DELETIONS = 1000;
 
@@ -51,7 +48,7 @@ final class S3Store implements CheckpointStore {
     private final String prefix;
     /// A body is on the heap until the store has answered, and a slow store would have every uploader hold one.
     private final Semaphore bodies =
-            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_BODY, 1, MAX_CONNECTIONS));
+            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_BODY, 1, S3Http.MAX_CONNECTIONS));
 
     private S3Store(String bucket, String prefix, Region region, @Nullable URI endpoint) {
         this.bucket = bucket;
@@ -60,12 +57,7 @@ final class S3Store implements CheckpointStore {
                 SystemPropertyCredentialsProvider.create(),
                 EnvironmentVariableCredentialsProvider.create(),
                 ProfileCredentialsProvider.create());
-        http = Apache5HttpClient.builder()
-                .maxConnections(MAX_CONNECTIONS)
-                .expectContinueEnabled(false)
-                .connectionTimeout(Duration.ofSeconds(3))
-                .socketTimeout(Duration.ofSeconds(15))
-                .build();
+        http = new S3Http(Duration.ofSeconds(15), new SystemClock());
         client = S3Client.builder()
                 .region(region)
                 .endpointOverride(endpoint)
