@@ -4,7 +4,7 @@
 under 400 MB of state. The store was one Garage server with two cores, which syncs every write.
 
 **Checkpoints alone kept that store saturated, and a takeover's thousands of small reads queued behind them.** Since
-`bde1a08` the longest wait is 32 to 59 s, where it was 103 to 146 s. A power cut to all servers accounts for about 20 s,
+`bde1a08` the longest wait was 32 to 59 s in five runs, where it had been 103 to 146 s. [A later run](#writes-that-never-finish), on slower machines, took 85 s. A power cut to all servers accounts for about 20 s,
 before any worker reads its first checkpoint.
 
 ## What the store was asked
@@ -119,6 +119,30 @@ A first pair of runs is left out: the proxy took `100 Continue` for the answer, 
 
 **The new build waited longer in three pairs of four.** The noise is too large to tell whether that is real, so F1
 has to be measured again on a quiet machine. Starved upload threads would look to `Congestion` like a slow store, and lengthen the replay.
+
+## Writes that never finish
+
+The first wrong guess above was only half wrong. In the outside check at `b9c87c5`, every writer's uploads began to time out 75 s after the last
+restart, and still did when the run ended 90 s later. No output waited for them, so the check passed. But no checkpoint was seen to
+complete, and the next takeover would have replayed everything since.
+
+Four workers send up to 32 files of up to 16 MiB at once. If the store needs over 15 s for that, each is given up, with the store's work on it,
+and sent again a second later. `Congestion` cannot help: it hears only of manifests that were written, and stretches only the next checkpoint.
+
+| Option | Verdict |
+|---|---|
+| One write at a time after a failure, as before | It helps four workers. Four hundred would still overload the store (reasoning) |
+| Always wait longer for a write | After the store has lost power, uploads would hang that long on dead connections (reasoning) |
+| **Wait 2 minutes instead of 15 s, for 10 minutes after a write has timed out** | Chosen, as `S3Http`. One round is wasted, and not every one |
+
+`run.py` with `--seed 1 --write-mib-s 3` shows it. These are one run each, and *given up* includes what the killed workers had in flight.
+
+| Build | Written, MiB | Given up, MiB | Longest wait, s | Last step, s after the faults | Check |
+|---|--:|--:|--:|--:|---|
+| `b2efd5d` | 156 | 507 | 95 | Not within 120 | **Failed.** No write was answered in the last 90 s |
+| `4df396c` | 267 | 156 | 30 | 47 | Passed |
+
+The second run was over so soon that five writers still showed their first time-out, so it does not show that every upload ends.
 
 ## Still open
 
