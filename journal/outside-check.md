@@ -4,12 +4,12 @@
 So the claims of the README and the manual were listed without reading the engine's code, and checked by
 [a harness](../experiments/outside-check) that has none of Tidewater's classes on its class path.
 
-**At `b9c87c5`, six of seven runs passed,** one of them on 11 machines with power cuts. They include upgrades of the nodes and of the job,
+**At `4df396c`, all six runs passed,** one of them on 11 machines with power cuts. They include upgrades of the nodes and of the job,
 trimming, transactions and faults aimed at a step's commit. No input was lost, no output was wrong, no bin had two owners and no node
-stopped by itself. Promise 4 held in all three calm phases, but [fails on nearly full processors](small-moves.md).
+stopped by itself. Promise 4 held in both calm phases, but [fails on nearly full processors](small-moves.md).
 
-**The stopped upgrade failed one rule.** `moves` shows a step as rolled back that had moved its two bins. `9b4b55e` recorded that, before
-it was replaced. See [what is open](#open).
+**At `b9c87c5`, the stopped upgrade failed one rule, and nothing has fixed that.** `moves` showed a step as rolled back that had moved its two bins.
+`9b4b55e` recorded that, before it was replaced. It did not happen again with the same seed. See [what is open](#open).
 
 ## Method
 
@@ -94,15 +94,22 @@ Every output in this table equalled the model's, no send was in doubt, and no no
 | `b9c87c5`, 27390 | One, rolling, `standbys=1`, 26 faults, transactions, 12 upgrades | 701,349 | 1,124,764 | 17,255 | 124, 64 | 53 s | None |
 | `b9c87c5`, 14736 | One, stopped, 14 faults, transactions, 11 upgrades | 362,927 | 583,067 | 7,743 | 91, 36 | 38 s | **Moves end** |
 | `b9c87c5`, 61483 | One, 33 faults | 2,775,807 | 3,768,047 | 32,597 | 687, 88 | 46 s | None |
+| `4df396c`, 47251 | 11 machines | 1,036,543 | 1,787,191 | 17,229 | 1,057, 390 | 85 s | None |
+| `4df396c`, 34412 | One, 31 faults | 2,642,687 | 3,588,818 | 34,013 | 863, 58 | 40 s | None |
+| `4df396c`, 30593 | One, trimmed, 23 faults, transactions, 13 upgrades | 903,434 | 1,443,026 | 24,928, of which 13,635 trimmed | 1,619, 238 | 59 s | None |
+| `4df396c`, 52661 | One, 26 at commits, transactions, 24 upgrades | 732,254 | 1,155,566 | 23,638 | 421, 94 | 9 s | None |
+| `4df396c`, 27390 | One, rolling, `standbys=1`, 27 faults, transactions, 14 upgrades | 577,894 | 927,641 | 14,348 | 143, 53 | 33 s | None |
+| `4df396c`, 14736 | One, stopped, 15 faults, transactions, 11 upgrades | 365,935 | 585,292 | 8,969 | 126, 34 | 37 s | None |
 
 From `82cd23d` on, runs on one machine were on tmpfs. Up to `16f0b89` they ran two at a time on 12 processors, at a load average of 40 to 140, and
-did not judge promise 4. Seed 34412 was run twice then, because its first run hardly moved a bin. At `b9c87c5`, seeds 34412 and 61483 had
+did not judge promise 4. Seed 34412 was run twice then, because its first run hardly moved a bin. From `b9c87c5` on, seeds 34412 and 61483 had
 16 processors and the others eight. Those two and 93815 sent 8,000 events/s, 45078 sent 4,000 and the others 2,000.
-In seed 30593 at `bde1a08` and `b9c87c5`, 2,600 extra switches of the autopilot filled the cluster's ledger, so that it was trimmed sooner.
+In seed 30593 from `bde1a08` on, 2,600 extra switches of the autopilot filled the cluster's ledger, so that it was trimmed sooner.
 The first two runs at commits did not hold the release up, and all 33 of their steps completed.
 
 Each later run of seed 47251 had other VMs, and faults pieced together from the earlier logs. Their times agree within about 4 s, but the
-sides of the partitions are inferred. The load goes on until a run has settled, so the inputs differ.
+sides of the partitions are inferred. The one that cuts off a coordinator hit the leader at `b9c87c5`, and the standby at `4df396c`.
+The load goes on until a run has settled, so the inputs differ.
 
 A trial of 15 s on the 11 machines, with no faults, passed. A trial of trimming was stopped before its faults to free the
 machine.
@@ -128,7 +135,7 @@ machine.
 | Upgrading the nodes | All of these, from `9b4b55e`, rolling and stopped | Holds, but for [one such step](#open) |
 | Upgrading the job | Each version is in every lane. Outputs follow the newest one that has begun, also in a replay | Holds |
 | Transactions | Committed inputs count once. Aborted ones are not scored, rejected or forwarded | Holds |
-| Settling | Two minutes after the faults end, every worker is alive and no step is pending | Failed on 11 machines at `09e71e9`. At `b9c87c5`, the last step ended after 82 s there, and within 16 s on one machine |
+| Settling | Two minutes after the faults end, every worker is alive and no step is pending | Failed on 11 machines at `09e71e9`. At `4df396c`, the last step ended after 6 s there, and within 18 s on one machine |
 | Trimming | All the above after a trim, through new leaders, returning workers and restarts of everything | Holds |
 | Promise 4 | The p99 of scores that were due during moves is at most twice the steady one | Held in every calm phase from `0bb0eac` on; not in every earlier one |
 | Promise 5 | The live consumer got exactly what the sinks hold, and every input was answered | Holds |
@@ -167,6 +174,8 @@ Every calm phase that was recorded:
 | `3adda41` | 11 machines | 695 | 625 | 0.9 |
 | `b9c87c5` | tmpfs, two runs | 18.2, 14.7 | 25.1, 21.5 | 1.4, 1.5 |
 | `b9c87c5` | 11 machines | 1,301 | 1,325 | 1.0 |
+| `4df396c` | tmpfs | 9.7 | 11.3 | 1.2 |
+| `4df396c` | 11 machines | 749 | 736 | 1.0 |
 
 The tight steady state was over twice as slow as in [the runs of `7b0da5b`](small-moves.md#after), so it was measured again,
 and so was that commit. It was now as slow, which points to the machine and not to a later change.
@@ -179,9 +188,9 @@ in the third round, whether from the moves' copying or other work. Tight setting
 **A wrong result that `9b4b55e` recorded for a step stays wrong after an upgrade.** In seed 14736 at `b9c87c5`, a drain's step 8.1 took bins 881 and 922
 from one worker to another just as all workers were paused. The leader was killed, and its successor listed the step as rolled back, since "the bins have gone
 to another worker": its own destination. That was 8 s before the first node was replaced, and it looks like [the fault that was fixed since](step-results.md).
-Ownership and outputs were right. The rule was not changed, and the run was not repeated.
+Ownership and outputs were right. The rule was not changed. The same seed passed at `4df396c`, but a seed does not fix the timing, and no change was aimed at this.
 
-**Recovery on 11 machines still takes over a minute.** All four runs were of seed 47251, and workers logged time-outs of the store in each.
+**Recovery on 11 machines still takes over a minute.** All five runs were of seed 47251, and workers logged time-outs of the store in the first four.
 
 | Commit | Longest wait for a score | The last step ended |
 |---|--:|---|
@@ -189,18 +198,24 @@ Ownership and outputs were right. The rule was not changed, and the run was not 
 | `09e71e9` | 103 s | 17 s past it, so the run **failed** |
 | `3adda41` | 68 s | 72 s inside it |
 | `b9c87c5` | 85 s | 38 s inside it |
+| `4df396c` | 85 s | 114 s inside it |
 
-The last is slower than [the runs that followed the cure for an overloaded store](slow-store.md#on-11-machines). Its steady p99 was also twice that of
-`3adda41`, which may be its VMs. Writes to the store began to time out again 75 s after the last restart, and `status` still reported that for every writer
-at the end, 90 s later. The check does not ask that checkpoints resume, and the run ended before they were seen to.
+The last two waits are longer than in [the runs that followed the cure for an overloaded store](slow-store.md#on-11-machines). At `4df396c` the clients
+ended 106 s after the last step, where they had taken under 50 s in the two runs before. They wait for 16 s without an output, so outputs may have lagged
+well after the steps had ended. The times of the outputs were not kept, so neither that nor when the longest wait fell is known.
 
-**Changes after `b9c87c5` have not been checked,** among them `b2efd5d`, which changes takeovers.
+**The longer wait for a write has not been exercised on separate machines.** At `b9c87c5`, writes to the store began to time out 75 s after the last restart,
+and `status` still reported that for every writer at the end, 90 s later. At `4df396c` checkpoints resumed: the store took new blocks after the last restart, and
+the final `status` showed no problem. But no worker logged a time-out in that run, so [the fix](slow-store.md#writes-that-never-finish) cannot be credited.
+Its steady p99 was also little over half that of `b9c87c5`, which may be its VMs. The check itself does not ask that checkpoints resume.
+
+**No fault was aimed at a scan that waits for a copy that never loads,** which `b2efd5d` limits to 30 s.
 
 **On overloaded processors, a score waited up to 251 s.** Nodes took 20 s to start, so faults followed each other with little time to
 recover. The record cannot tell how much of the wait is the engine's.
 
 **A fenced tenure's count of outputs can still be too low,** in the cases that the API's page gives. At `b9c87c5` that left out 1,409 outputs
-in the trimmed run and 1,634 in the rolling upgrade, and none in the other five.
+in the trimmed run and 1,634 in the rolling upgrade, and none in the other five. At `4df396c` it left out 7,567 in the rolling upgrade, and none in the other five.
 
 ## How strict the checker is
 
