@@ -1,7 +1,40 @@
 # The baseline, and what changed since
 
 The tag `baseline` (89b87e6) is the first commit with the whole system, the demo and the benchmark. Here it is compared
-with 0bb0eac, and further down with 7536b70.
+with b9c87c5, and further down with the older 0bb0eac and 7536b70.
+
+## With b9c87c5
+
+`./tidewater bench M1 L1 T1 --seed SEED --scratch /dev/shm/s`, for the seeds 91 to 93, in turn and `baseline` first, on a
+32-core AMD EPYC virtual machine. Each commit ran its own benchmark. No run was left out, and every output was right.
+`baseline`'s first run reached our time limit, but had printed all its figures and checks. Latencies are in ms.
+
+| | `baseline` | b9c87c5 |
+|---|---|---|
+| Seconds that the processors waited for the host | 337, 56, 5 | 29, 10, 63 |
+| M1: steady p99 | 48.9, 23.8, 21.8 | 13.5, 12.0, 11.7 |
+| M1: p99 with the move | 47.1, 26.0, 23.9 | 13.8, 13.1, 12.5 |
+| M1: p99 in the move alone | 26.0, 62.5, 38.9 | 17.3, 16.0, 14.5 |
+| M1: worst second | 182, 132, 123 | 30, 19, 25 |
+| M1: max | 214, 157, 154 | 49, 48, 45 |
+| M1: alerts p99 | 111, 46, 73 | 34, 31, 30 |
+| M1: vehicle windows p99 | 541, 206, 175 | 97, 87, 84 |
+| M1: the drain, s | 8.9, 10.4, 5.2 | 5.6, 7.2, 7.6 |
+| L1: scores p99 | 48.1, 21.8, 18.4 | 16.2, 12.7, 24.7 |
+| L1: scores p99.9 | 114, 93, 93 | 26, 18, 33 |
+| L1: floor p99 | 11.4, 7.8, 6.9 | 7.6, 7.8, 9.2 |
+| L1: alerts p99 | 87, 77, 44 | 39, 32, 52 |
+| L1: vehicle windows p99 | 128, 125, 109 | 124, 81, 103 |
+| L1: engine cores | 3.2, 3.0, 2.8 | 2.7, 2.4, 2.6 |
+| T1: thousands of events per CPU-second | 134, 185, 203 | 354, 428, 266 |
+| T1: the same with the brokers | 75, 103, 113 | 242, 279, 189 |
+
+By medians, M1's p99 with the move halved, its worst second fell to a fifth, and T1 rose 1.9 times. In each, the worst new
+run beats the best old one. That is not so for L1's p99, where `baseline` won the third pair.
+
+At both commits, L1 and T1 got worse in the order of the wait for the host. That wait is known only for a whole run.
+L1 **missed its 15 ms in two runs**, where 0bb0eac missed in one. The two commits were not run side by side, so a loss
+from [the limit in time](closings.md#the-limit-in-time-on-the-main-job) is not ruled out.
 
 ## With 0bb0eac
 

@@ -55,6 +55,29 @@ The second row measures the host. In the third, the promise of 2x holds, but **1
 missed**. During the drain itself p99 was 25.0. The bad seconds are the closings after it, when three threads do the
 work of four.
 
+## The limit in time on the main job
+
+[`Leeway`](many-bins.md#a-limit-in-time) (8e0f86a) was made for M3. Here 1e6dac9, without it, and 1e9a9e9 ran
+`M1 --rate 350000 --consumer batch --seconds 10` in turn, alone on 32 cores with their files on tmpfs. Every output was right.
+
+| | 1e6dac9 | 1e9a9e9 |
+|---|---|---|
+| Wait | 47, 10, 22 | 262, 3, 64 |
+| Drain, s | 13.8, 10.9, 10.5 | 15.6, 8.2, 9.6 |
+| Steady p99 | 39.2, 17.7, 19.5 | 43.8, 23.6, 26.2 |
+| With the move | 109, 91.6, 55.6 | 95.7, 62.5, 70.1 |
+| Worst second | 135, 125, 152 | 140, 154, 118 |
+| Max | 143, 131, 158 | 147, 163, 123 |
+| Vehicle windows' p99, steady | 235, 191, 278 | 420, 356, 357 |
+| The same, with the move | 840, 848, 774 | 815, 713, 647 |
+
+With the move, scores show no difference beyond the spread. **Both commits break the promise of 2x in every run**, so the
+single run above that kept it was not typical of this code. In each run, two or three closings hold scores up for about
+100 to 150 ms, with or without the limit.
+
+The limit seems to cost something in the steady phase, which holds one closing. Its windows came later in every run, and its
+p99 was 5 to 7 ms higher in each pair.
+
 ## T1
 
 The series did not move it beyond its spread. In thousands of events per CPU-second, b9fcce8 gave 432 and 372. Later
@@ -78,3 +101,19 @@ writer also serves fresh events (4ea3762). It still gets all the time that they 
 The trial's rule was not kept, since it would also starve the lane that is furthest behind on an overloaded thread
 (reasoning). The scan's slices showed no gain. A trace showed what remains: in the takeover's first second, the state's
 own work stops the thread for up to 56 ms, and reading the ledger for up to 25. Recovery was not measured on busy takers.
+
+Later, 9b4b55e and 06a0d7b ran `F1 --seconds 10` in turn, with the seeds 91 to 93 and their files on tmpfs. The newer one
+waits for a checkpoint to be open before it records a scan, and reads the store differently. Every output was right.
+
+| | 9b4b55e | 06a0d7b |
+|---|---|---|
+| Wait | 4, 1, 2 | 3, 2, 7 |
+| Lost keys' longest wait, s | 2.16, 2.07, 2.06 | 2.20, 2.15, 2.10 |
+| Their p99 is under 50 ms again, s | 3, 3, 3 | 3, 3, 3 |
+| Steady p99 | 15.1, 13.2, 15.2 | 12.7, 12.7, 13.6 |
+| Other keys' p99 | 27.5, 20.5, 26.0 | 26.5, 29.7, 26.6 |
+| Ratio | 1.82, 1.55, 1.71 | 2.08, 2.33, 1.96 |
+
+The takeover took 30 to 70 ms longer in each pair, which is within the spread. **The other keys' 2x is missed in two
+runs.** In the first, only the steady p99 moved, by getting better. In the second, their own p99 was worse too. These runs
+used no S3 store.
