@@ -33,8 +33,8 @@ By medians, M1's p99 with the move halved, its worst second fell to a fifth, and
 run beats the best old one. That is not so for L1's p99, where `baseline` won the third pair.
 
 At both commits, L1 and T1 got worse in the order of the wait for the host. That wait is known only for a whole run.
-L1 **missed its 15 ms in two runs**, where 0bb0eac missed in one. The two commits were not run side by side, so a loss
-from [the limit in time](closings.md#the-limit-in-time-on-the-main-job) is not ruled out.
+L1 **missed its 15 ms in two runs**, where 0bb0eac missed in one. We suspected
+[the limit in time](closings.md#the-limit-in-time-on-the-main-job), but L1 is no worse with it than without.
 
 ## With 0bb0eac
 

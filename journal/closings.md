@@ -78,6 +78,18 @@ single run above that kept it was not typical of this code. In each run, two or 
 The limit seems to cost something in the steady phase, which holds one closing. Its windows came later in every run, and its
 p99 was 5 to 7 ms higher in each pair.
 
+At a lower rate it costs nothing. This is `L1 --seconds 20` in the same way, with the code of 4df396c.
+
+| | 1e6dac9 | 4df396c |
+|---|---|---|
+| Wait | 5, 66, 5 | 2, 1, 29 |
+| Scores' p99 | 15.0, 15.7, 12.8 | 11.5, 12.0, 15.3 |
+| Scores' p99.9 | 34, 23, 22 | 16, 18, 22 |
+| Vehicle windows' p99 | 119, 87, 91 | 101, 72, 114 |
+
+**It stays,** because p99 during a move counts most: that fell in all three pairs of M3, and its median fell here. The price is the
+steady phase at high rates, and longer stalls on a thread that is overloaded anyway.
+
 ## T1
 
 The series did not move it beyond its spread. In thousands of events per CPU-second, b9fcce8 gave 432 and 372. Later
