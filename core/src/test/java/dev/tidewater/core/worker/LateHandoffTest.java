@@ -6,11 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
-import dev.tidewater.api.Flow;
-import dev.tidewater.api.Job;
-import dev.tidewater.api.KeyedFunction;
-import dev.tidewater.api.KeyedStream;
-import dev.tidewater.api.Params;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.core.ledger.Cut;
@@ -178,23 +173,11 @@ class LateHandoffTest {
         rig.append(timeMs, key);
     }
 
-    /// The first events set a timer each. All events go to a sink that no timer can reach.
-    private static final class Ringing implements Job, KeyedFunction<byte[], byte[], Long> {
+    /// The first events set a timer each.
+    private static final class Ringing extends EchoAndRing {
         private static final ValueState<Long> STORED = new ValueState<>("stored", Codecs.longs());
 
         boolean isRinging;
-
-        @Override
-        public String name() {
-            return "ringing";
-        }
-
-        @Override
-        public void define(Flow flow, Params params) {
-            KeyedStream<byte[], byte[]> in = flow.source("in", Codecs.bytes(), Codecs.bytes());
-            in.sink("echoes", Codecs.bytes());
-            in.process("ring", this).sink("rings", Codecs.longs());
-        }
 
         @Override
         public List<State> states() {

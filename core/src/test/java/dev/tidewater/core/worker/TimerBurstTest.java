@@ -3,13 +3,7 @@ package dev.tidewater.core.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
-import dev.tidewater.api.Flow;
-import dev.tidewater.api.Job;
-import dev.tidewater.api.KeyedFunction;
-import dev.tidewater.api.KeyedStream;
-import dev.tidewater.api.Params;
 import dev.tidewater.api.State;
 import dev.tidewater.core.ledger.Cut;
 import java.util.ArrayList;
@@ -156,21 +150,9 @@ class TimerBurstTest {
         }
     }
 
-    private static final class Ringing implements Job, KeyedFunction<byte[], byte[], Long> {
+    private static final class Ringing extends EchoAndRing {
         int rings;
         long closingMs = CLOSING_MS;
-
-        @Override
-        public String name() {
-            return "ringing";
-        }
-
-        @Override
-        public void define(Flow flow, Params params) {
-            KeyedStream<byte[], byte[]> in = flow.source("in", Codecs.bytes(), Codecs.bytes());
-            in.sink("echoes", Codecs.bytes());
-            in.process("ring", this).sink("rings", Codecs.longs());
-        }
 
         @Override
         public List<State> states() {
