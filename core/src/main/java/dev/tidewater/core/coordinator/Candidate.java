@@ -5,6 +5,7 @@ import dev.tidewater.core.ledger.LedgerRecord.Fenced;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.message.WorkerMessage.Heartbeat;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -44,7 +45,12 @@ final class Candidate {
     }
 
     void onMessage(WorkerMessage message) {
-        if (message instanceof Heartbeat heartbeat) {
+        if (message instanceof Heartbeat heartbeat
+                && Formats.of(heartbeat.format()) < ledger.state().format()) {
+            if (leader != null) {
+                leader.refuse(heartbeat);
+            }
+        } else if (message instanceof Heartbeat heartbeat) {
             Member known = base.roster().find(heartbeat.writer().id());
             boolean isNew = known == null || known.firstHeardMs() == Member.NEVER;
             Member member = base.roster().onHeartbeat(heartbeat);

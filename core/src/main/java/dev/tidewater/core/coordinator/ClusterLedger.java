@@ -16,13 +16,14 @@ import org.jspecify.annotations.Nullable;
 final class ClusterLedger {
     private record Unread(ClusterRecord.Decided record, Runnable onValid, Consumer<RefusedException> onLost) {}
 
-    private final ClusterState state = new ClusterState();
+    private final ClusterState state;
     private final LedgerCursor<ClusterRecord> cursor;
     private final Appender appender;
     /// In the order of appending, which is also the order in which they come back.
     private final Deque<Unread> unread = new ArrayDeque<>();
 
     ClusterLedger(Log log, Layout layout) {
+        state = new ClusterState(layout.spec().format());
         appender = log.appender(layout.clusterLedger());
         cursor = new LedgerCursor<>(
                 log,

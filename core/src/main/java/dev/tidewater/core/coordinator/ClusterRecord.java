@@ -2,6 +2,8 @@ package dev.tidewater.core.coordinator;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidewater.core.ledger.LedgerCursor;
+import dev.tidewater.core.ledger.Versioned;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.plan.Plan;
 
@@ -14,10 +16,21 @@ sealed interface ClusterRecord {
     record Claim(long term, String name, long producer) implements ClusterRecord {}
 
     /// Counts only while `term` is the newest.
-    record Decided(long term, Decision decision) implements ClusterRecord {}
+    record Decided(long term, Decision decision) implements ClusterRecord, Versioned {
+        @Override
+        public int format() {
+            return decision instanceof FormatRaised(int raised) ? raised : Formats.FIRST;
+        }
+    }
 
     /// What the records before `foldsTo` add up to. It is true whoever writes it, and changes nothing.
-    record Summary(long foldsTo, ClusterState.Snapshot snapshot) implements ClusterRecord, LedgerCursor.Summary {}
+    record Summary(long foldsTo, ClusterState.Snapshot snapshot)
+            implements ClusterRecord, LedgerCursor.Summary, Versioned {
+        @Override
+        public int format() {
+            return Formats.of(snapshot.format());
+        }
+    }
 
     /// Something that a later leader has to carry on with.
     @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -26,6 +39,8 @@ sealed interface ClusterRecord {
     record Drained(String worker, boolean drained) implements Decision {}
 
     record AutopilotSwitched(boolean on) implements Decision {}
+
+    record FormatRaised(int format) implements Decision {}
 
     record Upgraded(JobVersion version) implements Decision {}
 

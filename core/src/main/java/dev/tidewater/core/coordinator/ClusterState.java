@@ -21,6 +21,7 @@ final class ClusterState {
 
     /// The whole state, as a summary holds it.
     record Snapshot(
+            int format,
             ClusterRecord.Claim leader,
             List<String> drained,
             boolean autopilot,
@@ -38,6 +39,12 @@ final class ClusterState {
     private long lastPlan;
     private long handoffs;
     private long fellBack;
+    private int format;
+
+    /// @param format the one that the job started at
+    ClusterState(int format) {
+        this.format = format;
+    }
 
     /// Takes in the next record, and returns whether it counted.
     boolean apply(ClusterRecord record) {
@@ -56,6 +63,7 @@ final class ClusterState {
             case ClusterRecord.Drained(String worker, boolean on) when on -> drained.add(worker);
             case ClusterRecord.Drained undrained -> drained.remove(undrained.worker());
             case ClusterRecord.AutopilotSwitched(boolean on) -> autopilot = on;
+            case ClusterRecord.FormatRaised(int raised) -> format = Math.max(format, raised);
             case ClusterRecord.Upgraded(JobVersion version) -> upgrades.add(version);
             case ClusterRecord.Planned(long id, Plan plan, Plan.State state, long startAtMs) -> {
                 forgetOldPlans();
@@ -106,6 +114,11 @@ final class ClusterState {
         return Collections.unmodifiableSortedSet(drained);
     }
 
+    /// The newest of the [dev.tidewater.core.model.Formats] that may be written.
+    int format() {
+        return format;
+    }
+
     boolean autopilot() {
         return autopilot;
     }
@@ -149,6 +162,7 @@ final class ClusterState {
     /// Shares its plans with this state, so it has to be written at once.
     Snapshot snapshot() {
         return new Snapshot(
+                format,
                 leader,
                 List.copyOf(drained),
                 autopilot,
@@ -161,6 +175,7 @@ final class ClusterState {
 
     /// Jumps from any earlier state to a summary's.
     void load(Snapshot snapshot) {
+        format = Math.max(format, snapshot.format());
         leader = snapshot.leader();
         drained.clear();
         drained.addAll(snapshot.drained());

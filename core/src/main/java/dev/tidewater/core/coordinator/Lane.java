@@ -193,6 +193,10 @@ final class Lane {
         decide(new Fenced(writer, offsets));
     }
 
+    void raiseFormat(int format) {
+        decide(new LedgerRecord.FormatRaised(format));
+    }
+
     private void decide(LedgerRecord record) {
         LedgerCodec.append(appender, record);
         unread.addLast(record);

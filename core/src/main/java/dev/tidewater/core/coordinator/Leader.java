@@ -56,6 +56,7 @@ final class Leader {
     private final StatusViews statusViews;
     private final Lookups lookups;
     private final Upgrader upgrader;
+    private final FormatRaiser formatRaiser;
     private final Every sweeps = new Every(SWEEP_MS);
     private final Every seconds = new Every(1_000);
     private final Every movePasses = new Every(MOVES_MS);
@@ -118,6 +119,7 @@ final class Leader {
         statusViews = new StatusViews(layout, lanes.values(), ledger.state(), roster, loads, mover);
         lookups = new Lookups(term, layout, this::lane, base.outbox(), clock);
         upgrader = new Upgrader(layout, ledger, lanes.values(), base.log(), clock);
+        formatRaiser = new FormatRaiser(ledger, lanes.values(), roster, clock);
         upgrader.announce();
         mover.syncPlans();
     }
@@ -136,6 +138,11 @@ final class Leader {
         }
         director.review(member);
         movesDue |= !member.heartbeat().followed().isEmpty() && mover.isCopying();
+    }
+
+    /// Has a writer that is too old for the job read a ledger, where it stops and says that it needs an upgrade.
+    void refuse(Heartbeat outdated) {
+        base.outbox().send(outdated.writer().id(), new Directions(term, List.of(lanes.firstKey()), false, 0, 0));
     }
 
     void onReport(WorkerMessage message) {
@@ -223,6 +230,7 @@ final class Leader {
         if (muster.isComplete()) {
             detector.sweep();
             caretaker.review();
+            formatRaiser.review();
             toPlace.addAll(lanes.keySet());
             toFollow.addAll(toFollowLater);
             toFollowLater.clear();

@@ -4,6 +4,7 @@ import dev.tidewater.core.message.WorkerMessage.Followed;
 import dev.tidewater.core.message.WorkerMessage.Heartbeat;
 import dev.tidewater.core.message.WorkerMessage.Problem;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.plan.Slot;
@@ -43,7 +44,7 @@ final class Member {
     private long shunnedUntilMs;
 
     Member(Writer writer) {
-        heartbeat = new Heartbeat(writer, false, false, 0, List.of(), List.of());
+        heartbeat = new Heartbeat(writer, Formats.FIRST, Formats.FIRST, false, false, 0, List.of(), List.of());
     }
 
     /// A pin names only the writer's id.
@@ -68,7 +69,7 @@ final class Member {
     }
 
     void name(Writer writer) {
-        heartbeat = new Heartbeat(writer, false, false, 0, List.of(), List.of());
+        heartbeat = new Heartbeat(writer, Formats.FIRST, Formats.FIRST, false, false, 0, List.of(), List.of());
     }
 
     Heartbeat heartbeat() {

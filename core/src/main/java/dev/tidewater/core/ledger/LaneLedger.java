@@ -50,6 +50,7 @@ public final class LaneLedger {
     ///
     /// @param transfers null in a summary that was stored without them
     public record Snapshot(
+            int format,
             long term,
             int generation,
             List<Group> groups,
@@ -74,6 +75,7 @@ public final class LaneLedger {
     private BinSet unscanned = BinSet.EMPTY;
 
     private List<Long> fenceOffsets;
+    private int format;
     private long term;
     private int generation;
 
@@ -81,6 +83,7 @@ public final class LaneLedger {
     public LaneLedger(Layout layout, LaneId lane) {
         Stage stage = layout.stage(lane.stage());
         JobSpec spec = layout.spec();
+        format = spec.format();
         fenceOffsets = stage.sinks(lane.index()).stream().map(spec::startOffset).toList();
         origin = new Checkpoint(
                 CheckpointId.ORIGIN, spec.startOffset(stage.partition(lane.index())), 0, fenceOffsets, List.of());
@@ -108,6 +111,10 @@ public final class LaneLedger {
             case Term(long claimed) -> {
                 term = Math.max(term, claimed);
                 yield term == claimed ? Verdict.NOTED : Verdict.IGNORED;
+            }
+            case LedgerRecord.FormatRaised(int raised) -> {
+                format = Math.max(format, raised);
+                yield Verdict.NOTED;
             }
             case Follow(long by, BinSet which, Writer writer) ->
                 by == term && !isEvicted(writer.id())
@@ -267,6 +274,11 @@ public final class LaneLedger {
         return origin;
     }
 
+    /// The newest of the [dev.tidewater.core.model.Formats] that may be written.
+    public int format() {
+        return format;
+    }
+
     public long term() {
         return term;
     }
@@ -309,6 +321,7 @@ public final class LaneLedger {
         Map<Integer, Cut> byBin = new TreeMap<>();
         IntStream.range(0, statuses.size()).forEach(bin -> byBin.put(bin, cuts.get(bin)));
         return new Snapshot(
+                format,
                 term,
                 generation,
                 groups(),
@@ -323,6 +336,7 @@ public final class LaneLedger {
 
     /// Jumps from any earlier state to a summary's.
     void load(Snapshot snapshot) {
+        format = Math.max(format, snapshot.format());
         term = snapshot.term();
         generation = snapshot.generation();
         snapshot.groups().forEach(statuses::set);

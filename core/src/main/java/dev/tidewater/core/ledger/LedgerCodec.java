@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Json;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -17,8 +18,7 @@ import java.util.zip.GZIPOutputStream;
 
 /// The stored form of ledger records: the key is the format's version, and the value is JSON, gzipped if large.
 public final class LedgerCodec {
-    private static final String PLAIN = "1";
-    private static final String GZIPPED = "1z";
+    private static final String GZIPPED = "z";
     private static final int GZIP_FROM_BYTES = 64 << 10;
     private static final String SUMMARY_START = "{\"type\":\"Summary\"";
 
@@ -27,14 +27,16 @@ public final class LedgerCodec {
     public static void append(Appender ledger, Object record) {
         byte[] json = Json.write(record);
         boolean large = json.length >= GZIP_FROM_BYTES;
-        ledger.append(Slice.of((large ? GZIPPED : PLAIN).getBytes(UTF_8)), Slice.of(large ? gzip(json) : json));
+        String key =
+                (record instanceof Versioned versioned ? versioned.format() : Formats.FIRST) + (large ? GZIPPED : "");
+        ledger.append(Slice.of(key.getBytes(UTF_8)), Slice.of(large ? gzip(json) : json));
     }
 
     public static <T> T decode(byte[] key, byte[] value, Class<T> type) {
         String format = new String(key, UTF_8);
         return switch (format) {
-            case PLAIN -> Json.read(value, type);
-            case GZIPPED -> Json.read(gunzip(value), type);
+            case "1", "2" -> Json.read(value, type);
+            case "1z", "2z" -> Json.read(gunzip(value), type);
             default -> throw new IllegalStateException("ledger format '" + format + "' needs a newer Tidewater");
         };
     }
@@ -46,7 +48,7 @@ public final class LedgerCodec {
     /// Spares a writer that joins a lane the decoding of a thousand records, which its events would wait for.
     static boolean mayBeSummary(LogRecord record) {
         Slice json = record.value();
-        return !PLAIN.equals(new String(record.key().toArray(), UTF_8))
+        return !"1".equals(new String(record.key().toArray(), UTF_8))
                 || new String(json.array(), json.offset(), Math.min(json.length(), SUMMARY_START.length()), UTF_8)
                         .equals(SUMMARY_START);
     }

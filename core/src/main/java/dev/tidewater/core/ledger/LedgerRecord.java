@@ -2,6 +2,7 @@ package dev.tidewater.core.ledger;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.CheckpointId;
 import java.util.List;
@@ -15,6 +16,9 @@ public sealed interface LedgerRecord {
 
     /// A leader starts deciding for this lane. Records of lower terms no longer count.
     record Term(long term) implements LedgerRecord {}
+
+    /// Every node reads this format, so the lane's writers and its leader may write it. It never goes down.
+    record FormatRaised(int format) implements LedgerRecord, Versioned {}
 
     /// Has a writer load the bins and keep up with them, and pins their current checkpoints for it.
     record Follow(long term, BinSet bins, Writer writer) implements LedgerRecord {}
@@ -56,5 +60,11 @@ public sealed interface LedgerRecord {
     record Part(BinSet bins, int generation, CheckpointId base) {}
 
     /// What the records before `foldsTo` add up to. It is true whoever writes it, and changes nothing.
-    record Summary(long foldsTo, LaneLedger.Snapshot snapshot) implements LedgerRecord, LedgerCursor.Summary {}
+    record Summary(long foldsTo, LaneLedger.Snapshot snapshot)
+            implements LedgerRecord, LedgerCursor.Summary, Versioned {
+        @Override
+        public int format() {
+            return Formats.of(snapshot.format());
+        }
+    }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.core.message;
 
+import dev.tidewater.core.model.Formats;
 import org.jspecify.annotations.Nullable;
 
 /// A writer's connections to the coordinators. No call blocks, and messages to a coordinator that is away are dropped.
@@ -11,4 +12,9 @@ public interface Link {
 
     @Nullable
     CoordinatorMessage poll();
+
+    /// The newest of the [Formats] that all connected coordinators read.
+    default int coordinatorsFormat() {
+        return Formats.NEWEST;
+    }
 }

@@ -17,8 +17,12 @@ public sealed interface WorkerMessage {
     /// @param leaving the process wants to stop, as soon as its bins have been moved away
     /// @param logStalledMs see [dev.tidewater.core.log.Log#stalledMs]
     /// @param followed its bins that other writers own, for each lane that has some
+    /// @param format the newest of the [dev.tidewater.core.model.Formats] that it reads
+    /// @param coordinatorsFormat see [Link#coordinatorsFormat]
     record Heartbeat(
             Writer writer,
+            int format,
+            int coordinatorsFormat,
             boolean first,
             boolean leaving,
             long logStalledMs,

@@ -12,9 +12,28 @@ import java.util.Map;
 /// @param exchangeBins of each later stage, in all; rounded up likewise
 /// @param secret signs forwards and handoffs, so that no producer can forge them
 /// @param startOffsets for each topic that existed before the job, where the job starts in each partition
+/// @param format the one of the [Formats] that the job started at. Rules that only new jobs follow go by it.
 public record JobSpec(
-        int lanes, int bins, int exchangeLanes, int exchangeBins, String secret, Map<String, List<Long>> startOffsets) {
+        int lanes,
+        int bins,
+        int exchangeLanes,
+        int exchangeBins,
+        String secret,
+        Map<String, List<Long>> startOffsets,
+        int format) {
+    /// For a new job.
+    public JobSpec(
+            int lanes,
+            int bins,
+            int exchangeLanes,
+            int exchangeBins,
+            String secret,
+            Map<String, List<Long>> startOffsets) {
+        this(lanes, bins, exchangeLanes, exchangeBins, secret, startOffsets, Formats.NEWEST);
+    }
+
     public JobSpec {
+        format = Formats.of(format);
         check("", lanes, bins);
         check("exchange ", exchangeLanes, exchangeBins);
     }

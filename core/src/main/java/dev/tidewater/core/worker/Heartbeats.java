@@ -3,6 +3,7 @@ package dev.tidewater.core.worker;
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Formats;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -42,7 +43,14 @@ final class Heartbeats {
             sentMs = nowMs;
             announcedReady = ready;
             link.sendToAll(new WorkerMessage.Heartbeat(
-                    host.writer(), isFirst, isLeaving, stalledMs, followed, problems(lanes)));
+                    host.writer(),
+                    Formats.NEWEST,
+                    link.coordinatorsFormat(),
+                    isFirst,
+                    isLeaving,
+                    stalledMs,
+                    followed,
+                    problems(lanes)));
         }
     }
 

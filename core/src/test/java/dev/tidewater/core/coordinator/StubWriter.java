@@ -16,6 +16,7 @@ import dev.tidewater.core.message.WorkerMessage.Heartbeat;
 import dev.tidewater.core.message.WorkerMessage.Problem;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Writer;
@@ -30,6 +31,8 @@ final class StubWriter {
     final Writer writer;
     boolean running = true;
     boolean first;
+    int format = Formats.NEWEST;
+    int coordinatorsFormat = Formats.NEWEST;
     boolean leaving;
     boolean copies = true;
     boolean releases = true;
@@ -79,7 +82,7 @@ final class StubWriter {
                 problems.add(new Problem(lane, held, "the disk is full"));
             }
         }
-        return new Heartbeat(writer, first, leaving, logStalledMs, followed, problems);
+        return new Heartbeat(writer, format, coordinatorsFormat, first, leaving, logStalledMs, followed, problems);
     }
 
     WorkerMessage.Load load() {

@@ -35,7 +35,7 @@ public record JobRecord(
         Fencing fencing,
         Map<String, TopicIdentity> topics,
         String store) {
-    static final int VERSION = 1;
+    static final int VERSION = 2;
 
     private record Versioned(int version) {}
 
@@ -54,8 +54,8 @@ public record JobRecord(
 
     static JobRecord decode(byte[] json) {
         int version = Json.read(json, Versioned.class).version();
-        if (version != VERSION) {
-            throw new UserError("The job's record has format %d, and this Tidewater reads only %d. Use a newer one."
+        if (version < 1 || version > VERSION) {
+            throw new UserError("The job's record has format %d, and this Tidewater reads up to %d. Use a newer one."
                     .formatted(version, VERSION));
         }
         return Json.read(json, JobRecord.class);

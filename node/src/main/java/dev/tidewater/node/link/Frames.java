@@ -61,7 +61,8 @@ abstract class Frames extends SimpleChannelInboundHandler<ByteBuf> {
                 .addLast(new Decoder(), new IdleStateHandler(SILENCE_MS, PING_MS, 0, TimeUnit.MILLISECONDS), this);
     }
 
-    void onFirstFrame(Channel channel) {}
+    /// It may be a ping, and then is empty.
+    abstract void onFirstFrame(Channel channel, byte[] json);
 
     /// The connection is closed next.
     void onFailure(Throwable cause) {}
@@ -80,9 +81,8 @@ abstract class Frames extends SimpleChannelInboundHandler<ByteBuf> {
     protected final void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
         if (!answered) {
             answered = true;
-            onFirstFrame(context.channel());
-        }
-        if (context.channel().isActive() && (frame.isReadable() || !isTrusted())) {
+            onFirstFrame(context.channel(), ByteBufUtil.getBytes(frame));
+        } else if (context.channel().isActive() && frame.isReadable()) {
             onFrame(context.channel(), ByteBufUtil.getBytes(frame));
         }
     }

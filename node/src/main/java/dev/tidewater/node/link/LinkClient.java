@@ -1,5 +1,6 @@
 package dev.tidewater.node.link;
 
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.node.config.Token;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -34,7 +35,8 @@ public final class LinkClient implements AutoCloseable {
 
     /// Starts connecting a writer. `wakeup` is called whenever a message has arrived for it.
     public WriterLink open(long writer, Runnable wakeup) {
-        return new WriterLink(this, coordinators, new Hello(Hello.VERSION, token.reveal(), job, writer), wakeup);
+        return new WriterLink(
+                this, coordinators, new Hello(Hello.VERSION, token.reveal(), job, writer, Formats.NEWEST), wakeup);
     }
 
     ChannelFuture connect(InetSocketAddress address, Frames frames) {

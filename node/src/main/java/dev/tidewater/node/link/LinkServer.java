@@ -2,6 +2,7 @@ package dev.tidewater.node.link;
 
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.node.config.Token;
 import dev.tidewater.node.config.UserError;
@@ -91,8 +92,11 @@ public final class LinkServer implements AutoCloseable {
         void onFrame(Channel channel, byte[] json) {
             if (writer != null) {
                 inbox.accept(Json.read(json, WorkerMessage.class));
-                return;
             }
+        }
+
+        @Override
+        void onFirstFrame(Channel channel, byte[] json) {
             Hello hello = Json.read(json, Hello.class);
             String fault = faultOf(hello);
             if (fault != null) {
@@ -101,8 +105,12 @@ public final class LinkServer implements AutoCloseable {
                 return;
             }
             writer = hello.writer();
+            Frames.send(
+                    channel,
+                    hello.format() > Formats.FIRST
+                            ? Frames.encode(new Hello.Answer(Formats.NEWEST))
+                            : new byte[Integer.BYTES]);
             writers.put(writer, channel);
-            Frames.send(channel, new byte[Integer.BYTES]);
         }
 
         private @Nullable String faultOf(Hello hello) {

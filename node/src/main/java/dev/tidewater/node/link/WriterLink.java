@@ -4,6 +4,7 @@ import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.CoordinatorMessage.Directions;
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.node.config.Tls;
 import io.netty.channel.Channel;
@@ -83,6 +84,15 @@ public final class WriterLink implements Link, AutoCloseable {
         return inbox.poll();
     }
 
+    @Override
+    public int coordinatorsFormat() {
+        return peers.stream()
+                .filter(peer -> peer.open != null)
+                .mapToInt(peer -> peer.format)
+                .min()
+                .orElse(Formats.FIRST);
+    }
+
     /// Whether a leader is connected, and has sent directions within `period`.
     public boolean hearsLeader(Duration period) {
         Leader known = leader;
@@ -103,6 +113,7 @@ public final class WriterLink implements Link, AutoCloseable {
     private final class Peer {
         private final InetSocketAddress address;
         private volatile @Nullable Channel open;
+        private volatile int format;
 
         Peer(InetSocketAddress address) {
             this.address = address;
@@ -139,7 +150,10 @@ public final class WriterLink implements Link, AutoCloseable {
 
             /// Messages wait for the coordinator's answer, so that those it has taken in cannot crowd out the others.
             @Override
-            void onFirstFrame(Channel channel) {
+            void onFirstFrame(Channel channel, byte[] json) {
+                format = json.length == 0
+                        ? Formats.FIRST
+                        : Json.read(json, Hello.Answer.class).format();
                 open = channel;
                 if (closed) {
                     channel.close();

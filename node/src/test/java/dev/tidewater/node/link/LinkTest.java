@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.core.message.CoordinatorMessage.Directions;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.message.WorkerMessage.KeyState;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.node.Certificates;
 import dev.tidewater.node.Waits;
@@ -78,13 +79,22 @@ class LinkTest {
         WriterLink link = link(Config.empty(), server(Config.empty(), 0, inbox).port());
         eventually(() -> greets(link, inbox));
         WorkerMessage beat =
-                new WorkerMessage.Heartbeat(new Writer(WRITER, "w", 0), true, false, 0, List.of(), List.of());
+                new WorkerMessage.Heartbeat(new Writer(WRITER, "w", 0), 2, 2, true, false, 0, List.of(), List.of());
 
         link.sendToAll(beat);
 
         eventually(() -> Collections.frequency(inbox, beat) > 1);
         assertThat(new HeartbeatEcho(new byte[1], 0).dueAt(HeartbeatEcho.LONGEST.toNanos()))
                 .isEmpty();
+    }
+
+    @Test
+    void aWriterLearnsWhichFormatItsCoordinatorsRead() {
+        WriterLink link = link(Config.empty(), server(Config.empty(), 0, inbox).port());
+
+        eventually(() -> greets(link, inbox));
+
+        assertThat(link.coordinatorsFormat()).isEqualTo(Formats.NEWEST);
     }
 
     @Test
@@ -108,9 +118,9 @@ class LinkTest {
     void aConnectionThatDoesNotStartWithTheRightHelloIsClosedUnheard() throws IOException {
         LinkServer server = server(Config.empty(), 0, inbox);
         List<byte[]> openings = List.of(
-                Frames.encode(new Hello(Hello.VERSION, Token.random().reveal(), "job", WRITER)),
-                Frames.encode(new Hello(Hello.VERSION, TOKEN.reveal(), "another job", WRITER)),
-                Frames.encode(new Hello(Hello.VERSION + 1, TOKEN.reveal(), "job", WRITER)),
+                Frames.encode(new Hello(Hello.VERSION, Token.random().reveal(), "job", WRITER, Formats.NEWEST)),
+                Frames.encode(new Hello(Hello.VERSION, TOKEN.reveal(), "another job", WRITER, Formats.NEWEST)),
+                Frames.encode(new Hello(Hello.VERSION + 1, TOKEN.reveal(), "job", WRITER, Formats.NEWEST)),
                 Frames.encode(message(1)),
                 new byte[] {0, 0, 0, 0},
                 new byte[] {0, 16, 0, 0});

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
@@ -51,7 +52,8 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
                 exchangeLanes,
                 exchangeLanes * dice.oneOf(1, 3),
                 "secret",
-                fleet ? Map.of() : Map.of(OrderJob.BRIDGED, Collections.nCopies(dice.between(1, 2), 0L)));
+                fleet ? Map.of() : Map.of(OrderJob.BRIDGED, Collections.nCopies(dice.between(1, 2), 0L)),
+                dice.oneOf(Formats.FIRST, Formats.NEWEST));
         boolean busy = dice.chance(BUSY_SHARE);
         return new Traffic(
                 new Layout(graph, spec),

@@ -1,0 +1,17 @@
+package dev.tidewater.core.model;
+
+/// Numbers what a release can read. A job has one format at a time, and nothing is written that needs a later one.
+///
+/// A job starts at the newest format of the release that created it. After an upgrade of Tidewater, the leader raises
+/// it once every node reads the new one, and older nodes are refused from then on.
+public final class Formats {
+    public static final int FIRST = 1;
+    public static final int NEWEST = 2;
+
+    private Formats() {}
+
+    /// The format that a stored or sent field stands for. Releases of the first format wrote none, which reads as 0.
+    public static int of(int field) {
+        return Math.max(FIRST, field);
+    }
+}
