@@ -67,6 +67,12 @@ public final class KeyedStream<K, V> {
                 sorted.transform((_, next) -> next.inOrder() ? null : next.value()));
     }
 
+    /// Drops each value whose key has passed one with the same id less than `within` ago, in logical time. An id is
+    /// remembered for just so long: a value that is dropped does not prolong that.
+    public <I> KeyedStream<K, V> dropRepeats(String name, Function<V, I> id, Codec<I> idCodec, Duration within) {
+        return process(name, new Repeats<>(id, idCodec, Durations.positiveMs("the interval for repeats", within)));
+    }
+
     /// Makes this one side of a [Flow#join] or [Flow#merge], under the keys that it has.
     public Side<K, V> byKey(Codec<V> codec) {
         return new Side<>(mapWithKey(Side.Routed::new), codec);

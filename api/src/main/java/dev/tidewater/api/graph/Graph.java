@@ -3,9 +3,16 @@ package dev.tidewater.api.graph;
 import java.util.List;
 
 /// A job's operators, in the order that they were declared.
-public record Graph(String name, List<Node> nodes) {
+///
+/// @param loader the context class loader of any thread while it runs their code
+public record Graph(String name, List<Node> nodes, ClassLoader loader) {
     /// The largest key and value, together, of an output or a piece of state. A larger one rejects its input.
     public static final int MAX_RECORD_BYTES = 4 << 20;
+
+    /// Operators run with the context class loader that they were declared with.
+    public Graph(String name, List<Node> nodes) {
+        this(name, nodes, Thread.currentThread().getContextClassLoader());
+    }
 
     public String rejectsTopic() {
         return name + ".rejects";

@@ -1,5 +1,6 @@
 package dev.tidewater.node.worker;
 
+import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.VersionLoader;
 import dev.tidewater.core.model.Writer;
@@ -88,6 +89,8 @@ final class EventLoop implements Runnable {
         while (worker.retired() == null) {
             stalls.onTurn();
             boolean worked = worker.doWork();
+            // Job code has left its own, in which Kafka's classes would find the job's copies of themselves.
+            JobEnvironment.switchTo(EventLoop.class.getClassLoader());
             if (leaving) {
                 worker.leave();
                 vacated = !worker.holdsBins();
