@@ -13,8 +13,13 @@ import org.apache.kafka.clients.CommonClientConfigs;
 ///
 /// @param properties Kafka's client properties, such as those for TLS and SASL, and any of the names declared here
 /// @param topics as they were when the job was created; other topics are held to how they are first seen
+/// @param growing the topics that may be given more partitions
 public record KafkaConfig(
-        String bootstrap, Map<String, String> properties, Fencing fencing, Map<String, TopicIdentity> topics) {
+        String bootstrap,
+        Map<String, String> properties,
+        Fencing fencing,
+        Map<String, TopicIdentity> topics,
+        Set<String> growing) {
     /// The least time between two produce requests to one broker. A lone record does not wait.
     public static final String LINGER_US = "tidewater.linger.us";
 
@@ -51,10 +56,11 @@ public record KafkaConfig(
     public KafkaConfig {
         properties = Map.copyOf(properties);
         topics = Map.copyOf(topics);
+        growing = Set.copyOf(growing);
     }
 
     public KafkaConfig(String bootstrap, Map<String, String> properties) {
-        this(bootstrap, properties, Fencing.MARKER, Map.of());
+        this(bootstrap, properties, Fencing.MARKER, Map.of(), Set.of());
     }
 
     public KafkaConfig(String bootstrap) {
@@ -62,17 +68,21 @@ public record KafkaConfig(
     }
 
     public KafkaConfig withFencing(Fencing newFencing) {
-        return new KafkaConfig(bootstrap, properties, newFencing, topics);
+        return new KafkaConfig(bootstrap, properties, newFencing, topics, growing);
     }
 
     public KafkaConfig withTopics(Map<String, TopicIdentity> recorded) {
-        return new KafkaConfig(bootstrap, properties, fencing, recorded);
+        return new KafkaConfig(bootstrap, properties, fencing, recorded, growing);
+    }
+
+    public KafkaConfig withGrowing(Set<String> names) {
+        return new KafkaConfig(bootstrap, properties, fencing, topics, names);
     }
 
     public KafkaConfig withProperty(String name, String value) {
         Map<String, String> changed = new HashMap<>(properties);
         changed.put(name, value);
-        return new KafkaConfig(bootstrap, changed, fencing, topics);
+        return new KafkaConfig(bootstrap, changed, fencing, topics, growing);
     }
 
     /// A fresh map that Kafka's own clients accept.

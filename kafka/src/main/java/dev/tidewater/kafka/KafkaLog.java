@@ -161,6 +161,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public int partitions(String topic) {
+        return routes.partitions(topic);
+    }
+
+    @Override
     public CompletableFuture<Long> endOffset(Partition partition) {
         return offsets.end(routes.route(partition));
     }

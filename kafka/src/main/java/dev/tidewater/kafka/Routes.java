@@ -2,6 +2,7 @@ package dev.tidewater.kafka;
 
 import static dev.tidewater.kafka.LoopTime.MS;
 import static dev.tidewater.kafka.LoopTime.SECOND;
+import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.log.Partition;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
@@ -48,6 +50,7 @@ final class Routes {
     private final Network network;
     private final LoopTime time;
     private final Map<String, TopicIdentity> recorded;
+    private final Set<String> growing;
     private final Map<String, Watched> topics = new HashMap<>();
     private final List<Broker> bootstrap = new ArrayList<>();
     /// Those to ask in turn: the live brokers, and the bootstrap addresses in case all of those have moved.
@@ -61,6 +64,7 @@ final class Routes {
         this.network = network;
         this.time = network.time;
         this.recorded = config.topics();
+        this.growing = config.growing();
         for (String address : config.bootstrap().split(",", -1)) {
             String host = Utils.getHost(address.strip());
             Integer port = Utils.getPort(address.strip());
@@ -88,6 +92,13 @@ final class Routes {
             }
         }
         return route;
+    }
+
+    /// The most partitions that a topic has been seen with, or 0 until a broker has described it.
+    int partitions(String name) {
+        route(new Partition(name, 0));
+        Watched topic = requireNonNull(topics.get(name));
+        return topic.described == null ? 0 : requireNonNull(topic.identity).partitions();
     }
 
     /// The brokers that the latest answer listed.
@@ -182,11 +193,12 @@ final class Routes {
         TopicIdentity seen = new TopicIdentity(
                 described.topicId().toString(), described.partitions().size());
         topic.identity = known == null ? seen : known;
-        String change = topic.identity.changeTo(seen);
+        String change = topic.identity.changeTo(seen, growing.contains(name));
         if (change != null) {
             stop(topic, "topic " + name + " " + change);
             return;
         }
+        topic.identity = seen.partitions() > topic.identity.partitions() ? seen : topic.identity;
         topic.described = described;
         findLeaders(topic, described);
     }

@@ -56,7 +56,9 @@ public final class Topics implements AutoCloseable {
         }
         TopicIdentity seen = new TopicIdentity(
                 described.topicId().toString(), described.partitions().size());
-        String change = config.topics().getOrDefault(topic, seen).changeTo(seen);
+        String change = config.topics()
+                .getOrDefault(topic, seen)
+                .changeTo(seen, config.growing().contains(topic));
         if (change != null) {
             throw new LogGapException("topic " + topic + " " + change);
         }

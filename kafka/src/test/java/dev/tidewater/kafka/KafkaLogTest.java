@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -139,6 +140,25 @@ class KafkaLogTest extends OnSharedBrokers {
                 .all()
                 .get();
         assertGap(reader, "more partitions");
+    }
+
+    @Test
+    void aTopicThatMayGrowIsReadInItsOldAndNewPartitions() throws Exception {
+        Partition old = rig.partition();
+        Partition added = new Partition(old.topic(), 1);
+        KafkaConfig recorded = brokers.config
+                .withTopics(Map.of(old.topic(), brokers.topics.identify(old.topic())))
+                .withGrowing(Set.of(old.topic()));
+        brokers.admin
+                .createPartitions(Map.of(old.topic(), NewPartitions.increaseTo(2)))
+                .all()
+                .get();
+        KafkaLog log = rig.open(recorded);
+        rig.await(() -> log.partitions(old.topic()) == 2);
+        rig.write(log, old, "old");
+        rig.write(log, added, "added");
+        assertThat(rig.readAll(log, old, 0)).containsExactly("old");
+        assertThat(rig.readAll(log, added, 0)).containsExactly("added");
     }
 
     @Test

@@ -21,6 +21,9 @@ public interface Log {
     /// is false, appends over that connection wait. Brokers forget fences, but they close idle connections sooner.
     void confirmConnectionsWith(BooleanSupplier stillOwner);
 
+    /// How many partitions a topic had a few seconds ago at most, or 0 while that is not known.
+    int partitions(String topic);
+
     /// An offset that the partition's replicated end has reached. A stale leader may give a low one.
     CompletableFuture<Long> endOffset(Partition partition);
 

@@ -151,6 +151,13 @@ public final class MemoryLog implements Log {
     public void confirmConnectionsWith(BooleanSupplier stillOwner) {}
 
     @Override
+    public int partitions(String topic) {
+        return (int) topics.partitions.keySet().stream()
+                .filter(each -> each.topic().equals(topic))
+                .count();
+    }
+
+    @Override
     public CompletableFuture<Long> endOffset(Partition partition) {
         return CompletableFuture.completedFuture((long) topics.of(partition).size());
     }

@@ -63,7 +63,10 @@ public record JobRecord(
 
     /// The connection, with the job's way of fencing and its topics.
     public KafkaConfig bind(KafkaConfig connection) {
-        return connection.withFencing(fencing).withTopics(topics);
+        return connection
+                .withFencing(fencing)
+                .withTopics(topics)
+                .withGrowing(spec.startOffsets().keySet());
     }
 
     /// The URL by which a node with these settings reaches the store.

@@ -44,6 +44,12 @@ public final class Brokers {
         return List.copyOf(partitions.values());
     }
 
+    public List<SimPartition> partitions(String topic) {
+        return partitions.values().stream()
+                .filter(each -> each.name().topic().equals(topic))
+                .toList();
+    }
+
     /// A client for one thread, with a fresh producer id.
     public SimLog connect(Actor actor) {
         return new SimLog(this, nextProducerId++, actor, network, dice);

@@ -67,6 +67,11 @@ public final class SimLog implements Log {
     }
 
     @Override
+    public int partitions(String topic) {
+        return brokers.partitions(topic).size();
+    }
+
+    @Override
     public CompletableFuture<Long> endOffset(Partition name) {
         SimPartition partition = brokers.partition(name);
         return ask(partition, () -> brokers.reportedEnd(partition, partition.end()), new CompletableFuture<>());
