@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /// Collects a job's operators.
@@ -35,11 +36,30 @@ public final class Flow {
         return add(id -> new Node.Source(id, topic, null, erase(keyCodec), erase(valueCodec)));
     }
 
+    /// The same, for a topic in which a null value deletes its key. The job sees such a record as `tombstone` of the
+    /// key.
+    public <K, V> KeyedStream<K, V> source(
+            String topic, Codec<K> keyCodec, Codec<V> valueCodec, Function<K, V> tombstone) {
+        return add(id -> new Node.Source(id, topic, null, erase(keyCodec), erase(valueCodec), erase(tombstone)));
+    }
+
     /// Reads `existingTopic`, whatever its partitioner, and never writes to it. Each record is copied to a topic
-    /// that Tidewater creates, `JOB.bridge.EXISTING_TOPIC`, and takes the time of that copy.
+    /// that Tidewater creates, `JOB.bridge.EXISTING_TOPIC`, and its logical time follows the records' own
+    /// timestamps.
     public <K, V> KeyedStream<K, V> bridge(String existingTopic, Codec<K> keyCodec, Codec<V> valueCodec) {
-        String copy = jobName + ".bridge." + existingTopic;
-        return add(id -> new Node.Source(id, copy, existingTopic, erase(keyCodec), erase(valueCodec)));
+        return add(id -> new Node.Source(id, copyOf(existingTopic), existingTopic, erase(keyCodec), erase(valueCodec)));
+    }
+
+    /// The same, for a topic in which a null value deletes its key. The job sees such a record as `tombstone` of the
+    /// key.
+    public <K, V> KeyedStream<K, V> bridge(
+            String existingTopic, Codec<K> keyCodec, Codec<V> valueCodec, Function<K, V> tombstone) {
+        return add(id -> new Node.Source(
+                id, copyOf(existingTopic), existingTopic, erase(keyCodec), erase(valueCodec), erase(tombstone)));
+    }
+
+    private String copyOf(String existingTopic) {
+        return jobName + ".bridge." + existingTopic;
     }
 
     /// Brings two streams together by key, in order of time, in a stage called `name`.

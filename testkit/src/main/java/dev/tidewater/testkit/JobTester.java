@@ -54,6 +54,11 @@ public final class JobTester {
         sendBytes(topic, Codecs.encode(source.keyCodec(), key), Codecs.encode(source.valueCodec(), value));
     }
 
+    /// Sends a tombstone: a record with this key and a null value.
+    public void delete(String topic, Object key) {
+        sendBytes(topic, Codecs.encode(source(topic).keyCodec(), key), null);
+    }
+
     /// Sends a record as it is, which may be malformed.
     public void sendBytes(String topic, byte @Nullable [] key, byte @Nullable [] value) {
         apply(new Lane(topology.stageOf(source(topic).id()), 0), Input.event(offset++, timeMs, key, value));

@@ -69,10 +69,10 @@ public final class SourceLane {
 
     private boolean isEvent(Input input) {
         byte[] key = input.key();
-        if (key == null) {
-            return !input.control();
+        if (key == null && input.control()) {
+            return false;
         }
-        if (key.length > 0 && partitioner.laneOf(key, lanes) != lane.index()) {
+        if (key != null && key.length > 0 && partitioner.laneOf(key, lanes) != lane.index()) {
             return !isReadable(key);
         }
         Input.Origin origin = input.origin();

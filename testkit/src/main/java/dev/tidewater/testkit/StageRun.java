@@ -7,6 +7,7 @@ import dev.tidewater.api.graph.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,14 @@ final class StageRun {
     void apply(long timeMs, byte[] cause, byte @Nullable [] key, byte @Nullable [] value) {
         if (key == null || key.length == 0) {
             reject(timeMs, key, value, "the key is null or empty");
+        } else if (value == null && root(key, timeMs) instanceof Node.Source source && source.tombstone() != null) {
+            Function<Object, Object> tombstone = source.tombstone();
+            attempt(
+                    timeMs,
+                    cause,
+                    new Bytes(key),
+                    null,
+                    step -> step.pass(source.id(), tombstone.apply(Codecs.decode(source.keyCodec(), key))));
         } else if (value == null) {
             reject(timeMs, key, null, "the value is null");
         } else {

@@ -15,8 +15,21 @@ public sealed interface Node {
 
     /// Starts a stage, keyed by the key of each record in `topic`. If `bridgedTopic` is set, its records are
     /// copied to `topic`.
-    record Source(int id, String topic, @Nullable String bridgedTopic, Codec<Object> keyCodec, Codec<Object> valueCodec)
-            implements Node {}
+    ///
+    /// @param tombstone gives the value that a key's null value stands for; without it, such a record is rejected
+    record Source(
+            int id,
+            String topic,
+            @Nullable String bridgedTopic,
+            Codec<Object> keyCodec,
+            Codec<Object> valueCodec,
+            @Nullable Function<Object, Object> tombstone)
+            implements Node {
+        public Source(
+                int id, String topic, @Nullable String bridgedTopic, Codec<Object> keyCodec, Codec<Object> valueCodec) {
+            this(id, topic, bridgedTopic, keyCodec, valueCodec, null);
+        }
+    }
 
     /// Maps a key and value to a new value, or to null to drop it.
     record Transform(int id, int input, BiFunction<Object, Object, @Nullable Object> function) implements Node {}

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// A stage's operators, joined up for one thread. It runs one input at a time and leaves the result in a [Step].
@@ -36,6 +37,7 @@ final class Program {
     private final Slice scratch = new Slice();
     private final Codec<Object> keyCodec;
     private final Codec<Object> valueCodec;
+    private final @Nullable Function<Object, Object> tombstone;
     private final Consumer<Object> first;
     private final BitSet timedChannels = new BitSet();
 
@@ -46,6 +48,7 @@ final class Program {
         Node root = layout.graph().nodes().get(stage.root());
         keyCodec = root instanceof Node.Source source ? source.keyCodec() : ((Node.Exchange) root).keyCodec();
         valueCodec = root instanceof Node.Source source ? source.valueCodec() : ((Node.Exchange) root).valueCodec();
+        tombstone = root instanceof Node.Source source ? source.tombstone() : null;
         timedChannels.set(Stage.REJECTS);
         first = stage.kind() == Stage.Kind.BRIDGE
                 ? _ -> {}
@@ -154,13 +157,12 @@ final class Program {
     /// Runs the step that has begun on an event or a record. Returns why it is rejected, or null.
     @Nullable
     String runRecord(Slice value) {
-        if (value.isNull()) {
+        if (value.isNull() && tombstone == null) {
             return "the value is null";
         }
         try {
             decodeKey();
-            first.accept(requireNonNull(
-                    valueCodec.decode(value.array(), value.offset(), value.length()), "a value is null"));
+            first.accept(requireNonNull(decodeValue(value), "a value is null"));
             return reasonFor(null);
         } catch (Exception | AssertionError | StackOverflowError | Step.Abandoned e) {
             return reasonFor(e);
@@ -195,6 +197,12 @@ final class Program {
         } catch (Exception | AssertionError | StackOverflowError | Step.Abandoned e) {
             return reasonFor(e);
         }
+    }
+
+    private Object decodeValue(Slice value) {
+        return tombstone != null && value.isNull()
+                ? tombstone.apply(step.key)
+                : valueCodec.decode(value.array(), value.offset(), value.length());
     }
 
     private void decodeKey() {
