@@ -16,11 +16,19 @@ final class Instance {
         this.reference = new Reference(graphs.get(), 1, (_, _) -> 0, outputs::add);
     }
 
+    /// From now on, no state is in memory when an event or a timer begins.
+    void keepStateCold() {
+        reference.runs().forEach(run -> run.cold().turnOn());
+    }
+
     /// Applies an input, and returns what it caused.
     List<Output> accept(Lane lane, Input input) {
         int before = outputs.size();
-        reference.accept(lane, input);
-        return List.copyOf(outputs.subList(before, outputs.size()));
+        return FixedDefaults.during(() -> {
+            reference.accept(lane, input);
+            reference.runs().forEach(run -> run.cold().checkNoneSwallowed());
+            return List.copyOf(outputs.subList(before, outputs.size()));
+        });
     }
 
     /// Hands all state, as bytes, to a new instance of the job.

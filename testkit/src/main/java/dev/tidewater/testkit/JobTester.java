@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 /// Runs a job in a unit test, with no broker. Time starts at 0 and moves only when the test moves it.
 ///
 /// Whenever output is read, a second run replays the input so far, with its state moved to a new instance of the job
-/// before every input. If the two runs differ in output or state, the read fails with an [AssertionError].
+/// before every input, and each call stopped at its reads of state and made again. If the two runs differ in output or
+/// state, or the job catches such a stop, the read fails with an [AssertionError].
+///
+/// The job runs in UTC and `Locale.US`, as on workers.
 ///
 /// As on a cluster, a stage after a `keyBy`, `merge` or `join` sees a value only once time has moved past it.
 public final class JobTester {
@@ -37,11 +40,12 @@ public final class JobTester {
     ///
     /// @param job makes a new instance each time, such as `MyJob::new`
     public JobTester(Supplier<? extends Job> job, Map<String, String> params) {
-        Supplier<Graph> graphs = () -> Flow.graphOf(job.get(), params);
+        Supplier<Graph> graphs = () -> FixedDefaults.during(() -> Flow.graphOf(job.get(), params));
         topology = new Topology(graphs.get());
         lanes = new LaneTimes(topology.graph(), 1).sourceLanes();
         live = new Instance(graphs);
         replay = new Instance(graphs);
+        replay.keepStateCold();
     }
 
     public JobTester(Supplier<? extends Job> job) {
@@ -51,7 +55,10 @@ public final class JobTester {
     /// Sends a record to a source or a bridged topic, through the job's own codecs.
     public void send(String topic, Object key, Object value) {
         Node.Source source = source(topic);
-        sendBytes(topic, Codecs.encode(source.keyCodec(), key), Codecs.encode(source.valueCodec(), value));
+        sendBytes(
+                topic,
+                FixedDefaults.during(() -> Codecs.encode(source.keyCodec(), key)),
+                FixedDefaults.during(() -> Codecs.encode(source.valueCodec(), value)));
     }
 
     /// Sends a tombstone: a record with this key and a null value.
@@ -104,12 +111,13 @@ public final class JobTester {
                         node -> node instanceof Node.Sink sink && sink.topic().equals(topic))) {
             throw new IllegalArgumentException("the job has no sink for topic '" + topic + "'");
         }
-        return written(topic).stream()
+        List<Output> written = written(topic);
+        return FixedDefaults.during(() -> written.stream()
                 .map(output -> new Emitted<>(
                         Codecs.decode(keyCodec, requireNonNull(output.key())),
                         Codecs.decode(valueCodec, requireNonNull(output.value())),
                         output.timeMs()))
-                .toList();
+                .toList());
     }
 
     /// Every input that has been rejected so far, with its reason.
@@ -153,7 +161,8 @@ public final class JobTester {
     }
 
     private static AssertionError notDeterministic(String evidence) {
-        return new AssertionError("The job is not deterministic: " + evidence
-                + ". Look for a field that changes, a clock, random numbers, or a codec whose bytes vary.");
+        return new AssertionError(
+                "The job is not deterministic: " + evidence
+                        + ". Look for a field that changes or another side effect, a clock, random numbers, or a codec whose bytes vary.");
     }
 }

@@ -1,6 +1,5 @@
 package dev.tidewater.testkit;
 
-import dev.tidewater.api.Codecs;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import java.util.BitSet;
@@ -82,7 +81,7 @@ public final class SourceLane {
     /// A key that does not decode is rejected where it is found, so that its reject does not wait for a copy.
     private boolean isReadable(byte[] key) {
         try {
-            Codecs.decode(((Node.Source) run.root(key, timeMs)).keyCodec(), key);
+            run.decodeKey(key, timeMs);
             return true;
         } catch (Exception _) {
             return false;

@@ -3,12 +3,14 @@ package dev.tidewater.testkit;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// Applies one lane's events and timers, each either wholly or as a reject.
@@ -19,6 +21,7 @@ final class StageRun {
     private final Consumer<Output> onOutput;
     private final Consumer<ExchangeRecord> onExchange;
     private final Store store = new Store();
+    private final ColdCells cold = new ColdCells();
     private final List<Upgrade> upgrades = new ArrayList<>();
     private Topology topology;
 
@@ -31,6 +34,10 @@ final class StageRun {
 
     Store store() {
         return store;
+    }
+
+    ColdCells cold() {
+        return cold;
     }
 
     /// Hands the state to another instance of the job, as a move does.
@@ -55,6 +62,12 @@ final class StageRun {
     /// The source or exchange of this stage, in the version that handles a key at a time.
     Node root(byte[] key, long timeMs) {
         return versionFor(key, timeMs).roots().get(lane.stage());
+    }
+
+    /// Reads a source's key, in the version that handles it at a time.
+    Object decodeKey(byte[] key, long timeMs) {
+        Codec<Object> codec = ((Node.Source) root(key, timeMs)).keyCodec();
+        return JobEnvironment.callWith(versionFor(key, timeMs).graph().loader(), () -> Codecs.decode(codec, key));
     }
 
     /// Fires every timer up to and including `timeMs`, with those that they set on the way.
@@ -90,17 +103,15 @@ final class StageRun {
         Node root = root(key.array(), timeMs);
         Codec<Object> codec =
                 root instanceof Node.Source source ? source.keyCodec() : ((Node.Exchange) root).keyCodec();
+        Topology version = versionFor(key.array(), timeMs);
+        Supplier<Step> call = () -> {
+            Step tried = new Step(version, store, cold, lane, timeMs, cause, key, Codecs.decode(codec, key.array()));
+            work.accept(tried);
+            return tried;
+        };
         Step step;
         try {
-            step = new Step(
-                    versionFor(key.array(), timeMs),
-                    store,
-                    lane,
-                    timeMs,
-                    cause,
-                    key,
-                    Codecs.decode(codec, key.array()));
-            work.accept(step);
+            step = JobEnvironment.callWith(version.graph().loader(), () -> cold.untilWarm(call));
         } catch (Exception | AssertionError | StackOverflowError e) {
             reject(timeMs, key.array(), value, e.toString());
             return;

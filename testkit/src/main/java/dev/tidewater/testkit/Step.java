@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Step {
     private final Topology topology;
     private final Store store;
+    private final ColdCells cold;
     private final Lane lane;
     private final long timeMs;
     private final byte[] cause;
@@ -34,9 +35,18 @@ final class Step {
     private final List<Output> outputs = new ArrayList<>();
     private final List<ExchangeRecord> exchanged = new ArrayList<>();
 
-    Step(Topology topology, Store store, Lane lane, long timeMs, byte[] cause, Bytes keyBytes, Object key) {
+    Step(
+            Topology topology,
+            Store store,
+            ColdCells cold,
+            Lane lane,
+            long timeMs,
+            byte[] cause,
+            Bytes keyBytes,
+            Object key) {
         this.topology = topology;
         this.store = store;
+        this.cold = cold;
         this.lane = lane;
         this.timeMs = timeMs;
         this.cause = cause;
@@ -182,6 +192,9 @@ final class Step {
         }
 
         private <T> @Nullable T read(Cell cell, Codec<T> codec) {
+            if (!writes.containsKey(cell)) {
+                cold.onRead(cell);
+            }
             Bytes bytes =
                     writes.containsKey(cell) ? writes.get(cell) : store.cells().get(cell);
             return bytes == null ? null : Codecs.decode(codec, bytes.array());
