@@ -103,7 +103,8 @@ public final class Cluster {
             try (Topics topics = Topics.open(complete.kafka())) {
                 String name = code.job().name();
                 JobRecord job = JobRecord.read(topics, name).orElseThrow(() -> new NoSuchJob(name, complete.kafka()));
-                found = new Found(job, code, job.layout(code, complete), job.bind(complete.kafka()));
+                JobCode hosted = code.hostedFor(job, complete);
+                found = new Found(job, hosted, job.layout(hosted, complete), job.bind(complete.kafka()));
             }
         }
         return found;

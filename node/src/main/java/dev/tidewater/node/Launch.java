@@ -110,6 +110,7 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                 "-XX:+UseCompactObjectHeaders",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
+                "-Dfile.encoding=UTF-8",
                 "-Dio.netty.allocator.type=unpooled",
                 "-Dsun.net.httpserver.nodelay=true",
                 "-Dsun.net.httpserver.maxReqTime=30",

@@ -5,6 +5,7 @@ import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Token;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.coordinator.CoordinatorNode;
+import dev.tidewater.node.job.Hosting;
 import dev.tidewater.node.worker.WorkerNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,6 +30,7 @@ public final class NodeMain {
     public static void main(String[] args) throws IOException, InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler(NodeMain::crash);
         Parent.watch();
+        Hosting.ISOLATED.install();
         Launch launch = Launch.parse(args);
         Config config = launch.config();
         Token.of(config);

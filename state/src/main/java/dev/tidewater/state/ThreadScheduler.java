@@ -19,7 +19,7 @@ final class ThreadScheduler implements Scheduler {
 
     private final Map<Pool, ThreadPoolExecutor> pools = new EnumMap<>(Pool.class);
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().daemon().name("state-timer").factory(), new ThreadPoolExecutor.DiscardPolicy());
+            1, daemons().name("state-timer").factory(), new ThreadPoolExecutor.DiscardPolicy());
 
     @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
     ThreadScheduler() {
@@ -46,15 +46,16 @@ final class ThreadScheduler implements Scheduler {
                     30,
                     TimeUnit.SECONDS,
                     new LinkedBlockingQueue<>(),
-                    Thread.ofPlatform()
-                            .daemon()
-                            .name(name, 0)
-                            .priority(priority)
-                            .factory(),
+                    daemons().name(name, 0).priority(priority).factory(),
                     new ThreadPoolExecutor.DiscardPolicy());
             executor.allowCoreThreadTimeOut(true);
             pools.put(pool, executor);
         }
+    }
+
+    /// A thread may be started from within job code, and must not take on that code's context class loader.
+    private static Thread.Builder.OfPlatform daemons() {
+        return Thread.ofPlatform().daemon().inheritInheritableThreadLocals(false);
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Channel;
@@ -32,6 +33,7 @@ final class Program {
     private final Step step;
     private final Layout layout;
     private final Stage stage;
+    private final ClassLoader loader;
     private final Map<Integer, KeyedOperator> keyed = new TreeMap<>();
     private final ByteWriter cause = new ByteWriter();
     private final Slice scratch = new Slice();
@@ -45,6 +47,7 @@ final class Program {
         this.step = step;
         this.layout = layout;
         this.stage = stage;
+        this.loader = layout.graph().loader();
         Node root = layout.graph().nodes().get(stage.root());
         keyCodec = root instanceof Node.Source source ? source.keyCodec() : ((Node.Exchange) root).keyCodec();
         valueCodec = root instanceof Node.Source source ? source.valueCodec() : ((Node.Exchange) root).valueCodec();
@@ -205,7 +208,9 @@ final class Program {
                 : valueCodec.decode(value.array(), value.offset(), value.length());
     }
 
+    /// Every call of job code begins here. The thread keeps the job's loader for the calls that follow.
     private void decodeKey() {
+        JobEnvironment.switchTo(loader);
         step.key = keyCodec.decode(step.keyBytes.array(), step.keyBytes.offset(), step.keyBytes.length());
     }
 

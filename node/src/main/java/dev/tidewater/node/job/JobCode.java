@@ -5,14 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
@@ -29,13 +28,27 @@ import java.util.zip.ZipFile;
 /// A loaded job.
 ///
 /// @param fingerprint the same for two jars exactly if they hold the same files, whenever they were built
-public record JobCode(Job job, String fingerprint) {
+/// @param loader the context class loader for its code
+public record JobCode(Job job, String fingerprint, ClassLoader loader) {
     /// The fingerprint of a job that comes with Tidewater.
     public static final String BUILT_IN = "built-in";
 
+    /// Loads the code as that of a new job.
     public static JobCode load(Config config) {
+        return load(config, Hosting.ISOLATED);
+    }
+
+    private static JobCode load(Config config, Hosting hosting) {
+        hosting.install();
         String job = config.get(Setting.JOB);
-        return isJar(job) ? fromJar(config.resolve(job), config.resolve(job).toString()) : builtIn(job);
+        return isJar(job) ? fromJar(config.resolve(job), config.resolve(job).toString(), hosting) : builtIn(job);
+    }
+
+    /// The code as an existing job runs it. That job's record is found by its name, which only loaded code can tell.
+    public JobCode hostedFor(JobRecord record, Config config) {
+        Hosting hosting = Hosting.of(record.spec());
+        hosting.check();
+        return hosting == Hosting.ISOLATED ? this : load(config, hosting);
     }
 
     public static boolean isJar(String job) {
@@ -49,7 +62,7 @@ public record JobCode(Job job, String fingerprint) {
 
     public Graph graph(Map<String, String> params) {
         try {
-            return Flow.graphOf(job, params);
+            return JobEnvironment.callWith(loader, () -> Flow.graphOf(job, params));
         } catch (IllegalArgumentException e) {
             throw new UserError("The job '%s' cannot be set up: %s".formatted(job.name(), e.getMessage()), e);
         }
@@ -62,28 +75,33 @@ public record JobCode(Job job, String fingerprint) {
         return jobs.stream()
                 .filter(job -> job.name().equals(name))
                 .findFirst()
-                .map(job -> new JobCode(job, BUILT_IN))
+                .map(job -> new JobCode(job, BUILT_IN, Job.class.getClassLoader()))
                 .orElseThrow(() -> new UserError("There is no job '%s'. Name a .jar file, or one of %s."
                         .formatted(name, jobs.stream().map(Job::name).toList())));
     }
 
     /// @param called what error messages call the jar
-    static JobCode fromJar(Path jar, String called) {
+    static JobCode fromJar(Path jar, String called, Hosting hosting) {
         try {
             String fingerprint = fingerprint(jar);
-            ClassLoader loader = new URLClassLoader(new URL[] {jar.toUri().toURL()}, Job.class.getClassLoader());
-            List<Job> jobs = ServiceLoader.load(Job.class, loader).stream()
-                    .filter(provider -> loader.equals(provider.type().getClassLoader()))
-                    .map(ServiceLoader.Provider::get)
-                    .toList();
-            if (jobs.size() != 1) {
-                throw new UserError("There are %2$d jobs in %1$s. Name exactly one class in its META-INF/services/%3$s."
-                        .formatted(called, jobs.size(), Job.class.getName()));
-            }
-            return new JobCode(jobs.getFirst(), fingerprint);
+            ClassLoader loader = hosting.open(jar);
+            ClassLoader context = hosting.contextOf(loader);
+            return new JobCode(JobEnvironment.callWith(context, () -> onlyJob(loader, called)), fingerprint, context);
         } catch (IOException | ServiceConfigurationError | LinkageError e) {
             throw new UserError("Cannot load a job from %s: %s".formatted(called, e), e);
         }
+    }
+
+    private static Job onlyJob(ClassLoader loader, String called) {
+        List<Job> jobs = ServiceLoader.load(Job.class, loader).stream()
+                .filter(provider -> loader.equals(provider.type().getClassLoader()))
+                .map(ServiceLoader.Provider::get)
+                .toList();
+        if (jobs.size() != 1) {
+            throw new UserError("There are %2$d jobs in %1$s. Name exactly one class in its META-INF/services/%3$s."
+                    .formatted(called, jobs.size(), Job.class.getName()));
+        }
+        return jobs.getFirst();
     }
 
     /// Leaves out what build tools write about the build itself.

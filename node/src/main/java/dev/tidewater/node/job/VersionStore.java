@@ -139,7 +139,7 @@ public final class VersionStore {
         try {
             Path copy = Files.createTempFile(Files.createDirectories(scratch), "tidewater-", ".jar");
             copy.toFile().deleteOnExit();
-            return JobCode.fromJar(Files.write(copy, jar), "the jar");
+            return JobCode.fromJar(Files.write(copy, jar), "the jar", Hosting.of(job.spec()));
         } catch (IOException e) {
             throw new UserError("Cannot copy the job's jar to %s: %s".formatted(scratch, e), e);
         }

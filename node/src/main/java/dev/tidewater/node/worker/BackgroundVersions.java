@@ -29,7 +29,12 @@ final class BackgroundVersions implements VersionLoader {
 
     private CompletableFuture<Graph> start(String id) {
         CompletableFuture<Graph> graph = new CompletableFuture<>();
-        Thread.ofPlatform().name("version-loader").daemon().start(() -> graph.complete(load(id)));
+        // The calling thread may have a job's context class loader.
+        Thread.ofPlatform()
+                .inheritInheritableThreadLocals(false)
+                .name("version-loader")
+                .daemon()
+                .start(() -> graph.complete(load(id)));
         return graph;
     }
 

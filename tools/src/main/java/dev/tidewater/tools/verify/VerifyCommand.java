@@ -6,6 +6,7 @@ import dev.tidewater.core.model.Json;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.ClusterOptions;
 import dev.tidewater.node.config.Values;
+import dev.tidewater.node.job.Hosting;
 import dev.tidewater.tools.Converters;
 import dev.tidewater.tools.Shard;
 import dev.tidewater.tools.StockKafka;
@@ -67,6 +68,7 @@ public final class VerifyCommand implements Callable<Integer> {
         if (shard.count() > 1 && run == null) {
             throw new IllegalArgumentException("--shard needs --run NAME, the same on every shard.");
         }
+        Hosting.ISOLATED.install();
         Cluster cluster = where.open();
         try (StockKafka kafka = new StockKafka(cluster.kafka().clientProperties());
                 Spool spool = run == null

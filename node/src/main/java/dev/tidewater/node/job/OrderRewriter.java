@@ -1,0 +1,152 @@
+package dev.tidewater.node.job;
+
+import static java.lang.constant.ConstantDescs.CD_Enum;
+import static java.lang.constant.ConstantDescs.CD_Map;
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_Set;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.MethodBuilder;
+import java.lang.classfile.MethodElement;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DynamicCallSiteDesc;
+import java.lang.constant.MethodHandleDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandles;
+import java.util.Collections;
+import java.util.Set;
+import java.util.stream.StreamSupport;
+
+/// Changes a job's class so that its sets and maps have the same order in every process: its enums get their hash codes
+/// from [FixedOrder], and that class answers its calls for unmodifiable sets and maps. Other classes stay as they are.
+/// `journal/job-environment.md` has the ways that did not work.
+final class OrderRewriter {
+    private static final Set<String> REPLACED = Set.of(
+            "Ljava/util/Set;of",
+            "Ljava/util/Set;copyOf",
+            "Ljava/util/Map;of",
+            "Ljava/util/Map;ofEntries",
+            "Ljava/util/Map;copyOf",
+            "Ljava/util/stream/Collectors;toUnmodifiableSet",
+            "Ljava/util/stream/Collectors;toUnmodifiableMap");
+    /// `Set.of` and `Map.of` have an overload for each size up to this.
+    private static final int MOST_LISTED = 10;
+
+    /// No change touches the types on the stack, so the class's own stack maps hold. Making new ones would load
+    /// classes.
+    private static final ClassFile FILES = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
+
+    private static final ClassDesc FIXED_ORDER = ClassDesc.of(FixedOrder.class.getName());
+    private static final ClassDesc STAND_IN = defineStandIn();
+
+    private OrderRewriter() {}
+
+    static byte[] rewrite(byte[] original) {
+        try {
+            ClassModel model = FILES.parse(original);
+            boolean isAffected = StreamSupport.stream(model.constantPool().spliterator(), false)
+                    .anyMatch(entry -> entry instanceof MemberRefEntry member
+                            && (isReplaced(member) || isEnumConstructor(member)));
+            return isAffected
+                    ? FILES.transformClass(model, ClassTransform.transformingMethods(OrderRewriter::rewrite))
+                    : original;
+        } catch (IllegalArgumentException e) {
+            throw new LinkageError("a class file cannot be read: " + e.getMessage(), e);
+        }
+    }
+
+    private static void rewrite(MethodBuilder method, MethodElement element) {
+        if (element instanceof CodeModel before) {
+            method.withCode(code -> {
+                before.forEach(each -> rewrite(code, each));
+                before.findAttribute(Attributes.stackMapTable()).ifPresent(code::with);
+            });
+        } else {
+            method.with(element);
+        }
+    }
+
+    private static void rewrite(CodeBuilder code, CodeElement element) {
+        switch (element) {
+            case InvokeInstruction call
+            when isReplaced(call.method()) ->
+                code.invokestatic(STAND_IN, call.name().stringValue(), call.typeSymbol());
+            case InvokeInstruction call
+            when isEnumConstructor(call.method()) ->
+                code.with(call).aload(0).invokestatic(FIXED_ORDER, "fixHash", MethodTypeDesc.of(CD_void, CD_Enum));
+            case InvokeDynamicInstruction call ->
+                code.invokedynamic(DynamicCallSiteDesc.of(
+                        call.bootstrapMethod(),
+                        call.name().stringValue(),
+                        call.typeSymbol(),
+                        call.bootstrapArgs().stream()
+                                .map(OrderRewriter::redirect)
+                                .toArray(ConstantDesc[]::new)));
+            default -> code.with(element);
+        }
+    }
+
+    /// For a method reference, such as `Set::copyOf`.
+    private static ConstantDesc redirect(ConstantDesc constant) {
+        return constant instanceof DirectMethodHandleDesc target && isReplaced(target.owner(), target.methodName())
+                ? MethodHandleDesc.ofMethod(
+                        DirectMethodHandleDesc.Kind.STATIC, STAND_IN, target.methodName(), target.invocationType())
+                : constant;
+    }
+
+    private static boolean isReplaced(MemberRefEntry member) {
+        return isReplaced(member.owner().asSymbol(), member.name().stringValue());
+    }
+
+    private static boolean isReplaced(ClassDesc owner, String method) {
+        return REPLACED.contains(owner.descriptorString() + method);
+    }
+
+    private static boolean isEnumConstructor(MemberRefEntry member) {
+        return member.owner().matches(CD_Enum) && member.name().equalsString(INIT_NAME);
+    }
+
+    /// Makes a subclass of [FixedOrder] that adds the overloads of `of`, each of which passes its arguments as an
+    /// array.
+    private static ClassDesc defineStandIn() {
+        ClassDesc name = ClassDesc.of(FixedOrder.class.getName() + "Overloads");
+        byte[] bytes = FILES.build(name, type -> {
+            type.withSuperclass(FIXED_ORDER);
+            int flags = ClassFile.ACC_PUBLIC | ClassFile.ACC_STATIC;
+            for (int size = 0; size <= MOST_LISTED; size++) {
+                MethodTypeDesc set = MethodTypeDesc.of(CD_Set, Collections.nCopies(size, CD_Object));
+                MethodTypeDesc map = MethodTypeDesc.of(CD_Map, Collections.nCopies(2 * size, CD_Object));
+                type.withMethodBody("of", set, flags, code -> passAsArray(code, set, "of"));
+                type.withMethodBody("of", map, flags, code -> passAsArray(code, map, "ofPairs"));
+            }
+        });
+        try {
+            MethodHandles.lookup().defineClass(bytes);
+        } catch (IllegalAccessException e) {
+            throw new LinkageError(e.getMessage(), e);
+        }
+        return name;
+    }
+
+    private static void passAsArray(CodeBuilder code, MethodTypeDesc type, String target) {
+        code.loadConstant(type.parameterCount()).anewarray(CD_Object);
+        for (int i = 0; i < type.parameterCount(); i++) {
+            code.dup().loadConstant(i).aload(i).aastore();
+        }
+        code.invokestatic(FIXED_ORDER, target, MethodTypeDesc.of(type.returnType(), CD_Object.arrayType()))
+                .areturn();
+    }
+}

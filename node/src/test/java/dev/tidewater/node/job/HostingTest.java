@@ -1,0 +1,102 @@
+package dev.tidewater.node.job;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.JobEnvironment;
+import dev.tidewater.api.graph.Node;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.node.config.Config;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.spi.ToolProvider;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// The job in `src/test/resources/curious-job` answers questions about what it finds around it.
+class HostingTest {
+    private static Path jar;
+
+    @BeforeAll
+    static void build(@TempDir Path dir) throws IOException {
+        Path sources = Path.of("src/test/resources/curious-job");
+        List<String> javac =
+                new ArrayList<>(List.of("-proc:none", "-cp", System.getProperty("java.class.path"), "-d", dir + "/c"));
+        try (Stream<Path> files = Files.list(sources)) {
+            files.map(Path::toString).filter(file -> file.endsWith(".java")).forEach(javac::add);
+        }
+        run("javac", javac.toArray(String[]::new));
+        jar = dir.resolve("curious.jar");
+        Path manifest = Files.writeString(dir.resolve("manifest"), "Implementation-Version: 7.1\n", UTF_8);
+        run("jar", "cfm", "" + jar, "" + manifest, "-C", dir + "/c", ".", "-C", "" + sources, "META-INF");
+    }
+
+    private static void run(String tool, String... arguments) {
+        assertThat(ToolProvider.findFirst(tool).orElseThrow().run(System.out, System.err, arguments))
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            library         | the jar's
+            library-plug-in | []
+            plug-in         | 7
+            defined-plug-in | 7
+            avro            | 88
+            version         | 7.1
+            set             | [f, e, d, c, b, a] [b, a] [k, j, i, h, g, f, e, d, c, b, a] [z, y, x, w]
+            map             | {d=1, c=2, b=3, a=4} {z=1, y=2, x=3} {r=1, q=2, p=3}
+            collected       | [d, c, b, a] {d=1, c=1, b=1, a=1} [[c, b, a]] [b, a]
+            refusals        | IllegalArgument IllegalArgument NullPointer NullPointer IllegalState UnsupportedOperation
+            """)
+    void aJobFindsWhatItsJarHolds(String question, String answer) {
+        assertThat(ask(load(Hosting.ISOLATED), question)).isEqualTo(answer);
+    }
+
+    /// Two loads stand for two processes, since each has constants of its own.
+    @Test
+    void enumsHaveOneOrderInEveryLoad() {
+        assertThat(ask(load(Hosting.ISOLATED), "enums")).isEqualTo(ask(load(Hosting.ISOLATED), "enums"));
+        assertThat(ask(load(Hosting.ISOLATED), "day")).isEqualTo("" + ("MONDAY".hashCode() | Integer.MIN_VALUE));
+    }
+
+    @Test
+    void theMachinesZoneAndLocaleDoNotShow() {
+        JobEnvironment before = JobEnvironment.current();
+        new JobEnvironment("Asia/Tokyo", Locale.GERMANY, Locale.GERMANY, Locale.GERMANY).install();
+        try {
+            JobCode code = JobCode.load(Config.empty().with(Map.of("job", jar.toString())));
+            assertThat(ask(code, "place")).isEqualTo("UTC 1.5");
+        } finally {
+            before.install();
+        }
+    }
+
+    @Test
+    void aJobOfTheFirstFormatFindsWhatItAlwaysDid() {
+        JobCode code = load(Hosting.of(new JobSpec(1, 1, 1, 1, "secret", Map.of(), Formats.FIRST)));
+        assertThat(ask(code, "library")).isEqualTo("the engine's");
+        assertThat(ask(code, "plug-in")).isEqualTo("19");
+    }
+
+    private static JobCode load(Hosting hosting) {
+        return JobCode.fromJar(jar, "the jar", hosting);
+    }
+
+    private static Object ask(JobCode code, String question) {
+        Graph graph = code.graph(Map.of());
+        Node.Transform answers = (Node.Transform) graph.nodes().get(1);
+        return JobEnvironment.callWith(graph.loader(), () -> answers.function().apply("key", question));
+    }
+}

@@ -1,0 +1,121 @@
+package curious;
+
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toUnmodifiableMap;
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Params;
+import java.time.DayOfWeek;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.apache.kafka.common.utils.Time;
+import org.slf4j.spi.SLF4JServiceProvider;
+
+/** Answers questions about what it finds around it. */
+public final class CuriousJob implements Job {
+    public interface Tax {
+        int percent();
+    }
+
+    public static final class Reduced implements Tax {
+        @Override
+        public int percent() {
+            return 7;
+        }
+    }
+
+    enum Suit {
+        CLUBS,
+        DIAMONDS,
+        HEARTS {},
+        SPADES,
+        STARS,
+        MOONS,
+        SUNS,
+        CUPS
+    }
+
+    record Card(Suit suit) {}
+
+    private final int taxWhenLoaded = tax();
+    private final Codec<Speed> avro = Codecs.avro(Speed.class);
+
+    @Override
+    public String name() {
+        return "curious";
+    }
+
+    @Override
+    public void define(Flow flow, Params params) {
+        int taxWhenDefined = Math.max(taxWhenLoaded, tax());
+        flow.source("questions", Codecs.strings(), Codecs.strings())
+                .map(question -> "" + (question.equals("defined-plug-in") ? taxWhenDefined : answer(question)))
+                .sink("answers", Codecs.strings());
+    }
+
+    private static int tax() {
+        return ServiceLoader.load(Tax.class).findFirst().orElse(() -> 19).percent();
+    }
+
+    private Object answer(String question) {
+        BiFunction<String, String, Set<String>> pair = Set::of;
+        return switch (question) {
+            case "library" -> Time.class.getMethods().length == 0 ? "the jar's" : "the engine's";
+            case "library-plug-in" -> ServiceLoader.load(SLF4JServiceProvider.class).stream().toList();
+            case "plug-in" -> tax();
+            case "avro" -> Codecs.decode(avro, Codecs.encode(avro, new Speed())).get(0);
+            case "version" -> getClass().getPackage().getImplementationVersion();
+            case "place" -> "%s %.1f".formatted(ZoneId.systemDefault(), 1.5);
+            case "day" -> DayOfWeek.MONDAY.hashCode();
+            case "enums" -> words(
+                    new HashSet<>(List.of(Suit.values())),
+                    new HashSet<>(Stream.of(Suit.values()).map(Card::new).toList()));
+            case "set" -> words(
+                    Set.of("f", "e", "d", "c", "b", "a"),
+                    Set.of("b", "a"),
+                    Set.of("k", "j", "i", "h", "g", "f", "e", "d", "c", "b", "a"),
+                    Set.copyOf(List.of("z", "y", "z", "x", "w")));
+            case "map" -> words(
+                    Map.of("d", 1, "c", 2, "b", 3, "a", 4),
+                    Map.ofEntries(Map.entry("z", 1), Map.entry("y", 2), Map.entry("x", 3)),
+                    Map.copyOf(Map.of("r", 1, "q", 2, "p", 3)));
+            case "collected" -> words(
+                    Stream.of("d", "c", "b", "a").collect(toUnmodifiableSet()),
+                    Stream.of("d", "c", "b", "a").collect(toUnmodifiableMap(key -> key, String::length)),
+                    Stream.of(List.of("c", "b", "a")).map(Set::copyOf).toList(),
+                    pair.apply("b", "a"));
+            case "refusals" -> words(
+                    refusal(() -> Set.of("a", "a")),
+                    refusal(() -> Map.of("a", 1, "a", 2)),
+                    refusal(() -> Map.of("a", null)),
+                    refusal(() -> Set.copyOf(Arrays.asList("a", null))),
+                    refusal(() -> Stream.of("a", "a").collect(toUnmodifiableMap(key -> key, key -> key))),
+                    refusal(() -> Set.of("a").add("b")));
+            default -> throw new IllegalArgumentException(question);
+        };
+    }
+
+    private static String words(Object... values) {
+        return Stream.of(values).map(Object::toString).collect(joining(" "));
+    }
+
+    private static String refusal(Runnable call) {
+        try {
+            call.run();
+            return "none";
+        } catch (RuntimeException e) {
+            return e.getClass().getSimpleName().replace("Exception", "");
+        }
+    }
+}
