@@ -142,9 +142,9 @@ public final class TopicSetup {
                     join(admin.describeConfigs(List.of(resource)).all()).get(resource));
             int replicas = described.partitions().getFirst().replicas().size();
             List<String> faults = TopicSettings.faults(topic.use(), durability, replicas, settings);
-            if (described.partitions().size() != topic.partitions()) {
-                faults.addFirst(
-                        "it has " + described.partitions().size() + " partitions, and must have " + topic.partitions());
+            int partitions = described.partitions().size();
+            if (partitions < topic.partitions() || (partitions > topic.partitions() && topic.use() != Topic.Use.SINK)) {
+                faults.addFirst("it has " + partitions + " partitions, and must have " + topic.partitions());
             }
             if (!faults.isEmpty()) {
                 throw new KafkaException("topic " + topic.name() + " cannot be used: " + String.join("; ", faults));

@@ -56,6 +56,14 @@ class TopicsTest extends OnSharedBrokers {
     }
 
     @Test
+    void aSinkMayHaveMorePartitionsThanLanes() {
+        brokers.setup.create(List.of(new Topic(name, 3, Topic.Use.SINK)), Durability.SYNCED);
+        brokers.setup.create(List.of(new Topic(name, 2, Topic.Use.SINK)), Durability.SYNCED);
+        assertThatThrownBy(() -> brokers.setup.create(List.of(new Topic(name, 4, Topic.Use.SINK)), Durability.SYNCED))
+                .hasMessageContaining("3 partitions");
+    }
+
+    @Test
     void aMissingTopicIsAGap() {
         assertThat(brokers.topics.exists(name)).isFalse();
         assertThatThrownBy(() -> brokers.topics.identify(name)).isInstanceOf(LogGapException.class);
