@@ -1,5 +1,6 @@
 package dev.tidewater.core.ledger;
 
+import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.ledger.LedgerRecord.Assign;
 import dev.tidewater.core.ledger.LedgerRecord.Evicted;
 import dev.tidewater.core.ledger.LedgerRecord.Fenced;
@@ -49,6 +50,7 @@ public final class LaneLedger {
     /// The whole state, as a summary holds it.
     ///
     /// @param transfers null in a summary that was stored without them
+    /// @param bridged null unless a bridge has recorded any progress
     public record Snapshot(
             int format,
             long term,
@@ -60,7 +62,8 @@ public final class LaneLedger {
             List<Long> unfenced,
             List<Long> fenceOffsets,
             Map<Long, Long> published,
-            @Nullable List<Transfers.Group> transfers) {}
+            @Nullable List<Transfers.Group> transfers,
+            @Nullable Progress bridged) {}
 
     private final Checkpoint origin;
     private final Statuses statuses;
@@ -76,6 +79,7 @@ public final class LaneLedger {
 
     private List<Long> fenceOffsets;
     private int format;
+    private Progress bridged = Progress.NONE;
     private long term;
     private int generation;
 
@@ -131,6 +135,10 @@ public final class LaneLedger {
             case Evicted eviction -> onEvicted(eviction);
             case Fenced fenced -> onFenced(fenced);
             case Published publication -> onPublished(publication);
+            case LedgerRecord.Bridged(Progress progress) -> {
+                bridged = bridged.plus(progress);
+                yield Verdict.NOTED;
+            }
             case Summary _ -> Verdict.NOTED;
         };
     }
@@ -270,6 +278,11 @@ public final class LaneLedger {
         return cuts.get(bin);
     }
 
+    /// How far the partitions have been copied that the lane merges, if it is a bridge's.
+    public Progress bridged() {
+        return bridged;
+    }
+
     public Checkpoint origin() {
         return origin;
     }
@@ -331,7 +344,8 @@ public final class LaneLedger {
                 unfenced(),
                 fenceOffsets,
                 new TreeMap<>(published),
-                transfers.groups());
+                transfers.groups(),
+                bridged.equals(Progress.NONE) ? null : bridged);
     }
 
     /// Jumps from any earlier state to a summary's.
@@ -349,5 +363,6 @@ public final class LaneLedger {
         published.clear();
         published.putAll(snapshot.published());
         transfers.load(Objects.requireNonNullElse(snapshot.transfers(), List.of()));
+        bridged = Objects.requireNonNullElse(snapshot.bridged(), Progress.NONE);
     }
 }

@@ -1,6 +1,7 @@
 package dev.tidewater.core.ledger;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Writer;
@@ -58,6 +59,9 @@ public sealed interface LedgerRecord {
 
     /// Bins of a checkpoint that share a tenure, and the checkpoint that they build on.
     record Part(BinSet bins, int generation, CheckpointId base) {}
+
+    /// How far a bridge has copied. It is true whoever writes it. The first format has no such record.
+    record Bridged(Progress progress) implements LedgerRecord {}
 
     /// What the records before `foldsTo` add up to. It is true whoever writes it, and changes nothing.
     record Summary(long foldsTo, LaneLedger.Snapshot snapshot)

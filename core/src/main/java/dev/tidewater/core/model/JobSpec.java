@@ -45,9 +45,14 @@ public record JobSpec(
         }
     }
 
+    /// Whether the logical time of bridged records follows their own timestamps, and not those of their copies.
+    public boolean hasSourceTime() {
+        return format > Formats.FIRST;
+    }
+
     public long startOffset(Partition partition) {
         List<Long> offsets = startOffsets.get(partition.topic());
-        return offsets == null ? 0 : offsets.get(partition.index());
+        return offsets == null || partition.index() >= offsets.size() ? 0 : offsets.get(partition.index());
     }
 
     @Override

@@ -7,9 +7,11 @@ import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.log.Partition;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -81,6 +83,21 @@ public final class Layout {
 
     public Stage stage(int index) {
         return stages.get(index);
+    }
+
+    /// Whether a stage's lanes take their time from a bridge. Ticks then do not move it.
+    public boolean hasSourceTime(Stage stage) {
+        return spec.hasSourceTime()
+                && stage.kind() == Stage.Kind.SOURCE
+                && graph.nodes().get(stage.root()) instanceof Node.Source source
+                && source.bridgedTopic() != null;
+    }
+
+    /// The topics whose partitions Tidewater does not place keys by, so that more may be added: bridged ones and sinks.
+    public Set<String> growingTopics() {
+        Set<String> names = new HashSet<>(spec.startOffsets().keySet());
+        topics().stream().filter(topic -> topic.use() == Topic.Use.SINK).forEach(sink -> names.add(sink.name()));
+        return names;
     }
 
     /// The index of the stage that runs a node.

@@ -5,19 +5,30 @@ import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
 import org.jspecify.annotations.Nullable;
 
-/// Where a forwarded record was found. As a header: a version byte, three varints and a signature.
-public record Origin(LaneId lane, long offset) {
+/// Where a forwarded record was found. As a header: a version byte, varints and a signature.
+///
+/// @param lane for a bridge, its stage and the bridged topic's partition
+/// @param timeMs the record's [SourceTime], or 0
+public record Origin(LaneId lane, long offset, long timeMs) {
     public static final String HEADER = "tidewater.origin";
 
-    private static final int VERSION = 1;
+    private static final int UNTIMED = 1;
+    private static final int TIMED = 2;
+
+    public Origin(LaneId lane, long offset) {
+        this(lane, offset, 0);
+    }
 
     /// Replaces the contents of `out` with the header for a copy of this record in lane `home`.
     public void write(ByteWriter out, Signer signer, LaneId home, Slice key, Slice value) {
         out.truncate(0);
-        out.putByte(VERSION);
+        out.putByte(timeMs == 0 ? UNTIMED : TIMED);
         out.putVarint(lane.stage());
         out.putVarint(lane.index());
         out.putVarint(offset);
+        if (timeMs != 0) {
+            out.putVarint(timeMs);
+        }
         signer.sign(out, home, key, value);
     }
 
@@ -27,9 +38,13 @@ public record Origin(LaneId lane, long offset) {
             return null;
         }
         ByteReader in = new ByteReader().reset(header);
-        if (in.getByte() != VERSION) {
+        int version = in.getByte();
+        if (version != UNTIMED && version != TIMED) {
             throw new IllegalStateException("a forward in lane " + home + " needs a newer Tidewater");
         }
-        return new Origin(new LaneId((int) in.getVarint(), (int) in.getVarint()), in.getVarint());
+        return new Origin(
+                new LaneId((int) in.getVarint(), (int) in.getVarint()),
+                in.getVarint(),
+                version == TIMED ? in.getVarint() : 0);
     }
 }

@@ -1,0 +1,22 @@
+package dev.tidewater.core.bridge;
+
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.Topic;
+
+/// What a merged record's copy holds, and where it goes. One that cannot be an event is copied without its key to the
+/// first lane, which rejects it once, however often it comes.
+public final class Copies {
+    private Copies() {}
+
+    /// Cuts a record's key and value down to those of its copy, and returns the copy's lane.
+    public static int shape(Slice key, Slice value, Stage home) {
+        if (key.length() > 0 && (long) key.length() + value.length() <= Topic.MAX_FORWARD_BYTES) {
+            return home.laneOf(KeyHash.of(key.array(), key.offset(), key.length()));
+        }
+        key.set(key.array(), key.offset(), key.length() == 0 ? 0 : -1);
+        value.set(value.array(), value.offset(), Math.min(value.length(), Topic.MAX_FORWARD_BYTES));
+        return 0;
+    }
+}

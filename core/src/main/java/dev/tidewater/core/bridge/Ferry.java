@@ -1,0 +1,151 @@
+package dev.tidewater.core.bridge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.graph.Node;
+import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Header;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.BridgeShare;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.Origin;
+import dev.tidewater.core.wire.Signer;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/// Copies the partitions that a bridge's lane merges to their home lanes, each record with its time, and tells the
+/// lanes that get no record how time goes on.
+///
+/// What it decides need not be repeatable, since results follow from the home lanes alone. Nor need it be the only one.
+/// Each ferry sends a lane all that it is owed from some acknowledged point on, in order. So the first copy of a
+/// record always precedes any later time, however several ferries' appends interleave, and repeats are dropped there.
+public final class Ferry implements AutoCloseable {
+    /// Records that are older than this are history, and after them time waits this long for more before it leaps to
+    /// the present. So a source that is steadily behind keeps its own time.
+    public static final long HISTORY_MS = 5_000;
+
+    private static final byte[] CONTROL_HEADER = Control.HEADER.getBytes(UTF_8);
+    private static final long PROBE_MS = 100;
+    private static final long ANNOUNCE_MS = 50;
+
+    private final Log log;
+    private final JobSpec spec;
+    private final Signer signer;
+    private final BridgeShare share;
+    private final Progress start;
+    private final Consumer<Skip> onSkip;
+    private final Merge merge;
+    private final Appender[] homes;
+    /// For each home lane, the latest time that it has been sent.
+    private final long[] toldMs;
+
+    private final Slice key = new Slice();
+    private final Slice value = new Slice();
+    private final ByteWriter origin = new ByteWriter();
+    private final Slice originBytes = new Slice();
+    private final Header[] headers = {new Header(Origin.HEADER, originBytes)};
+
+    private int partitions;
+    private long probedMs = Long.MIN_VALUE / 2;
+    private long announcedMs = Long.MIN_VALUE / 2;
+
+    public Ferry(Log log, Layout layout, Signer signer, LaneId lane, Progress start, Consumer<Skip> onSkip) {
+        this.log = log;
+        this.spec = layout.spec();
+        this.signer = signer;
+        this.share = BridgeShare.of(layout, lane);
+        this.start = start;
+        this.onSkip = onSkip;
+        long sources = layout.graph().nodes().stream()
+                .filter(Node.Source.class::isInstance)
+                .count();
+        this.merge = new Merge(start.timeMs(), start.heardMs(), sources > 1);
+        this.homes = new Appender[share.home().lanes()];
+        Arrays.setAll(homes, home -> log.appender(share.home().partition(home)));
+        this.toldMs = new long[homes.length];
+    }
+
+    /// Takes up to `limit` records, and returns how many.
+    ///
+    /// @throws LogGapException if the topic is no longer the one that was being read
+    public int doWork(int limit, long nowMs, long presentMs) {
+        if (nowMs - probedMs >= PROBE_MS) {
+            probedMs = nowMs;
+            openNewPartitions();
+            merge.probe(presentMs);
+        }
+        int taken = merge.take(limit, presentMs, this::copy);
+        if (share.hasSourceTime() && nowMs - announcedMs >= ANNOUNCE_MS) {
+            merge.followClock(presentMs);
+            announce(nowMs);
+        }
+        return taken;
+    }
+
+    private void openNewPartitions() {
+        for (int count = log.partitions(share.stage().topic()); partitions < count; partitions++) {
+            if (share.merges(partitions)) {
+                Partition partition = share.stage().partition(partitions);
+                long offset = start.offsets().getOrDefault(partitions, spec.startOffset(partition));
+                merge.add(new Inflow(log, partition, offset, merge.timeMs(), onSkip));
+            }
+        }
+    }
+
+    private void copy(int partition, LogRecord record, long timeMs) {
+        if (record.key().isNull() && record.header(CONTROL_HEADER) != null) {
+            return; // The topic is another job's source.
+        }
+        key.set(record.key().array(), record.key().offset(), record.key().length());
+        value.set(
+                record.value().array(), record.value().offset(), record.value().length());
+        int home = Copies.shape(key, value, share.home());
+        if (share.feeds(home)) {
+            toldMs[home] = share.hasSourceTime() ? timeMs : 0;
+            new Origin(new LaneId(share.stage().index(), partition), record.offset(), toldMs[home])
+                    .write(origin, signer, new LaneId(share.home().index(), home), key, value);
+            originBytes.set(origin);
+            homes[home].append(key, value, headers);
+        }
+    }
+
+    private void announce(long nowMs) {
+        for (int home = 0; home < homes.length; home++) {
+            if (share.feeds(home) && toldMs[home] < merge.timeMs()) {
+                toldMs[home] = merge.timeMs();
+                new Control.Frontier(merge.timeMs())
+                        .appendTo(homes[home], signer, new LaneId(share.home().index(), home));
+                announcedMs = nowMs;
+            }
+        }
+    }
+
+    /// What will be true once all that it has appended is acknowledged.
+    public Progress progress() {
+        return new Progress(merge.positions(), merge.timeMs(), merge.heardMs(), null, 0);
+    }
+
+    /// How far behind the present it is, while there is a backlog.
+    public long lagMs(long presentMs) {
+        return merge.isLevel() || merge.timeMs() == 0 ? 0 : Math.max(0, presentMs - merge.timeMs());
+    }
+
+    /// How long until it should be called again, even if nothing arrives.
+    public long idleMs(long nowMs) {
+        long untilAnnouncementMs = announcedMs + ANNOUNCE_MS - nowMs;
+        return Math.min(probedMs + PROBE_MS - nowMs, untilAnnouncementMs > 0 ? untilAnnouncementMs : Long.MAX_VALUE);
+    }
+
+    @Override
+    public void close() {
+        merge.close();
+    }
+}

@@ -1,0 +1,44 @@
+package dev.tidewater.core.bridge;
+
+import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.log.LogRecord;
+import java.util.function.Consumer;
+
+/// Leaves all but [#peek] to another reader.
+abstract class ForwardingReader implements LogReader {
+    LogReader records;
+
+    ForwardingReader(LogReader records) {
+        this.records = records;
+    }
+
+    @Override
+    public void advance() {
+        records.advance();
+    }
+
+    @Override
+    public long position() {
+        return records.position();
+    }
+
+    @Override
+    public boolean atEnd() {
+        return records.atEnd();
+    }
+
+    @Override
+    public void preview(int limit, Consumer<LogRecord> visitor) {
+        records.preview(limit, visitor);
+    }
+
+    @Override
+    public void gather(long intervalMs) {
+        records.gather(intervalMs);
+    }
+
+    @Override
+    public void close() {
+        records.close();
+    }
+}

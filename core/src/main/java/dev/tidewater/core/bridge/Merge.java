@@ -1,0 +1,132 @@
+package dev.tidewater.core.bridge;
+
+import static dev.tidewater.core.bridge.Ferry.HISTORY_MS;
+
+import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.log.LogRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+
+/// Takes the records of a topic's partitions in order of time, and keeps the topic's time. It holds no record itself:
+/// a partition that is ahead is simply not read.
+///
+/// While there are records, time follows them. When every partition is drained, it follows the clock instead.
+final class Merge implements AutoCloseable {
+    /// Takes the merged records.
+    interface Receiver {
+        void accept(int partition, LogRecord record, long timeMs);
+    }
+
+    private final List<Inflow> all = new ArrayList<>();
+    private final List<Inflow> headless = new ArrayList<>();
+    private final Queue<Inflow> heads = new PriorityQueue<>(
+            Comparator.comparingLong(Inflow::headMs).thenComparingInt(inflow -> inflow.partition.index()));
+    private final boolean isAwaited;
+    private long timeMs;
+    private long heardMs;
+
+    /// @param heardMs see [#heardMs]
+    /// @param isAwaited whether other input waits for its time, which then cannot wait for the topic's first record
+    Merge(long timeMs, long heardMs, boolean isAwaited) {
+        this.timeMs = timeMs;
+        this.heardMs = heardMs;
+        this.isAwaited = isAwaited;
+    }
+
+    void add(Inflow inflow) {
+        all.add(inflow);
+        headless.add(inflow);
+    }
+
+    void probe(long presentMs) {
+        all.forEach(inflow -> inflow.probe(presentMs));
+    }
+
+    /// Hands on up to `limit` records that nothing earlier can follow, and returns how many.
+    ///
+    /// @throws LogGapException if a partition is no longer the one that was being read
+    int take(int limit, long presentMs, Receiver receiver) {
+        long quietMs = Long.MAX_VALUE;
+        for (int i = headless.size() - 1; i >= 0; i--) {
+            if (headless.get(i).findHead(presentMs)) {
+                heads.add(headless.remove(i));
+            } else {
+                quietMs = Math.min(quietMs, quietMs(headless.get(i)));
+            }
+        }
+        int taken = 0;
+        for (; taken < limit && !heads.isEmpty() && mayGo(heads.element(), quietMs); taken++) {
+            Inflow first = heads.remove();
+            if (first.headMs() > timeMs) {
+                timeMs = first.headMs();
+                heardMs = presentMs;
+            }
+            receiver.accept(first.partition.index(), first.head(), timeMs);
+            first.passHead();
+            if (first.findHead(presentMs)) {
+                heads.add(first);
+            } else {
+                headless.add(first);
+                quietMs = Math.min(quietMs, quietMs(first));
+            }
+        }
+        return taken;
+    }
+
+    /// A late record gains nothing by waiting, and a stream of them would keep the other partitions' records back.
+    private boolean mayGo(Inflow first, long quietMs) {
+        return first.headMs() <= timeMs || first.arrivedMs() <= quietMs;
+    }
+
+    private static long quietMs(Inflow headless) {
+        return headless.atEnd() ? headless.settledMs() : Long.MIN_VALUE;
+    }
+
+    /// Moves time on as far as no record is to be expected.
+    void followClock(long presentMs) {
+        boolean awaitsHistory =
+                timeMs == 0 ? !isAwaited : presentMs - timeMs > HISTORY_MS && presentMs - heardMs < HISTORY_MS;
+        if (awaitsHistory || all.isEmpty()) {
+            return;
+        }
+        long settledMs = Long.MAX_VALUE;
+        for (Inflow inflow : headless) {
+            settledMs = Math.min(settledMs, inflow.settledMs());
+        }
+        for (Inflow inflow : heads) {
+            settledMs = Math.min(settledMs, inflow.settledMs());
+        }
+        timeMs = Math.max(timeMs, settledMs);
+    }
+
+    long timeMs() {
+        return timeMs;
+    }
+
+    /// When a record last moved time on, by the log's clock.
+    long heardMs() {
+        return heardMs;
+    }
+
+    /// Whether it has fetched all that there is.
+    boolean isLevel() {
+        return headless.stream().allMatch(Inflow::atEnd) && (!headless.isEmpty() || heads.isEmpty());
+    }
+
+    /// For each partition, the first offset that has not been handed on.
+    Map<Integer, Long> positions() {
+        Map<Integer, Long> positions = new TreeMap<>();
+        all.forEach(inflow -> positions.put(inflow.partition.index(), inflow.position()));
+        return positions;
+    }
+
+    @Override
+    public void close() {
+        all.forEach(Inflow::close);
+    }
+}

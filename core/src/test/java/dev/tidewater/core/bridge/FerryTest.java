@@ -1,0 +1,260 @@
+package dev.tidewater.core.bridge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Params;
+import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.MemoryLog;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Topic;
+import dev.tidewater.core.wire.Signer;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FerryTest {
+    private static final long HOUR_MS = 3_600_000;
+    private static final long START_MS = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
+    private static final long OLD_MS = START_MS - 48 * HOUR_MS;
+    private static final long IN_2099_MS = Instant.parse("2099-01-01T00:00:00Z").toEpochMilli();
+    private static final LaneId HOME = new LaneId(0, 0);
+
+    private record Bridged(String name) implements Job {
+        @Override
+        public void define(Flow flow, Params params) {
+            flow.bridge("in", Codecs.strings(), Codecs.strings()).sink("out", Codecs.strings());
+        }
+    }
+
+    private static final class Time implements Clock {
+        long wallMs = START_MS;
+
+        @Override
+        public long nowNs() {
+            return wallMs * 1_000_000;
+        }
+
+        @Override
+        public long wallMs() {
+            return wallMs;
+        }
+    }
+
+    private final Time time = new Time();
+    private final MemoryLog.Topics topics = new MemoryLog.Topics();
+    private final MemoryLog log = new MemoryLog(topics, 1, time);
+    private final Layout layout = new Layout(
+            Flow.graphOf(new Bridged("job"), Map.of()),
+            new JobSpec(1, 1, 1, 1, "secret", Map.of("in", List.of(0L, 0L, 0L))));
+    private final Signer signer = new Signer(layout.spec());
+    private final List<Skip> skips = new ArrayList<>();
+    private Ferry ferry;
+
+    FerryTest() {
+        IntStream.range(0, 3).forEach(partition -> topics.of(new Partition("in", partition)));
+        ferry = new Ferry(log, layout, signer, new LaneId(1, 0), Progress.NONE, skips::add);
+    }
+
+    @Test
+    void historyIsMergedByItsOwnTimesPastAnIdlePartition() {
+        write(0, "a", OLD_MS);
+        write(0, "d", OLD_MS + 6 * HOUR_MS);
+        write(1, "b", OLD_MS + 1);
+        write(1, "c", OLD_MS + 3);
+        write(1, "late", OLD_MS + 2);
+        run(1_000);
+        assertThat(copies())
+                .containsExactly(
+                        new Copy("a", OLD_MS),
+                        new Copy("b", OLD_MS + 1),
+                        new Copy("c", OLD_MS + 3),
+                        new Copy("late", OLD_MS + 3),
+                        new Copy("d", OLD_MS + 6 * HOUR_MS));
+    }
+
+    @Test
+    void timeRestsAfterHistoryAndThenFollowsTheClock() {
+        write(0, "a", OLD_MS);
+        run(Ferry.HISTORY_MS);
+        assertThat(laneMs()).isEqualTo(OLD_MS);
+        run(1_000);
+        assertThat(laneMs()).isBetween(time.wallMs - 500, time.wallMs - Inflow.TRANSIT_MS);
+    }
+
+    @Test
+    void aSourceThatIsSteadilyBehindKeepsItsOwnTimeAlsoThroughAMove() {
+        List<Copy> written = new ArrayList<>();
+        run(10_000);
+        for (int i = 0; i < 10; i++) {
+            written.add(write(i % 3, "r" + i, time.wallMs - HOUR_MS));
+            run(1_000);
+            ferry = new Ferry(log, layout, signer, new LaneId(1, 0), ferry.progress(), skips::add);
+            run(1_000);
+        }
+        assertThat(copies()).isEqualTo(written);
+    }
+
+    @Test
+    void liveRecordsThatOvertakeEachOtherKeepTheirTimes() {
+        write(0, "first", time.wallMs);
+        run(1_000);
+        long nowMs = time.wallMs;
+        write(0, "quick", nowMs);
+        run(100);
+        write(1, "slow", nowMs - 100);
+        run(1_000);
+        assertThat(copies()).endsWith(new Copy("slow", nowMs - 100), new Copy("quick", nowMs));
+    }
+
+    @Test
+    void historyThatIsWrittenWhileTheJobRunsIsMergedToo() {
+        run(1_000);
+        write(0, "second", OLD_MS + HOUR_MS);
+        run(100);
+        write(1, "first", OLD_MS);
+        run(1_000);
+        assertThat(copies()).containsExactly(new Copy("first", OLD_MS), new Copy("second", OLD_MS + HOUR_MS));
+    }
+
+    @Test
+    void timeWaitsForRecordsThatCannotBeFetched() {
+        write(0, "first", time.wallMs);
+        run(1_000);
+        log.cutOff();
+        Copy held = write(2, "held", time.wallMs);
+        run(30_000);
+        log.heal();
+        run(1_000);
+        assertThat(copies()).endsWith(held);
+    }
+
+    @Test
+    void aRecordDated2099TakesANeighboursTime() {
+        write(0, "leading", IN_2099_MS);
+        write(0, "a", OLD_MS);
+        write(0, "amid", IN_2099_MS);
+        write(0, "c", OLD_MS + 20);
+        write(1, "b", OLD_MS + 10);
+        write(2, "alone", IN_2099_MS);
+        run(1_000);
+        assertThat(copies())
+                .containsExactly(
+                        new Copy("leading", OLD_MS),
+                        new Copy("a", OLD_MS),
+                        new Copy("amid", OLD_MS),
+                        new Copy("b", OLD_MS + 10),
+                        new Copy("c", OLD_MS + 20),
+                        new Copy("alone", START_MS));
+        assertThat(laneMs()).isLessThan(time.wallMs);
+    }
+
+    @Test
+    void soDoesOneThatWasInTheFutureWhenItWasWritten() {
+        write(0, "a", OLD_MS);
+        write(0, "stray", OLD_MS + 24 * HOUR_MS);
+        List<Copy> later = IntStream.range(1, 5)
+                .mapToObj(i -> write(0, "r" + i, OLD_MS + i))
+                .toList();
+        run(1_000);
+        assertThat(copies()).contains(new Copy("stray", OLD_MS + 1)).containsAll(later);
+    }
+
+    @Test
+    void timeGoesOnAlthoughEveryRecordIsDated2099() {
+        for (int i = 0; i < 200; i++) {
+            write(i % 2, "r" + i, IN_2099_MS);
+            run(20);
+        }
+        assertThat(laneMs()).isBetween(time.wallMs - 1_000, time.wallMs);
+    }
+
+    @Test
+    void aStreamOfLateRecordsKeepsNoOtherBack() {
+        write(1, "first", time.wallMs);
+        run(1_000);
+        Copy fresh = write(1, "fresh", time.wallMs);
+        for (int i = 0; i < 50; i++) {
+            write(0, "late", 1);
+            run(20);
+        }
+        assertThat(copies()).contains(fresh);
+    }
+
+    @Test
+    void anAddedPartitionIsReadFromItsStart() {
+        write(0, "old", time.wallMs);
+        run(1_000);
+        Copy added = write(3, "added", time.wallMs);
+        run(1_000);
+        assertThat(copies()).endsWith(added);
+        assertThat(ferry.progress().offsets()).isEqualTo(Map.of(0, 1L, 1, 0L, 2, 0L, 3, 1L));
+    }
+
+    @Test
+    void itGoesOnPastWhatRetentionHasRemovedAndSaysSo() {
+        write(1, "gone", OLD_MS);
+        Copy kept = write(1, "kept", OLD_MS + 1);
+        topics.starts.put(new Partition("in", 1), 1L);
+        run(1_000);
+        assertThat(copies()).containsExactly(kept);
+        assertThat(skips).containsExactly(new Skip(1, 0, 1));
+    }
+
+    @Test
+    void aRecordThatIsTooLargeLosesItsKeyAndSoIsNoEvent() {
+        Slice key = Slice.of(new byte[1]);
+        Slice value = Slice.of(new byte[2 * Topic.MAX_FORWARD_BYTES]);
+        assertThat(Copies.shape(key, value, layout.stage(0))).isZero();
+        assertThat(key.isNull()).isTrue();
+        assertThat(value.length()).isEqualTo(Topic.MAX_FORWARD_BYTES);
+    }
+
+    private record Copy(String key, long timeMs) {}
+
+    private Copy write(int partition, String key, long stampMs) {
+        List<MemoryLog.Stored> records = topics.of(new Partition("in", partition));
+        Slice bytes = Slice.of(key.getBytes(UTF_8));
+        records.add(new MemoryLog.Stored(records.size(), stampMs, bytes, bytes, Map.of()));
+        return new Copy(key, stampMs);
+    }
+
+    private void run(long forMs) {
+        for (long untilMs = time.wallMs + forMs; time.wallMs < untilMs; time.wallMs += 10) {
+            ferry.doWork(100, time.wallMs, time.wallMs);
+        }
+    }
+
+    private List<Copy> copies() {
+        return lane().stream().filter(each -> !each.key().isEmpty()).toList();
+    }
+
+    private long laneMs() {
+        return lane().getLast().timeMs();
+    }
+
+    /// The home lane's records, each with the lane's time there.
+    private List<Copy> lane() {
+        List<Copy> all = new ArrayList<>();
+        try (LogReader reader = LaneReaders.open(log, layout, signer, HOME, 0, skips::add)) {
+            long timeMs = 0;
+            for (LogRecord record; (record = reader.peek()) != null; reader.advance()) {
+                timeMs = Math.max(timeMs, record.timestampMs());
+                all.add(new Copy(new String(record.key().toArray(), UTF_8), timeMs));
+            }
+        }
+        return all;
+    }
+}
