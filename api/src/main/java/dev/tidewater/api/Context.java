@@ -25,6 +25,10 @@ public interface Context<K, O> {
 
     <M, T> @Nullable T get(MapState<M, T> state, M entry);
 
+    /// Says that an entry is about to be read, which changes no result. A call that reads an entry which is not in
+    /// memory is stopped, and run again once it is. Naming many entries first has them fetched together.
+    default <M> void expect(MapState<M, ?> state, M entry) {}
+
     <M, T> void put(MapState<M, T> state, M entry, T value);
 
     <M> void remove(MapState<M, ?> state, M entry);

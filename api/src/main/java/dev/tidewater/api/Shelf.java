@@ -55,6 +55,9 @@ final class Shelf<T> {
     /// Visits the values, oldest first. Its cost follows the distance from the oldest ticket to the newest.
     void forEach(Context<?, ?> context, Consumer<T> visitor) {
         Tickets now = requireNonNullElse(context.get(tickets), Tickets.NONE);
+        for (long ticket = now.next - 1; now.held > 1 && ticket >= now.next - now.held; ticket--) {
+            context.expect(values, ticket);
+        }
         List<T> newestFirst = new ArrayList<>();
         for (long ticket = now.next - 1; newestFirst.size() < now.held; ticket--) {
             T value = context.get(values, ticket);

@@ -44,7 +44,6 @@ final class Agenda {
         }
     }
 
-    final Forecasts forecasts;
     private final BinState cells;
     private final int limitBytes;
     private final AgendaReserve reserve;
@@ -73,7 +72,6 @@ final class Agenda {
         this.cells = cells;
         this.limitBytes = limitBytes;
         this.spillAtBytes = limitBytes;
-        this.forecasts = new Forecasts(limitBytes);
     }
 
     /// The time of the first entry, or [#NEVER].
@@ -82,7 +80,7 @@ final class Agenda {
     }
 
     long nextTurn() {
-        return forecasts.isInSecondTurn() ? nextTurn + 1 : nextTurn;
+        return nextTurn;
     }
 
     void add(long timeMs, Slice entry) {
@@ -187,6 +185,13 @@ final class Agenda {
                 .values();
     }
 
+    /// The moments up to a time, as far as all of their entries are on the heap.
+    Collection<Moment> whole(long throughMs) {
+        long lastMs =
+                pages.isEmpty() ? throughMs : Math.min(throughMs, pages.first().firstMs() - 1);
+        return lastMs < 0 ? List.of() : between(0, lastMs);
+    }
+
     /// Like [#prepareThrough], for the [#first] moment alone.
     int prepareFirst() {
         keptThroughMs = Math.max(keptThroughMs, nextMs());
@@ -214,22 +219,6 @@ final class Agenda {
         return hasPageBy(nextMs()) ? null : momentAt(nextTurn);
     }
 
-    /// The timers for a time that has been prepared, or null.
-    @Nullable
-    Moment timersAt(long timeMs) {
-        return moments.get(Turn.ofTimers(timeMs));
-    }
-
-    /// The moment with the most entries on the heap, from one time through another, or null.
-    @Nullable
-    Moment mostCrowded(long fromMs, long throughMs) {
-        Moment most = null;
-        for (Moment moment : between(fromMs, throughMs)) {
-            most = most == null || moment.size() > most.size() ? moment : most;
-        }
-        return most;
-    }
-
     /// The moments up to `timeMs`, which must have been prepared, that may have an entry that starts with `prefix`.
     Collection<Moment> through(long timeMs, Slice prefix) {
         if (due == null && moments.size() <= FEW_MOMENTS) {
@@ -244,7 +233,6 @@ final class Agenda {
     /// Removes `count` entries from the start of the [#first] moment.
     void remove(Moment first, int count) {
         first.removeFirst(count);
-        forecasts.onRemoved(first, count);
         if (first.size() == 0) {
             moments.pollFirstEntry();
             forget(first);

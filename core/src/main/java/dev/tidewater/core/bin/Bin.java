@@ -72,19 +72,6 @@ public final class Bin implements AutoCloseable {
         return next == null ? 0 : next.touchTimer(keyHash);
     }
 
-    /// Adds the number of entries in its most crowded moment, between two prepared times, to the count for that time.
-    public void countCrowd(long fromMs, long throughMs, Map<Long, Integer> counts) {
-        Moment most = agenda.nextMs() > throughMs ? null : agenda.mostCrowded(fromMs, throughMs);
-        if (most != null) {
-            counts.merge(most.timeMs, most.size(), Integer::sum);
-        }
-    }
-
-    /// Has [BinRunner#forecast] renew the forecasts that inputs have made void.
-    public void renewForecasts() {
-        agenda.forecasts.rewind();
-    }
-
     /// Takes a step towards having what is due by `timeMs` sorted. Returns how many entries it handled.
     public int prepareThrough(long timeMs) {
         return agenda.nextMs() > timeMs ? 0 : agenda.prepareThrough(timeMs);

@@ -199,25 +199,25 @@ public final class BinRunner {
         return dueRunner.apply(bin, limit);
     }
 
-    /// Tries about `limit` of a source's timers for a time that is not yet due, and keeps the output that they would
-    /// have. That also fetches their cold cells. Returns the work done, in items, which is 0 if there is no more.
-    public int forecast(Bin bin, long timeMs, int limit) {
-        return dueRunner.forecast(bin, timeMs, limit);
-    }
-
     /// Runs up to `limit` of the timers and records that wait until `throughMs` to no effect, so that their cold cells
     /// are fetched together. Returns how many.
     public int rehearseDue(Bin bin, long throughMs, int limit) {
         return dueRunner.rehearse(bin, throughMs, limit);
     }
 
-    /// Runs a later event to no effect, so that the cold cells which it needs are fetched beside the others.
+    /// Runs a later event to no effect, so that the first cold cell which it needs is fetched beside the others.
+    ///
+    /// Job code meets only what it would have met, had the event come at `timeMs`. That must be no earlier than
+    /// anything that the bin has applied.
     public void rehearse(Bin bin, LogRecord record, long timeMs) {
-        if (stage.kind() == Stage.Kind.SOURCE && !isKeyless(record.key())) {
-            step.isRehearsal = true;
-            step.begin(bin.cells, timeMs, record.key());
+        Slice key = record.key();
+        if (stage.kind() == Stage.Kind.SOURCE
+                && !isKeyless(key)
+                && homeOf(record).equals(lane)
+                && (bin.nextDueMs() > timeMs || dueRunner.hasRunAll(bin, committer.timerPrefix(key), timeMs))) {
+            step.begin(bin.cells, timeMs, key);
+            step.cause = eventCause;
             programs.at(timeMs).runRecord(record.value());
-            step.isRehearsal = false;
         }
     }
 

@@ -45,19 +45,11 @@ final class Committer {
     }
 
     private void commit(Bin bin, @Nullable ByteWriter kept) {
-        if (step.timeMs < bin.agenda.forecasts.timeMs()) {
-            bin.agenda.forecasts.makeVoid(timerPrefix(step.keyBytes));
-        }
         step.cells.commit();
         List<Effects.Timer> timers = step.effects.timers;
         for (int i = 0; i < timers.size(); i++) {
             bin.agenda.add(timers.get(i).timeMs(), Slice.of(timers.get(i).entry()));
         }
-        produceOutputs(bin, kept);
-    }
-
-    /// Produces the step's outputs alone, or writes them to `kept`.
-    void produceOutputs(Bin bin, @Nullable ByteWriter kept) {
         Effects.Pairs outputs = step.effects.outputs;
         output.note.set(prefix.array(), 0, -1);
         for (int i = 0; i < outputs.size(); i++) {

@@ -2,12 +2,15 @@ package dev.tidewater.core.bin;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.wire.ByteReader;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// Decides when each of an agenda's entries runs, and when its output is produced. Output always keeps its turn, but a
-/// timer may run earlier, for an event that passes it, or later, if its output was forecast.
+/// timer may run earlier, for an event that passes it.
 final class DueRunner {
     private static final int REHEARSED_ENTRIES = 256;
     /// Sorting an entry, or producing output that is known, costs about this much less than running one.
@@ -33,56 +36,27 @@ final class DueRunner {
         int light = bin.agenda.prepareFirst();
         Moment moment = bin.agenda.first();
         if (moment != null) {
-            Forecasts forecasts = bin.agenda.forecasts;
-            boolean isForecast = forecasts.timeMs() == moment.timeMs;
-            light = isForecast && !forecasts.isInSecondTurn()
-                    ? produceAhead(bin, moment, limit)
-                    : applyInTurn(bin, moment, isForecast, limit);
+            light = applyInTurn(bin, moment, limit);
         }
         return Math.ceilDiv(light, LIGHT_PER_ITEM);
     }
 
-    private int applyInTurn(Bin bin, Moment moment, boolean isProduced, int limit) {
+    private int applyInTurn(Bin bin, Moment moment, int limit) {
         int done = 0;
         int light = 0;
         for (; done < moment.size() && light / LIGHT_PER_ITEM < limit; done = moment.afterRepeats(done)) {
-            if (moment.outcome(done) instanceof Outcome.Ran(byte[] output)) {
+            byte[] output = moment.earlyOutput(done);
+            if (output != null) {
                 light++;
-                if (!isProduced) {
-                    produce(bin, moment, output);
-                }
-            } else if (fire(bin, moment, moment.place(done), isProduced ? kept : null)) {
+                produce(bin, moment, output);
+            } else if (fire(bin, moment, moment.place(done), null)) {
                 light += LIGHT_PER_ITEM;
             } else {
-                rehearseIfFirst(bin, moment, done, light);
+                rehearseIfStuck(bin, moment, light);
                 break;
             }
         }
         bin.agenda.remove(moment, done);
-        return light;
-    }
-
-    /// Touches no cell, and no entry, of a timer whose forecast stands.
-    private int produceAhead(Bin bin, Moment moment, int limit) {
-        Forecasts forecasts = bin.agenda.forecasts;
-        Program program = programs.at(moment.timeMs);
-        int light = 0;
-        for (; forecasts.produced < moment.size() && light / LIGHT_PER_ITEM < limit; forecasts.produced++, light++) {
-            int index = forecasts.produced;
-            Outcome outcome = moment.outcome(index);
-            if (outcome instanceof Outcome.Forecast forecast && forecast.holdsFor(program)) {
-                produce(bin, moment, forecast.output);
-            } else if (outcome instanceof Outcome.Ran(byte[] output)) {
-                produce(bin, moment, output);
-            } else if (index == 0 || !Entries.isRepeat(moment.entry(index - 1), moment.entry(index))) {
-                if (!fire(bin, moment, moment.place(index), null)) {
-                    rehearseIfFirst(bin, moment, index, light);
-                    break;
-                }
-                moment.setOutcomeIn(moment.place(index), Outcome.DONE);
-                light += LIGHT_PER_ITEM - 1;
-            }
-        }
         return light;
     }
 
@@ -101,12 +75,6 @@ final class DueRunner {
         return Entries.isTimer(due) ? program.runTimer(entry.node, entry.tag) : program.runRecord(entry.value);
     }
 
-    private void rehearseEntry(Bin bin, long timeMs, Slice due) {
-        step.isRehearsal = true;
-        run(bin, timeMs, due);
-        step.isRehearsal = false;
-    }
-
     private void produce(Bin bin, Moment moment, byte[] output) {
         for (in.reset(output, 0, output.length); in.remaining() > 0; ) {
             committer.produceKept(bin, moment.timeMs, in);
@@ -114,21 +82,28 @@ final class DueRunner {
     }
 
     /// Has the cold cells of the next entries fetched together, once nothing else can be done.
-    private void rehearseIfFirst(Bin bin, Moment moment, int index, int workDone) {
-        if (workDone == 0 && Entries.compare(Slice.of(rehearsedFrom), moment.entry(index)) != 0) {
-            rehearsedFrom = moment.entry(index).toArray();
-            for (int next = index; next < Math.min(moment.size(), index + REHEARSED_ENTRIES); next++) {
-                rehearseEntry(bin, moment.timeMs, moment.entry(next));
-            }
+    private void rehearseIfStuck(Bin bin, Moment moment, int workDone) {
+        if (workDone == 0 && Entries.compare(Slice.of(rehearsedFrom), moment.entry(0)) != 0) {
+            rehearsedFrom = moment.entry(0).toArray();
+            rehearse(bin, moment.timeMs, REHEARSED_ENTRIES);
         }
     }
 
-    /// See [BinRunner#rehearseDue].
+    /// See [BinRunner#rehearseDue]. Only a key's first entry runs, since the next would miss what that changes.
     int rehearse(Bin bin, long throughMs, int limit) {
+        Set<Integer> keys = new HashSet<>();
         int done = 0;
-        for (Moment moment : bin.agenda.between(0, throughMs)) {
-            for (int index = 0; index < moment.size() && done < limit; index++, done++) {
-                rehearseEntry(bin, moment.timeMs, moment.entry(index));
+        for (Moment moment : bin.agenda.whole(throughMs)) {
+            moment.sortStep();
+            for (int index = 0; moment.isSorted() && index < moment.size() && done < limit; index++, done++) {
+                entry.read(moment.entry(index));
+                if (moment.earlyOutput(index) == null
+                        && keys.add(KeyHash.of(entry.key.array(), entry.key.offset(), entry.key.length()))) {
+                    run(bin, moment.timeMs, moment.entry(index));
+                }
+            }
+            if (!moment.isSorted() || done == limit) {
+                break;
             }
         }
         return done;
@@ -137,37 +112,36 @@ final class DueRunner {
     /// Runs the timers up to `throughMs` that start with `prefix`, and keeps their output. Returns whether all have
     /// run.
     boolean runEarly(Bin bin, Slice prefix, long throughMs) {
-        search:
-        while (true) {
-            bin.agenda.prepareThrough(throughMs);
-            if (!bin.agenda.isPreparedThrough(throughMs)) {
+        while (isPrepared(bin, throughMs)) {
+            Moment moment = firstWith(bin, prefix, throughMs);
+            if (moment == null) {
+                return true;
+            }
+            long timer = moment.firstWaiting(prefix);
+            if (!fire(bin, moment, timer, kept)) {
                 return false;
             }
-            for (Moment moment : bin.agenda.through(throughMs, prefix)) {
-                long timer = moment.firstWaiting(prefix);
-                if (timer >= 0) {
-                    if (!fire(bin, moment, timer, kept)) {
-                        return false;
-                    }
-                    moment.setOutcomeIn(timer, new Outcome.Ran(kept.toArray()));
-                    continue search; // It may have set another that is due.
-                }
-            }
-            return true;
+            moment.setEarlyOutput(timer, kept.toArray());
         }
+        return false;
     }
 
-    /// See [BinRunner#forecast].
-    int forecast(Bin bin, long timeMs, int limit) {
-        int done = Math.ceilDiv(bin.prepareThrough(timeMs), LIGHT_PER_ITEM);
-        Moment moment = bin.agenda.isPreparedThrough(timeMs) ? bin.agenda.timersAt(timeMs) : null;
-        for (int index; moment != null && done < limit && (index = bin.agenda.forecasts.nextIn(moment)) >= 0; done++) {
-            if (run(bin, timeMs, moment.entry(index)) == null && !step.isCold) {
-                kept.truncate(0);
-                committer.produceOutputs(bin, kept);
-                bin.agenda.forecasts.add(moment, index, new Outcome.Forecast(programs.at(timeMs), kept.toArray()));
+    /// Whether it is known that no timer up to `throughMs` starts with `prefix` and has yet to run.
+    boolean hasRunAll(Bin bin, Slice prefix, long throughMs) {
+        return isPrepared(bin, throughMs) && firstWith(bin, prefix, throughMs) == null;
+    }
+
+    private static boolean isPrepared(Bin bin, long throughMs) {
+        bin.agenda.prepareThrough(throughMs);
+        return bin.agenda.isPreparedThrough(throughMs);
+    }
+
+    private static @Nullable Moment firstWith(Bin bin, Slice prefix, long throughMs) {
+        for (Moment moment : bin.agenda.through(throughMs, prefix)) {
+            if (moment.firstWaiting(prefix) >= 0) {
+                return moment;
             }
         }
-        return done;
+        return null;
     }
 }

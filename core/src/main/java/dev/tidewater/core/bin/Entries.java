@@ -75,11 +75,6 @@ final class Entries {
         return differsAt < 0 || (!isTimer(one) && differsAt > causeLength(one));
     }
 
-    static boolean haveSameKey(Slice timer, Slice other) {
-        int differsAt = mismatch(timer, other);
-        return differsAt < 0 || differsAt >= prefixLength(timer);
-    }
-
     /// The [KeyHash] of the key in a timer, or in a timer's prefix.
     static int keyHashOf(Slice timer) {
         int lengthAt = timer.offset() + TIMER_KEY_LENGTH_AT;
@@ -91,11 +86,6 @@ final class Entries {
 
     static boolean startsWith(Slice timer, Slice prefix) {
         return mismatch(prefix, timer) == prefix.length();
-    }
-
-    /// The length of what [#writeTimerPrefix] wrote of a timer.
-    private static int prefixLength(Slice timer) {
-        return timer.length() - Integer.BYTES - Long.BYTES;
     }
 
     private static int causeLength(Slice record) {

@@ -133,6 +133,12 @@ final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
     }
 
     @Override
+    public <M> void expect(MapState<M, ?> state, M entry) {
+        state.keyCodec().encode(entry, cells.name(numberOf(state)));
+        step.expect();
+    }
+
+    @Override
     public <M, T> void put(MapState<M, T> state, M entry, T value) {
         int number = numberOf(state);
         int entryAt = cells.written.length();

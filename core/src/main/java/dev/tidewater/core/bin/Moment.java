@@ -19,8 +19,8 @@ final class Moment {
 
     private final Shelf shelf = new Shelf();
     private long[] places = new long[2];
-    /// An entry's note on the shelf is one more than the index of its outcome here, or 0.
-    private @Nullable List<Outcome> outcomes;
+    /// An entry's note on the shelf is one more than the index of its early output here, or 0.
+    private @Nullable List<byte[]> earlyOutputs;
 
     private int next;
     private int sorted;
@@ -183,26 +183,22 @@ final class Moment {
         return shelf.entry(place);
     }
 
-    @Nullable
-    Outcome outcomeIn(long place) {
-        int note = outcomes == null ? 0 : shelf.note(place);
-        return note == 0 ? null : requireNonNull(outcomes).get(note - 1);
+    private byte @Nullable [] earlyOutputIn(long place) {
+        int note = earlyOutputs == null ? 0 : shelf.note(place);
+        return note == 0 ? null : requireNonNull(earlyOutputs).get(note - 1);
     }
 
-    void setOutcomeIn(long place, Outcome outcome) {
-        outcomes = outcomes == null ? new ArrayList<>() : outcomes;
-        int note = shelf.note(place);
-        if (note == 0) {
-            outcomes.add(outcome);
-            shelf.setNote(place, outcomes.size());
-        } else {
-            outcomes.set(note - 1, outcome);
-        }
+    /// Notes that a timer has run and changed its cells, because an event of its key passed it. Its output, in the
+    /// form of [Output#writeContent], waits here for its turn.
+    void setEarlyOutput(long place, byte[] output) {
+        earlyOutputs = earlyOutputs == null ? new ArrayList<>() : earlyOutputs;
+        earlyOutputs.add(output);
+        shelf.setNote(place, earlyOutputs.size());
     }
 
-    @Nullable
-    Outcome outcome(int index) {
-        return outcomeIn(place(index));
+    /// Null unless the entry has run early.
+    byte @Nullable [] earlyOutput(int index) {
+        return earlyOutputIn(place(index));
     }
 
     /// The place of the first timer that starts with `prefix` and has not run early, or -1. It may overlook those that
@@ -215,7 +211,7 @@ final class Moment {
         boolean isWaiting = place != KeyTable.NONE
                 && Entries.startsWith(entryIn(place), prefix)
                 && !isRemoved(place)
-                && !(outcomeIn(place) instanceof Outcome.Ran);
+                && earlyOutputIn(place) == null;
         return isWaiting ? place : -1;
     }
 
@@ -227,7 +223,7 @@ final class Moment {
     private long search(Slice prefix) {
         int first = firstAfter(prefix, sorted);
         for (int at = first; at < sorted && Entries.startsWith(entryAt(at), prefix); at++) {
-            if (!(outcomeIn(places[at]) instanceof Outcome.Ran)
+            if (earlyOutputIn(places[at]) == null
                     && (at == first || Entries.compare(entryAt(at), entryAt(at - 1)) != 0)) {
                 return places[at];
             }

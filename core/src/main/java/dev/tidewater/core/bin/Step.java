@@ -16,6 +16,9 @@ final class Step {
         }
     }
 
+    /// Bounds the reads that one attempt starts, and so the memory that waits for it.
+    private static final int MOST_COLD_EXPECTED = 256;
+
     final Effects effects = new Effects();
     final StepCells cells = new StepCells();
     final Slice keyBytes = new Slice();
@@ -25,13 +28,13 @@ final class Step {
     Object key = "";
     long timeMs;
     int sentToExchanges;
-    /// Whether the input is run only to find the cells that it will need. A cold cell then reads as absent.
-    boolean isRehearsal;
 
     boolean isCold;
     /// A failure of the state itself, which must never pass for bad input.
     @Nullable
     RuntimeException failure;
+
+    private int coldExpected;
 
     void begin(BinState binCells, long time, Slice inputKey) {
         effects.clear();
@@ -40,22 +43,33 @@ final class Step {
         keyBytes.set(inputKey.array(), inputKey.offset(), inputKey.length());
         sentToExchanges = 0;
         isCold = false;
+        coldExpected = 0;
     }
 
     /// Reads the cell that is named, or gives null if there is none. Abandons the input if it cannot tell.
     @Nullable
     Slice read() {
-        BinState.Lookup lookup;
-        try {
-            lookup = cells.read();
-        } catch (RuntimeException e) {
-            failure = e;
-            throw new Abandoned();
-        }
-        if (lookup == BinState.Lookup.COLD && !isRehearsal) {
+        BinState.Lookup lookup = lookUp();
+        if (lookup == BinState.Lookup.COLD) {
             isCold = true;
             throw new Abandoned();
         }
         return lookup == BinState.Lookup.FOUND ? cells.value : null;
+    }
+
+    /// Starts to fetch the cell that is named, if it is cold.
+    void expect() {
+        if (coldExpected < MOST_COLD_EXPECTED && lookUp() == BinState.Lookup.COLD) {
+            coldExpected++;
+        }
+    }
+
+    private BinState.Lookup lookUp() {
+        try {
+            return cells.read();
+        } catch (RuntimeException e) {
+            failure = e;
+            throw new Abandoned();
+        }
     }
 }

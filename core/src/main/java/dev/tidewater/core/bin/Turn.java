@@ -1,8 +1,6 @@
 package dev.tidewater.core.bin;
 
 /// Numbers moments in the order in which they apply: by time, and a time's timers before its records.
-///
-/// A source has no records. Its second turn of a time produces nothing: see [Forecasts].
 public final class Turn {
     public static final long NEVER = Long.MAX_VALUE;
 
@@ -15,10 +13,6 @@ public final class Turn {
 
     static long ofRecords(long timeMs) {
         return ofTimers(timeMs) + 1;
-    }
-
-    public static boolean isSecond(long turn) {
-        return (turn & 1) == 1;
     }
 
     /// [Long#MAX_VALUE] for [#NEVER].

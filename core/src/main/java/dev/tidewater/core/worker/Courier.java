@@ -81,7 +81,7 @@ final class Courier {
     private void awaitCell(Holding holding, LogReader records, long offset, boolean isFresh) {
         detour.take(records, holding, offset, timetable.timeMs());
         if (isFresh) {
-            detour.rehearseNewer(records, holding, timetable.timeMs());
+            detour.rehearseNewer(records, holding);
         }
     }
 

@@ -52,7 +52,7 @@ final class Cursor implements AutoCloseable {
     private final Allowance allowance = new Allowance();
     private final Timetable timetable;
     private final Courier courier;
-    private final Foresight foresight;
+    private final TimerSorter timerSorter;
     private final Scout scout;
 
     private @Nullable LogReader reader;
@@ -77,7 +77,7 @@ final class Cursor implements AutoCloseable {
         this.listener = listener;
         this.members = new Members(stage.binsPerLane());
         this.timetable = new Timetable(stage, runner, members, allowance, start.timeMs());
-        this.foresight = new Foresight(runner, timetable, allowance, host.settings());
+        this.timerSorter = new TimerSorter(timetable, allowance);
         this.scout = new Scout(this::open, runner, members, allowance);
         this.courier = new Courier(
                 stage,
@@ -114,9 +114,8 @@ final class Cursor implements AutoCloseable {
         isReplaying = isReplaying && !isAtEnd();
         hasFreshEventsWaiting = mayDefer && !isMidRecord && !allowance.remains();
         if (mayDefer ? isMidRecord || !isLogCongested : !isMidRecord) {
-            // Timers that may be passed get less while events are waiting too, or if no output waits for them.
-            boolean yields = hasFreshEventsWaiting || (mayDefer && !isMidRecord && timetable.isNextSilent());
-            int dueItems = Math.ceilDiv(items, yields ? 8 : 2);
+            // Timers that may be passed get less while events are waiting too.
+            int dueItems = Math.ceilDiv(items, hasFreshEventsWaiting ? 8 : 2);
             worked |= (isPrompt && mayDefer && !isMidRecord)
                     ? host.leeway().run(dueItems, this::applyDue)
                     : applyDue(dueItems);
@@ -128,7 +127,7 @@ final class Cursor implements AutoCloseable {
     private boolean applyDue(int items) {
         allowance.grant(items);
         if (timetable.applyDue() && mayDefer) {
-            foresight.prepare(timeMs(), Math.max(host.presentMs(), timeMs()));
+            timerSorter.prepare(timeMs());
         }
         return allowance.isUsed();
     }
@@ -145,7 +144,7 @@ final class Cursor implements AutoCloseable {
             scout.repeatIfOver(presentMs);
             scout.rehearseAgendas(presentMs + SCOUTED_MS);
             if (stage.kind() == Stage.Kind.SOURCE) {
-                scout.rehearseEvents(position, timeMs());
+                scout.rehearseEvents(position);
             }
         }
     }

@@ -43,6 +43,14 @@ final class Detour {
         return record.offset() <= requireNonNull(holding.copy).aheadThrough;
     }
 
+    /// Has a bin try a later record at its own time, unless it has applied it.
+    static void rehearse(BinRunner runner, Holding holding, LogRecord record) {
+        Holding.Copy copy = requireNonNull(holding.copy);
+        if (!hasApplied(holding, record)) {
+            runner.rehearse(copy.bin, record, copy.timeMs());
+        }
+    }
+
     /// The offset of the last record that any of the bins has applied on a detour, or -1.
     long appliedThrough() {
         return appliedThrough;
@@ -58,13 +66,13 @@ final class Detour {
             requireNonNull(cold.copy).blockedAt = position;
             timeMs = laneMs;
             lookahead.scan(records, Lookahead.MAX_RECORDS);
-            records.preview(Lookahead.MAX_RECORDS, record -> pass(record, position, laneMs));
+            records.preview(Lookahead.MAX_RECORDS, record -> pass(record, position));
         }
     }
 
     /// Rehearses `cold`'s records that have come since the last detour, or lie beyond it. Their cells are then read
     /// during the present wait. Otherwise a slow disk's trips would follow each other, and add up.
-    void rehearseNewer(LogReader records, Holding cold, long laneMs) {
+    void rehearseNewer(LogReader records, Holding cold) {
         long after = Math.max(seenThrough, rehearsedThrough);
         long ahead = after + 1 - records.position();
         if (ahead < MOST_AHEAD) {
@@ -72,14 +80,14 @@ final class Detour {
                 if (record.offset() > after) {
                     rehearsedThrough = record.offset();
                     if (runner.binOf(record) == cold.number) {
-                        runner.rehearse(Members.binOf(cold), record, laneMs);
+                        rehearse(runner, cold, record);
                     }
                 }
             });
         }
     }
 
-    private void pass(LogRecord record, long position, long laneMs) {
+    private void pass(LogRecord record, long position) {
         seenThrough = record.offset();
         timeMs = Math.max(timeMs, record.timestampMs());
         // A record without a key may be a handoff or an upgrade, which must find that no later record has been applied.
@@ -98,7 +106,7 @@ final class Detour {
             appliedThrough = Math.max(appliedThrough, record.offset());
         } else {
             copy.blockedAt = position;
-            runner.rehearse(copy.bin, record, laneMs);
+            rehearse(runner, holding, record);
         }
     }
 }

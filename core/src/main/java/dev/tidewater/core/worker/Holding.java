@@ -26,6 +26,11 @@ final class Holding implements Consumer<Output> {
             this.cursor = cursor;
             this.base = base;
         }
+
+        /// The lane's time as far as the bin has come.
+        long timeMs() {
+            return Math.max(cursor.timeMs(), aheadMs);
+        }
     }
 
     final int number;
@@ -95,7 +100,7 @@ final class Holding implements Consumer<Output> {
 
     /// The bin has applied everything before this time.
     long frontierMs() {
-        return copy == null ? 0 : Math.min(Math.max(copy.cursor.timeMs(), copy.aheadMs), copy.bin.nextDueMs());
+        return copy == null ? 0 : Math.min(copy.timeMs(), copy.bin.nextDueMs());
     }
 
     /// Whether it has sent the output of events that ran ahead of timers, and maybe not yet that of the timers.

@@ -63,8 +63,8 @@ final class Scout implements AutoCloseable {
         }
     }
 
-    /// Goes on through a source's events, ahead of a cursor that stands at `position` and `timeMs`.
-    void rehearseEvents(long position, long timeMs) {
+    /// Goes on through a source's events, ahead of a cursor that stands at `position`.
+    void rehearseEvents(long position) {
         while (!ahead.isEmpty() && ahead.getFirst() <= position) {
             ahead.removeFirst();
         }
@@ -78,7 +78,7 @@ final class Scout implements AutoCloseable {
                 records.advance()) {
             Holding holding = members.get(runner.binOf(record));
             if (holding != null) {
-                runner.rehearse(Members.binOf(holding), record, timeMs);
+                Detour.rehearse(runner, holding, record);
                 allowance.spend(holding, 1);
                 ahead.add(record.offset());
             }

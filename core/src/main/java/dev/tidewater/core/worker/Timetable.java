@@ -51,11 +51,9 @@ final class Timetable {
         return frontierMs;
     }
 
-    /// The bins have produced all their output before this time, though some may have timers left to run for it.
+    /// The bins have produced all their output before this time.
     long producedMs() {
-        return frontierMs == timeMs || alarms.firstTurn() == Turn.NEVER
-                ? frontierMs
-                : Math.min(timeMs, nextDueMs() + (isNextSilent() ? 1 : 0));
+        return frontierMs == timeMs ? frontierMs : Math.min(timeMs, nextDueMs());
     }
 
     /// The first time of which nothing is due yet. A source's timers fire at their time, and an exchange's after it.
@@ -66,12 +64,6 @@ final class Timetable {
     /// The time of the bins' first timer or waiting record, or [Long#MAX_VALUE].
     long nextDueMs() {
         return Turn.timeMs(alarms.firstTurn());
-    }
-
-    /// Whether the next work is to run timers whose output has been produced already.
-    boolean isNextSilent() {
-        long turn = alarms.firstTurn();
-        return !isExchange && frontierMs != timeMs && turn != Turn.NEVER && Turn.isSecond(turn);
     }
 
     /// Whether it is working off a time that has turned out to be crowded.

@@ -91,26 +91,38 @@ class BinRunnerTest {
     }
 
     @Test
-    void forecastOutputIsProducedBeforeItsTimersRunUnlessItsKeyHasChanged() {
-        List<String> ran = new ArrayList<>();
-        OneBin counted = new OneBin(
+    void aRehearsalStopsAtAColdCellInsteadOfFindingItAbsent() {
+        List<String> seen = new ArrayList<>();
+        OneBin watched = watching(seen);
+        watched.applyInTurn(Event.of(1, "a", "0"));
+
+        watched.cells.isCold = () -> true;
+        watched.runner.rehearse(watched.bin, Event.of(2, "a", "say"), 1);
+        watched.runner.rehearseDue(watched.bin, 10, 100);
+
+        assertThat(seen).isEmpty();
+    }
+
+    @Test
+    void aRehearsalSkipsWhatWouldMissItsKeysEarlierTimers() {
+        List<String> seen = new ArrayList<>();
+        OneBin watched = watching(seen);
+        List.of(Event.of(1, "a", "1"), Event.of(2, "a", "0"), Event.of(3, "b", "0"))
+                .forEach(watched::applyInTurn);
+
+        watched.runner.rehearseDue(watched.bin, 10, 100);
+        watched.runner.rehearse(watched.bin, Event.of(15, "a", "say"), 15);
+        watched.runner.rehearse(watched.bin, Event.of(15, "c", "say"), 15);
+
+        assertThat(seen).containsExactly("/1/0/t0", "/0/t0", "/say");
+        assertThat(watched.outputs).allMatch(List::isEmpty);
+    }
+
+    private static OneBin watching(List<String> seen) {
+        return new OneBin(
                 0,
                 ROOMY,
-                in -> in.process("trail", new Trail()).filter(ran::add).sink("trails", Codecs.strings()));
-        List.of(Event.of(1, "a", "0"), Event.of(2, "b", "1"), Event.of(3, "c", "2"))
-                .forEach(counted::applyInTurn);
-        counted.runner.forecast(counted.bin, 10, 100);
-        assertThat(ran).containsExactly("/0/t0", "/1/t1", "/2/t2");
-        assertThat(counted.outputs).allMatch(List::isEmpty);
-
-        ran.clear();
-        counted.applyInTurn(Event.of(9, "b", "1"));
-        counted.runner.applyDue(counted.bin, 0, 100);
-        assertThat(ran).containsExactly("/1/1/t1");
-        assertThat(counted.outputs.get(1)).hasSize(3);
-
-        counted.workOff(11);
-        assertThat(counted.outputs.get(1)).containsExactly("10 a=/0/t0", "10 b=/1/1/t1", "10 c=/2/t2", "11 c=/2/t2/t1");
+                in -> in.process("trail", new Trail()).filter(seen::add).sink("trails", Codecs.strings()));
     }
 
     @ParameterizedTest
@@ -139,7 +151,7 @@ class BinRunnerTest {
 
     @ParameterizedTest
     @ValueSource(ints = {300, 20_000, ROOMY})
-    void passingAndForecastingTimersChangesNoChannel(int agendaBytes) {
+    void passingAndRehearsingTimersChangesNoChannel(int agendaBytes) {
         Random random = new Random(agendaBytes);
         OneBin hasty = new OneBin(0, agendaBytes, BinRunnerTest::echoAndTrail);
         hasty.cells.isCold = () -> random.nextInt(200) == 0;
@@ -155,7 +167,7 @@ class BinRunnerTest {
                 hasty.bin.prepareThrough(timeMs + 5);
             }
             if (random.nextInt(4) == 0) {
-                hasty.runner.forecast(hasty.bin, (timeMs / 10 + 1) * 10, random.nextInt(100));
+                hasty.runner.rehearseDue(hasty.bin, (timeMs / 10 + 1) * 10, random.nextInt(100));
             }
             if (hasty.bin.nextDueMs() <= timeMs && hasty.applyAhead(event) == Passing.APPLIED) {
                 passed++;

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MomentTest {
-    private record Added(Slice entry, Outcome outcome) {}
+    private record Added(Slice entry, Slice output) {}
 
     private final Moment moment = new Moment(1);
 
@@ -41,7 +41,8 @@ class MomentTest {
         for (int index = 0; index < count; index++) {
             assertThat(moment.entry(index).toArray())
                     .isEqualTo(added.get(index).entry().toArray());
-            assertThat(moment.outcome(index)).isSameAs(added.get(index).outcome());
+            assertThat(moment.earlyOutput(index))
+                    .isSameAs(added.get(index).output().array());
         }
     }
 
@@ -55,7 +56,7 @@ class MomentTest {
         for (int tag : new int[] {5, 9}) {
             long waiting = moment.firstWaiting(bytes(2));
             assertThat(moment.entryIn(waiting).toArray()).containsExactly(2, tag);
-            moment.setOutcomeIn(waiting, Outcome.DONE);
+            moment.setEarlyOutput(waiting, new byte[0]);
         }
         assertThat(moment.firstWaiting(bytes(2))).isNegative();
         assertThat(moment.firstWaiting(bytes(1))).isNegative();
@@ -110,7 +111,7 @@ class MomentTest {
                 long place = moment.firstWaiting(Timers.prefix(key));
                 assertThat(moment.entryIn(place).toArray())
                         .isEqualTo(Timers.entry(key, tag).toArray());
-                moment.setOutcomeIn(place, Outcome.DONE);
+                moment.setEarlyOutput(place, new byte[0]);
             }
             assertThat(moment.firstWaiting(Timers.prefix(key))).isNegative();
         }
@@ -125,11 +126,11 @@ class MomentTest {
         assertThatThrownBy(() -> moment.add(bytes(2))).isInstanceOf(AssertionError.class);
     }
 
-    /// Adds an entry with an outcome that tells it from its equals.
+    /// Adds an entry with an early output that tells it from its equals.
     private Added add(int... values) {
-        Added added = new Added(bytes(values), new Outcome.Ran(new byte[0]));
+        Added added = new Added(bytes(values), Slice.of(new byte[0]));
         moment.add(added.entry());
-        moment.setOutcomeIn(moment.place(moment.size() - 1), added.outcome());
+        moment.setEarlyOutput(moment.place(moment.size() - 1), added.output().array());
         return added;
     }
 

@@ -36,12 +36,10 @@ class TimerBurstTest {
     }
 
     @Test
-    void aCrowdIsTriedBeforeItsTimeAndThenSentBeforeItRuns() {
+    void aCrowdRunsOnceAtItsTimeAndItsFrontierWaitsForTheLastOutput() {
         workAt(CLOSING_MS - 200);
-        assertThat(job.rings).isZero();
-
         workAt(CLOSING_MS - 5);
-        assertThat(job.rings).isEqualTo(KEYS);
+        assertThat(job.rings).isZero();
         assertThat(sent).noneMatch(each -> each.channel() == RINGS);
 
         rig.nowMs = CLOSING_MS + 1;
@@ -49,12 +47,10 @@ class TimerBurstTest {
         while (rig.cursor.frontierMs(RINGS) <= CLOSING_MS) {
             rig.cursor.advance(Long.MAX_VALUE, 1);
         }
-        assertThat(job.rings).isEqualTo(KEYS);
-        assertThat(rig.cursor.isSettled()).isFalse();
         assertThat(sent).filteredOn(new Sent(RINGS, CLOSING_MS)::equals).hasSize(KEYS);
 
         workAt(CLOSING_MS + 1);
-        assertThat(job.rings).isEqualTo(2 * KEYS);
+        assertThat(job.rings).isEqualTo(KEYS);
         assertThat(rig.cursor.isSettled()).isTrue();
         assertThat(sent).filteredOn(new Sent(RINGS, CLOSING_MS)::equals).hasSize(KEYS);
     }

@@ -151,12 +151,15 @@ public final class WriterLink implements Link, AutoCloseable {
             /// Messages wait for the coordinator's answer, so that those it has taken in cannot crowd out the others.
             @Override
             void onFirstFrame(Channel channel, byte[] json) {
-                format = json.length == 0
-                        ? Formats.FIRST
+                int answered = json.length == 0
+                        ? 0
                         : Json.read(json, Hello.Answer.class).format();
+                format = Formats.of(answered);
                 open = channel;
                 if (closed) {
                     channel.close();
+                } else if (json.length > 0 && answered == 0) {
+                    onFrame(channel, json); // A coordinator of the first format may send directions before its ping.
                 }
             }
 

@@ -22,7 +22,7 @@ public record MemoryPlan(int threads, long totalBytes, long heapBytes, long cach
     private static final long LEAST_HEAP_PER_THREAD = 48 * MIB;
     private static final long MOST_HEAP_PER_THREAD = 512 * MIB;
 
-    /// A lane's agendas may borrow as much again, and a source's also keep forecasts.
+    /// A lane's agendas may borrow as much again, and a source's also keep a closing's timers, with their index.
     private static final long SHARES_PER_SOURCE_LANE = 24;
     private static final long SHARES_PER_EXCHANGE_LANE = 6;
 
@@ -73,7 +73,7 @@ public record MemoryPlan(int threads, long totalBytes, long heapBytes, long cach
     }
 
     /// What a lane's timers and waiting records may take. Where lanes are few, each has more of a closing's timers, and
-    /// those beyond this limit are not forecast. A writer may come to hold every lane.
+    /// those beyond this limit are kept in pages. A writer may come to hold every lane.
     int agendaBytes(List<Stage> stages) {
         long shares = stages.stream()
                 .mapToLong(stage -> stage.lanes()
