@@ -3,6 +3,7 @@ package dev.tidewater.kafka;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
@@ -35,6 +36,9 @@ record Api<R>(ApiKeys key, Class<R> answer, int oldest, int newest) {
             new Api<>(ApiKeys.FIND_COORDINATOR, FindCoordinatorResponseData.class, 3, 3);
     static final Api<ListTransactionsResponseData> TRANSACTIONS =
             new Api<>(ApiKeys.LIST_TRANSACTIONS, ListTransactionsResponseData.class, 0, 0);
+
+    static final Api<DescribeConfigsResponseData> SETTINGS =
+            new Api<>(ApiKeys.DESCRIBE_CONFIGS, DescribeConfigsResponseData.class, 1, 4);
 
     /// Later versions of the first are for brokers only, and of the second raise the epoch once more.
     static final Api<AddPartitionsToTxnResponseData> ADD_PARTITIONS =

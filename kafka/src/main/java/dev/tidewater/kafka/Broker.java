@@ -13,6 +13,7 @@ final class Broker {
     final Pool fetch;
     final Pool metadata;
     final Pool offsets;
+    final Pool settings;
     /// For fences and producer ids.
     final Pool control;
 
@@ -31,6 +32,7 @@ final class Broker {
         this.fetch = new Pool(network, this, Integer.MAX_VALUE);
         this.metadata = new Pool(network, this, 1);
         this.offsets = new Pool(network, this, 2);
+        this.settings = new Pool(network, this, 1);
         this.control = new Pool(network, this, CONTROL_CONNECTIONS);
     }
 

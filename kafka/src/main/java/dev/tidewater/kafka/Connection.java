@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.network.Send;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.SendBuilder;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -35,7 +37,7 @@ final class Connection {
     /// When the current call began, or the last one ended.
     private long sinceNs;
 
-    private boolean confirmed;
+    private long establishedNs;
     private boolean closed;
 
     Connection(String id, Network network, Pool pool) {
@@ -55,13 +57,8 @@ final class Connection {
         return versions != null;
     }
 
-    /// Whether the writer has been found to be an owner since this socket was established.
-    boolean isConfirmed() {
-        return confirmed;
-    }
-
-    void confirm() {
-        confirmed = true;
+    long establishedNs() {
+        return establishedNs;
     }
 
     /// Sends the call now, or as soon as the connection is established.
@@ -109,6 +106,7 @@ final class Connection {
         header = null;
         if (versions == null) {
             versions = (ApiVersionsResponseData) response.data();
+            establishedNs = time.exactNs();
             if (call != null) {
                 send(call, versions);
             }
@@ -156,7 +154,8 @@ final class Connection {
         correlationId = (correlationId + 1) & 0xfff_ffff; // SASL reserves the highest ids.
         header = new RequestHeader(api.key(), (short) version, network.clientId, correlationId);
         try {
-            network.write(this, SendBuilder.buildRequestSend(header, request));
+            Send bytes = SendBuilder.buildRequestSend(header, request);
+            network.write(this, api.key() == ApiKeys.PRODUCE ? new UnbrokenSend(bytes, time.exact) : bytes);
         } catch (IOException e) {
             fail(e.toString());
         }

@@ -8,8 +8,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
 
 /// Fences a real writer on a scratch topic, and sees that it can no longer append. The fence goes beyond the
 /// documented use of Kafka's requests, and exactly-once output rests on it, so it is tried on each cluster.
@@ -30,7 +30,7 @@ public final class FenceSelfTest {
         try {
             run(config.withFencing(Fencing.MARKER), job);
             return Fencing.MARKER;
-        } catch (RetriableException | TopicAuthorizationException sameEitherWay) {
+        } catch (RetriableException | InvalidConfigurationException sameEitherWay) {
             throw sameEitherWay;
         } catch (KafkaException first) {
             try {
@@ -62,6 +62,7 @@ public final class FenceSelfTest {
         }
         try (KafkaLog writer = KafkaLog.open(config);
                 KafkaLog fencer = KafkaLog.open(config)) {
+            fencer.checkFenceMemory(TIMEOUT);
             if (!append(writer, partition)) {
                 throw new KafkaException("the fence self-test could not append: " + writer.failure());
             }

@@ -14,6 +14,9 @@ final class FetchedRecords {
     /// Hears of each transaction marker as it arrives.
     interface MarkerListener {
         void onMarker(long producerId, short epoch, long offset);
+
+        /// And of each batch. A marker's sequence is negative.
+        default void onBatch(long producerId, int firstSequence, long baseOffset, long lastOffset) {}
     }
 
     private final BufferSupplier buffers;
@@ -98,6 +101,9 @@ final class FetchedRecords {
         }
         if (visible && view.getInt(at + BatchFormat.COUNT) > 0) {
             link(runOf(bytes, view, at, end, attributes));
+        }
+        if (markers != null) {
+            markers.onBatch(producerId, view.getInt(at + BatchFormat.FIRST_SEQUENCE), baseOffset, lastOffset);
         }
         if (lastOffset >= fetchOffset) {
             fetchOffset = lastOffset + 1;

@@ -7,6 +7,8 @@ import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.Slice;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -27,6 +29,7 @@ final class KafkaAppender implements Appender {
     private final LoopTime time;
     private final Deque<OutgoingBatch> batches = new ArrayDeque<>();
     private @Nullable OutgoingBatch newest;
+    private @Nullable SinkGuard guard;
     private long appended;
     private long acknowledged;
     private long backlogBytes;
@@ -109,11 +112,30 @@ final class KafkaAppender implements Appender {
         wantsConnection = true;
     }
 
-    void connectIfWanted() {
-        if (wantsConnection && route.leader != null) {
-            wantsConnection = false;
-            var _ = poolAt(route.leader).free();
+    @Override
+    public void guard(Supplier<CompletableFuture<Void>> confirm) {
+        guard = new SinkGuard(this, producer.sources, confirm);
+    }
+
+    /// Does what comes before sending.
+    void prepare() {
+        if (stopped) {
+            return;
         }
+        if (guard != null) {
+            guard.step();
+        }
+        if (wantsConnection && route.leader != null) {
+            Connection connection = poolAt(route.leader).free();
+            wantsConnection = connection != null && !connection.isEstablished();
+            if (guard != null && connection != null && connection.isEstablished()) {
+                guard.prepare(connection);
+            }
+        }
+    }
+
+    boolean maySendOver(Connection connection) {
+        return connection.isEstablished() && (guard == null || guard.allows(connection));
     }
 
     /// Since when its records have waited with no progress, or the greatest long if there are none.
@@ -164,6 +186,9 @@ final class KafkaAppender implements Appender {
         sentNs = time.nowNs();
         // Sequences count records from 0, and wrap to 0 after the greatest int.
         int sequence = (int) (acknowledged & Integer.MAX_VALUE);
+        if (guard != null) {
+            guard.onSent(producerId, sequence);
+        }
         return batches.getFirst().seal(producerId, sequence, System.currentTimeMillis());
     }
 
@@ -194,6 +219,9 @@ final class KafkaAppender implements Appender {
 
     void onLost() {
         onReturned();
+        if (guard != null) {
+            guard.onLost();
+        }
         notBeforeNs = time.nowNs() + RETRY_NS;
         time.wakeAt(notBeforeNs);
     }
@@ -201,11 +229,17 @@ final class KafkaAppender implements Appender {
     void onAnswer(PartitionProduceResponse answer) {
         Errors error = Errors.forCode(answer.errorCode());
         onReturned();
+        if (stopped) {
+            return;
+        }
         switch (error) {
             case NONE -> {
                 // An answer to a repeat has the time of the first try.
                 long tookMs = (time.exactNs() - batches.getFirst().openedNs) / MS;
                 producer.brokerClock.onStamped(answer.logAppendTimeMs(), System.currentTimeMillis(), tookMs);
+                if (guard != null) {
+                    guard.onAccepted();
+                }
                 acknowledge(answer.baseOffset());
             }
             // The batch is in the log, but the broker no longer knows where.
@@ -224,7 +258,7 @@ final class KafkaAppender implements Appender {
         }
     }
 
-    private void acknowledge(long baseOffset) {
+    void acknowledge(long baseOffset) {
         if (baseOffset < acknowledgedEnd) {
             stop("the log has lost records: it ended at offset %d, but had acknowledged all before %d"
                     .formatted(baseOffset, acknowledgedEnd));
@@ -239,12 +273,18 @@ final class KafkaAppender implements Appender {
                 : 0;
         acknowledged += batch.count();
         acknowledgedEnd = baseOffset + batch.count();
+        if (guard != null) {
+            guard.onAcknowledged(acknowledgedEnd);
+        }
         backlogBytes -= batch.size();
         removeOldest();
     }
 
-    private void stop(String reason) {
+    void stop(String reason) {
         stopped = true;
+        if (guard != null) {
+            guard.endInquiry();
+        }
         batches.clear();
         newest = null;
         producer.onFailure(route.partition + ": " + reason);

@@ -3,6 +3,7 @@ package dev.tidewater.kafka;
 import static dev.tidewater.kafka.LoopTime.MS;
 
 import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.FenceMemory;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.Partition;
@@ -12,6 +13,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final Producer producer;
     private final TransactionMarkers transactionMarkers;
     private final FenceWatch fences;
+    private final BrokerLimits limits;
 
     private KafkaLog(KafkaConfig config) {
         bootstrap = config.bootstrap();
@@ -42,11 +45,12 @@ public final class KafkaLog implements Log, AutoCloseable {
             identity = new ProducerIdentity(config, network, routes);
             offsets = new OffsetQueries(routes, time);
             fetcher = new Fetcher(config, network, routes, offsets);
-            producer = new Producer(config, network, routes);
+            producer = new Producer(config, network, routes, offsets, fetcher);
         } catch (RuntimeException e) {
             network.close();
             throw e;
         }
+        limits = new BrokerLimits(routes, time);
         DirectMarkers direct = new DirectMarkers(routes);
         transactionMarkers = new TransactionMarkers(routes, time, direct);
         fences = new FenceWatch(
@@ -108,6 +112,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         offsets.step();
         transactionMarkers.step();
         identity.step();
+        limits.step();
         network.startWaiting();
         routes.step();
     }
@@ -156,8 +161,20 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
-    public void confirmConnectionsWith(BooleanSupplier stillOwner) {
-        producer.confirmConnectionsWith(stillOwner);
+    public FenceMemory fenceMemory() {
+        return limits.worst();
+    }
+
+    /// Blocks until the brokers have been asked how long they remember a fence.
+    ///
+    /// @throws InvalidConfigurationException if one says that it forgets too soon
+    public void checkFenceMemory(Duration timeout) {
+        var _ = fenceMemory();
+        await("the brokers' settings", timeout, limits::isComplete);
+        String fault = fenceMemory().fault();
+        if (fault != null) {
+            throw new InvalidConfigurationException("Tidewater cannot run on this cluster: " + fault);
+        }
     }
 
     @Override

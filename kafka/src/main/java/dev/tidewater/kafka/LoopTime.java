@@ -1,10 +1,25 @@
 package dev.tidewater.kafka;
 
+import dev.tidewater.core.model.Clock;
+
 /// The time of the current pass over a log's work, and the earliest time at which some of that work asked for
 /// another pass. Times count from the log's opening, so that 0 is always in the past.
 final class LoopTime {
     static final long MS = 1_000_000;
     static final long SECOND = 1000 * MS;
+
+    /// Is read anew each time, so that it shows a pause within a pass.
+    final Clock exact = new Clock() {
+        @Override
+        public long nowNs() {
+            return exactNs();
+        }
+
+        @Override
+        public long wallMs() {
+            return System.currentTimeMillis();
+        }
+    };
 
     private final long originNs = System.nanoTime() - 1;
     private long nowNs = 1;

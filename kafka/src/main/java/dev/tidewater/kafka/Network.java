@@ -6,6 +6,8 @@ import static dev.tidewater.kafka.LoopTime.SECOND;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -94,6 +96,7 @@ final class Network implements AutoCloseable {
         for (Broker broker : brokers) {
             broker.offsets.startWaiting();
             broker.control.startWaiting();
+            broker.settings.startWaiting();
         }
     }
 
@@ -156,7 +159,11 @@ final class Network implements AutoCloseable {
         InetSocketAddress address = config.route(pool.broker.host, pool.broker.port);
         try {
             selector.connect(id, address, Selectable.USE_DEFAULT_BUFFER_SIZE, Selectable.USE_DEFAULT_BUFFER_SIZE);
+            // Otherwise the system goes on trying to deliver a request for minutes after it has been given up.
+            ((SocketChannel) selector.channel(id).selectionKey().channel())
+                    .setOption(StandardSocketOptions.SO_LINGER, 0);
         } catch (IOException e) {
+            selector.close(id);
             onTrouble(pool.broker, e.toString());
             return null;
         }

@@ -22,9 +22,24 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 final class OffsetQueries {
     private static final long RETRY_NS = 20 * MS;
 
-    private record Query(Route route, long bound, long notBeforeNs, CompletableFuture<Long> result) {}
+    /// Kafka tells a consumer only of what is replicated.
+    private enum Bound {
+        START(ListOffsetsRequest.EARLIEST_TIMESTAMP, ListOffsetsRequest.CONSUMER_REPLICA_ID),
+        END(ListOffsetsRequest.LATEST_TIMESTAMP, ListOffsetsRequest.CONSUMER_REPLICA_ID),
+        LEADERS_END(ListOffsetsRequest.LATEST_TIMESTAMP, ListOffsetsRequest.DEBUGGING_REPLICA_ID);
 
-    private record Destination(Broker broker, long bound) {}
+        final long timestamp;
+        final int asker;
+
+        Bound(long timestamp, int asker) {
+            this.timestamp = timestamp;
+            this.asker = asker;
+        }
+    }
+
+    private record Query(Route route, Bound bound, long notBeforeNs, CompletableFuture<Long> result) {}
+
+    private record Destination(Broker broker, Bound bound) {}
 
     private final Routes routes;
     private final LoopTime time;
@@ -36,15 +51,20 @@ final class OffsetQueries {
     }
 
     CompletableFuture<Long> start(Route route) {
-        return ask(route, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+        return ask(route, Bound.START);
     }
 
     /// The high watermark, which open transactions do not hold back.
     CompletableFuture<Long> end(Route route) {
-        return ask(route, ListOffsetsRequest.LATEST_TIMESTAMP);
+        return ask(route, Bound.END);
     }
 
-    private CompletableFuture<Long> ask(Route route, long bound) {
+    /// The end of the leader's own log, replicated or not.
+    CompletableFuture<Long> leadersEnd(Route route) {
+        return ask(route, Bound.LEADERS_END);
+    }
+
+    private CompletableFuture<Long> ask(Route route, Bound bound) {
         unsent.add(new Query(route, bound, 0, new CompletableFuture<>()));
         time.wakeAt(time.nowNs());
         return unsent.getLast().result();
@@ -82,9 +102,9 @@ final class OffsetQueries {
                 .add(new ListOffsetsPartition()
                         .setPartitionIndex(partition.index())
                         .setCurrentLeaderEpoch(same.getFirst().route().leaderEpoch)
-                        .setTimestamp(destination.bound())));
+                        .setTimestamp(destination.bound().timestamp)));
         ListOffsetsRequestData request = new ListOffsetsRequestData()
-                .setReplicaId(ListOffsetsRequest.CONSUMER_REPLICA_ID)
+                .setReplicaId(destination.bound().asker)
                 .setIsolationLevel(IsolationLevel.READ_UNCOMMITTED.id())
                 .setTopics(List.copyOf(topics.values()));
         destination

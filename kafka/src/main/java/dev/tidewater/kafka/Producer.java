@@ -1,7 +1,5 @@
 package dev.tidewater.kafka;
 
-import static dev.tidewater.kafka.LoopTime.MS;
-
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Partition;
 import java.util.ArrayDeque;
@@ -11,7 +9,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -30,10 +27,10 @@ final class Producer {
     private static final int REPLICATION_TIMEOUT_MS = 2500;
 
     private static final short ALL_REPLICAS = -1;
-    private static final long CONFIRM_INTERVAL_NS = 5 * MS;
 
     final BurstWindow burst = new BurstWindow();
     final BrokerClock brokerClock = new BrokerClock();
+    final SinkGuard.Sources sources;
 
     private final Network network;
     private final Routes routes;
@@ -43,10 +40,10 @@ final class Producer {
     private final List<KafkaAppender> appenders = new ArrayList<>();
     private final Deque<ByteWriter> spareBuffers = new ArrayDeque<>();
     private int spareBytes;
-    private BooleanSupplier stillOwner = () -> true;
     private @Nullable String failure;
 
-    Producer(KafkaConfig config, Network network, Routes routes) {
+    Producer(KafkaConfig config, Network network, Routes routes, OffsetQueries offsets, Fetcher fetcher) {
+        this.sources = new SinkGuard.Sources(routes, offsets, fetcher, network.time);
         this.network = network;
         this.routes = routes;
         this.time = network.time;
@@ -58,10 +55,6 @@ final class Producer {
             appenders.add(new KafkaAppender(routes.route(partition), this, time));
             return appenders.getLast();
         });
-    }
-
-    void confirmConnectionsWith(BooleanSupplier check) {
-        stillOwner = check;
     }
 
     @Nullable
@@ -78,35 +71,30 @@ final class Producer {
     }
 
     void step(long producerId) {
-        // By index, because the ownership check may ask for another appender.
-        for (int i = 0; i < appenders.size(); i++) {
-            appenders.get(i).connectIfWanted();
-            Broker broker = appenders.get(i).destination();
-            Pool pool = broker == null ? null : appenders.get(i).poolAt(broker);
+        for (KafkaAppender appender : appenders) {
+            appender.prepare();
+        }
+        for (KafkaAppender appender : appenders) {
+            Broker broker = appender.destination();
+            Pool pool = broker == null ? null : appender.poolAt(broker);
             Connection connection = pool == null ? null : pool.free();
-            if (pool != null && connection != null && mayAppendOver(connection)) {
+            if (pool != null && connection != null && appender.maySendOver(connection)) {
                 send(pool, connection, producerId);
             }
         }
     }
 
-    private boolean mayAppendOver(Connection connection) {
-        if (connection.isEstablished() && !connection.isConfirmed()) {
-            if (stillOwner.getAsBoolean()) {
-                connection.confirm();
-            } else {
-                time.wakeAt(time.nowNs() + CONFIRM_INTERVAL_NS);
-            }
-        }
-        return connection.isConfirmed();
-    }
-
     private void send(Pool pool, Connection connection, long producerId) {
         List<KafkaAppender> ready = new ArrayList<>();
         for (KafkaAppender appender : appenders) {
-            if (pool.equals(appender.poolAt(pool.broker)) && pool.broker.equals(appender.destination())) {
+            if (pool.equals(appender.poolAt(pool.broker))
+                    && pool.broker.equals(appender.destination())
+                    && appender.maySendOver(connection)) {
                 ready.add(appender);
             }
+        }
+        if (ready.isEmpty()) {
+            return;
         }
         ready.sort(Comparator.comparingLong(KafkaAppender::waitingSinceNs));
         ProduceRequestData request =

@@ -106,6 +106,19 @@ final class Routes {
         return live.values();
     }
 
+    Map<Integer, Broker> brokersById() {
+        return live;
+    }
+
+    /// Whether the routes hold what this broker knew at some time after `sinceNs`. If not, it is being asked.
+    boolean hasToldLeaders(Broker broker, long sinceNs) {
+        if (broker.metadataAskedNs >= sinceNs) {
+            return true;
+        }
+        ask(broker);
+        return false;
+    }
+
     void refreshSoon() {
         dueNs = Math.min(dueNs, askedNs + URGENT_INTERVAL_NS);
         time.wakeAt(dueNs);
@@ -132,13 +145,20 @@ final class Routes {
         time.wakeAt(dueNs);
         for (int i = 0; i < candidates.size(); i++) {
             turn = (turn + 1) % candidates.size();
-            Broker broker = candidates.get(turn);
-            Connection connection = broker.metadata.free();
-            if (connection != null) {
-                connection.start(new Call<>(Api.METADATA, request(), answer -> apply(broker, nowNs, answer), () -> {}));
+            if (ask(candidates.get(turn))) {
                 return;
             }
         }
+    }
+
+    /// Returns whether the broker had a free connection.
+    private boolean ask(Broker broker) {
+        Connection connection = broker.metadata.free();
+        if (connection != null) {
+            long sentNs = time.exactNs();
+            connection.start(new Call<>(Api.METADATA, request(), answer -> apply(broker, sentNs, answer), () -> {}));
+        }
+        return connection != null;
     }
 
     private MetadataRequestData request() {

@@ -19,7 +19,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /// One test's logs, driven from the test's thread.
@@ -84,6 +88,34 @@ final class Rig implements AutoCloseable {
     void runFor(Duration duration) {
         long endNs = System.nanoTime() + duration.toNanos();
         await(() -> System.nanoTime() - endNs > 0);
+    }
+
+    /// Has the brokers forget a partition's producers once those have been silent for so long, and waits for that.
+    void forgetProducers(Partition partition, Duration expiry) {
+        setProducerExpiry(expiry);
+        TopicPartition name = new TopicPartition(partition.topic(), partition.index());
+        await(() -> AdminCalls.join(
+                        brokers.admin.describeProducers(List.of(name)).partitionResult(name))
+                .activeProducers()
+                .isEmpty());
+        setProducerExpiry(Duration.ofDays(1));
+    }
+
+    /// Returns when the first broker has the setting.
+    void setProducerExpiry(Duration expiry) {
+        var entry = new ConfigEntry("producer.id.expiration.ms", Long.toString(expiry.toMillis()));
+        AdminCalls.join(brokers.admin
+                .incrementalAlterConfigs(Map.of(
+                        new ConfigResource(ConfigResource.Type.BROKER, ""),
+                        List.of(new AlterConfigOp(entry, AlterConfigOp.OpType.SET))))
+                .all());
+        var first = new ConfigResource(ConfigResource.Type.BROKER, "0");
+        await(() -> AdminCalls.join(
+                        brokers.admin.describeConfigs(List.of(first)).all())
+                .get(first)
+                .get(entry.name())
+                .value()
+                .equals(entry.value()));
     }
 
     long join(CompletableFuture<Long> future) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.broker.Secured;
 import dev.tidewater.broker.SelfSigned;
+import dev.tidewater.core.log.FenceMemory;
 import dev.tidewater.core.log.Partition;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,17 +13,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.KafkaFuture;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
@@ -86,6 +81,13 @@ class SecuredBrokerTest {
     }
 
     @Test
+    void theWorstIsAssumedOfBrokersThatDoNotTellTheirLimits() {
+        KafkaLog log = rig.open(as("job"));
+        log.checkFenceMemory(Rig.TIMEOUT);
+        assertThat(log.fenceMemory()).isEqualTo(FenceMemory.UNTOLD);
+    }
+
+    @Test
     void aWrongPasswordOrAForbiddenTopicIsReported() {
         assertThatThrownBy(() ->
                         KafkaLog.open(brokers.config.withProperty("sasl.jaas.config", Secured.login("job", "wrong"))))
@@ -115,30 +117,22 @@ class SecuredBrokerTest {
     void hole4ASleeperWhoseFenceWasForgottenMustConfirmBeforeItAppends() {
         Partition partition = rig.partition();
         KafkaLog sleeper = rig.open();
-        AtomicBoolean owner = new AtomicBoolean(true);
-        AtomicInteger asked = new AtomicInteger();
-        sleeper.confirmConnectionsWith(() -> asked.incrementAndGet() > 0 && owner.get());
+        Standing standing = new Standing(sleeper.appender(partition));
         rig.write(sleeper, partition, "early");
         rig.freeze(sleeper);
         KafkaLog fencer = rig.open();
         rig.join(fencer.fence(partition, sleeper.producerId()));
-        owner.set(false);
-        asked.set(0);
+        standing.evict();
 
-        setProducerExpiry(Duration.ofSeconds(4));
-        TopicPartition name = new TopicPartition(partition.topic(), 0);
-        rig.await(() -> join(brokers.admin.describeProducers(List.of(name)).partitionResult(name))
-                .activeProducers()
-                .isEmpty());
-        setProducerExpiry(Duration.ofDays(1));
+        rig.forgetProducers(partition, Duration.ofSeconds(4));
         Rig.append(sleeper.appender(partition), "late");
         rig.thaw(sleeper);
-        rig.await(() -> asked.get() > 0);
+        rig.await(standing::isAwaited);
         rig.runFor(Duration.ofMillis(300));
         assertThat(rig.readAll(fencer, partition, 0)).containsExactly("early");
 
         // Only the check stood in the way: the broker really has forgotten.
-        owner.set(true);
+        standing.restore();
         assertThat(rig.tryWrite(sleeper, partition)).isTrue();
     }
 
@@ -166,15 +160,6 @@ class SecuredBrokerTest {
         Rig.append(sleeper.appender(partition), "late");
         rig.await(() -> sleeper.failure() != null && sleeper.failure().contains("fenced"));
         assertThat(rig.readAll(fencer, partition, 0)).containsExactly("sleeper", "awake");
-    }
-
-    private static void setProducerExpiry(Duration expiry) {
-        var entry = new ConfigEntry("producer.id.expiration.ms", Long.toString(expiry.toMillis()));
-        join(brokers.admin
-                .incrementalAlterConfigs(Map.of(
-                        new ConfigResource(ConfigResource.Type.BROKER, ""),
-                        List.of(new AlterConfigOp(entry, AlterConfigOp.OpType.SET))))
-                .all());
     }
 
     private static void allow(String user, AclOperation operation, ResourceType type, String prefix) {

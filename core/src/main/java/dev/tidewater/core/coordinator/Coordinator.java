@@ -40,7 +40,6 @@ public final class Coordinator implements AutoCloseable {
             ExchangeBoard board,
             Clock clock,
             Background background) {
-        log.confirmConnectionsWith(() -> true); // A coordinator writes to no sink, so no fence concerns it.
         Clock awake = new AwakeClock(clock);
         Roster roster = new Roster(settings.silenceMs(), awake);
         SortedMap<LaneId, LedgerReader> readers = new TreeMap<>();

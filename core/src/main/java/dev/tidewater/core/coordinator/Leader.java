@@ -97,7 +97,7 @@ final class Leader {
         detector = new FailureDetector(base.settings(), roster, base.log(), clock);
         placer = new Placer(layout, roster, muster);
         fencer = new Fencer(layout, base.log(), clock);
-        repeater = new FenceRepeater(fencer, clock, base.fences());
+        repeater = new FenceRepeater(fencer, base.log(), clock, base.fences());
         loads = new Loads(layout, clock);
         vitals = new Vitals(roster, loads, clock);
         pacer = new Pacer(base.settings().pace(), id -> layout.stage(id.stage()).binsPerLane());
@@ -226,7 +226,7 @@ final class Leader {
     private void sweep() {
         muster.update();
         lookups.expire();
-        repeater.repeatNext();
+        repeater.doWork();
         if (muster.isComplete()) {
             detector.sweep();
             caretaker.review();
@@ -336,6 +336,7 @@ final class Leader {
         Stream<String> problems = Stream.of(
                         Stream.ofNullable(muster.waitingFor()).map(what -> "the leader waits for " + what),
                         fencer.problems(),
+                        repeater.problems(),
                         notice.problems().stream())
                 .flatMap(Function.identity());
         return statusViews.status(notice.exchanges(), upgrader.view(), problems);

@@ -1,5 +1,8 @@
 package dev.tidewater.core.log;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
 /// Appends to one partition under the log's producer id. The partition always holds a prefix of what was appended
 /// here, with no gap or repeat: an unknown outcome is retried with the same bytes until it is known.
 public interface Appender {
@@ -14,6 +17,12 @@ public interface Appender {
 
     /// The size of the records not yet acknowledged.
     long backlogBytes();
+
+    /// For a sink: sends only under a [Lease], since brokers forget fences. It is called once, before any append.
+    ///
+    /// @param confirm gives a future that completes if this writer had not been evicted at the time of the call,
+    ///     and otherwise never
+    default void guard(Supplier<CompletableFuture<Void>> confirm) {}
 
     /// Sends its batches only beside those of other appenders that are kept apart. A broker writes and syncs a
     /// request's partitions one after another, and answers when the slowest is replicated.

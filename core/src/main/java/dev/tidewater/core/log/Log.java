@@ -1,7 +1,6 @@
 package dev.tidewater.core.log;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// One thread's use of the log, under one fresh producer id. No call blocks: the adapter that drives the state
@@ -17,12 +16,13 @@ public interface Log {
     /// The one appender for a partition.
     Appender appender(Partition partition);
 
-    /// Sets what is asked after a connection is made and before anything is first appended over it. While the answer
-    /// is false, appends over that connection wait. Brokers forget fences, but they close idle connections sooner.
-    void confirmConnectionsWith(BooleanSupplier stillOwner);
-
     /// How many partitions a topic had a few seconds ago at most, or 0 while that is not known.
     int partitions(String topic);
+
+    /// The brokers' limits as they were a few seconds ago.
+    default FenceMemory fenceMemory() {
+        return FenceMemory.KAFKA_DEFAULTS;
+    }
 
     /// An offset that the partition's replicated end has reached. A stale leader may give a low one.
     CompletableFuture<Long> endOffset(Partition partition);

@@ -1,52 +1,48 @@
 package dev.tidewater.core.worker;
 
+import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.model.Clock;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
-/// Knows whether a writer has lately read a ledger to its end.
-///
-/// Brokers forget a fence after about a day. A writer that slept so long must learn of its eviction before it writes.
+/// Confirms that a writer has not been evicted from a lane, by reading the lane's ledger to its present end. A fence
+/// comes only after the eviction.
 final class Confirmation {
-    private static final long RENEW_MS = 10_000;
-    private static final long VALID_MS = 60_000;
+    private record Question(CompletableFuture<Long> end, CompletableFuture<Void> answer) {}
 
-    /// A moment by both clocks: one may step, and the other may stand still while a machine is suspended.
-    private record Moment(long nowMs, long wallMs) {
-        long ageMs(Clock clock) {
-            return Math.max(clock.nowMs() - nowMs, Math.abs(clock.wallMs() - wallMs));
-        }
-    }
-
-    private record Question(Moment asked, CompletableFuture<Long> end) {}
-
-    private final Host host;
+    private final Log log;
     private final Partition ledger;
-    private @Nullable Moment confirmed;
-    private @Nullable Question question;
+    private final List<Question> questions = new ArrayList<>();
 
-    Confirmation(Host host, Partition ledger) {
-        this.host = host;
+    Confirmation(Log log, Partition ledger) {
+        this.log = log;
         this.ledger = ledger;
     }
 
-    void renew(long ledgerPosition) {
-        Clock clock = host.clock();
-        if (question == null) {
-            if (confirmed == null || confirmed.ageMs(clock) >= RENEW_MS) {
-                question = new Question(
-                        new Moment(clock.nowMs(), clock.wallMs()), host.log().endOffset(ledger));
+    CompletableFuture<Void> ask() {
+        questions.add(new Question(log.endOffset(ledger), new CompletableFuture<>()));
+        return questions.getLast().answer();
+    }
+
+    /// The ledger has been read up to here, and held no eviction.
+    void onRead(long position) {
+        for (int i = questions.size() - 1; i >= 0; i--) {
+            CompletableFuture<Long> end = questions.get(i).end();
+            if (end.isDone() && !end.isCompletedExceptionally() && end.resultNow() <= position) {
+                questions.remove(i).answer().complete(null);
             }
-        } else if (question.end().isCompletedExceptionally()) {
-            question = null;
-        } else if (question.end().isDone() && question.end().resultNow() <= ledgerPosition) {
-            confirmed = question.asked();
-            question = null;
         }
     }
 
-    boolean isValid() {
-        return confirmed != null && confirmed.ageMs(host.clock()) < VALID_MS;
+    boolean isIdle() {
+        return questions.isEmpty();
+    }
+
+    /// Asks again where the log has refused.
+    void retry() {
+        questions.replaceAll(question -> question.end().isCompletedExceptionally()
+                ? new Question(log.endOffset(ledger), question.answer())
+                : question);
     }
 }

@@ -29,11 +29,11 @@ final class LaneWorker implements AutoCloseable {
     final Outlet outlet;
     final Cursors cursors;
     final BinRunner runner;
+    final Confirmation confirmation;
     private final Host host;
     private final LedgerReader ledgerReader;
     private final LaneLedger ledger;
     private final Scribe scribe;
-    private final Confirmation confirmation;
     private final Loader loader;
     private final Checkpointer checkpointer;
     private final Holdings holdings;
@@ -53,7 +53,7 @@ final class LaneWorker implements AutoCloseable {
         this.ledgerReader = new LedgerReader(host.log(), host.layout(), id);
         this.ledger = ledgerReader.ledger();
         this.scribe = new Scribe(host, id);
-        this.confirmation = new Confirmation(host, host.layout().ledger(id));
+        this.confirmation = new Confirmation(host.log(), host.layout().ledger(id));
         this.loader = new Loader(host, id, ledger, this::newCursor);
         this.holdings = new Holdings(host, id, outlet, loader);
         this.tenures = new Tenures(host, id, ledger, outlet, scribe, loader, holdings);
@@ -72,6 +72,7 @@ final class LaneWorker implements AutoCloseable {
         if (isEvicted()) {
             return true;
         }
+        confirmation.onRead(ledgerReader.position());
         worked |= loader.doWork();
         worked |= tenures.advanceScans();
         worked |= cursors.advance();
@@ -101,7 +102,6 @@ final class LaneWorker implements AutoCloseable {
         }
         if (!isInformed && ledgerReader.hasCaughtUp()) {
             isInformed = true;
-            confirmation.renew(ledgerReader.position());
             tenures.reconcile(ledger.all());
         }
         return count > 0;
@@ -142,7 +142,7 @@ final class LaneWorker implements AutoCloseable {
 
     /// Does what need not be done in every cycle.
     void tend(boolean thoroughly) {
-        confirmation.renew(ledgerReader.position());
+        confirmation.retry();
         cursors.all().forEach(Cursor::checkWarmth);
         holdings.checkSome(thoroughly);
         if (thoroughly && isFollowing()) {
@@ -193,14 +193,11 @@ final class LaneWorker implements AutoCloseable {
         return ledger.isEvicted(host.writer().id());
     }
 
-    /// Whether it may send over a new connection, as far as this lane goes.
-    boolean isConfirmed() {
-        return confirmation.isValid() || holdings().stream().noneMatch(holding -> holding.ownership != null);
-    }
-
     /// Whether it has nothing to do until the ledger names this writer again.
     boolean isIdle() {
         return holdings().isEmpty()
+                && !outlet.hasBacklogOver(0)
+                && confirmation.isIdle()
                 && loader.isIdle()
                 && checkpointer.isIdle()
                 && cursors.all().isEmpty();

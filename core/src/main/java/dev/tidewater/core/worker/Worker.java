@@ -35,6 +35,7 @@ public final class Worker implements AutoCloseable {
     private final Heartbeats heartbeats;
     private final Inspector inspector;
     private final Retirement retirement;
+    private final GuardedSinks sinks;
     /// Every lane that it has had a part in. None is forgotten, so that it never acts on a ledger record twice.
     private final Map<LaneId, LaneWorker> known = new HashMap<>();
 
@@ -72,7 +73,7 @@ public final class Worker implements AutoCloseable {
         this.heartbeats = new Heartbeats(host, link, isFirst);
         this.inspector = new Inspector(layout, link, known);
         this.retirement = new Retirement(clock);
-        log.confirmConnectionsWith(() -> lanes.stream().allMatch(LaneWorker::isConfirmed));
+        this.sinks = new GuardedSinks(log, lanes);
     }
 
     /// Does a bounded amount of work, and returns whether there may be more to do at once.
@@ -181,6 +182,7 @@ public final class Worker implements AutoCloseable {
     private LaneWorker open(LaneId id) {
         LaneWorker lane = new LaneWorker(host, id);
         frontiers.add(lane);
+        sinks.add(lane);
         return lane;
     }
 

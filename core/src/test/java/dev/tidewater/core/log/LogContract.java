@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -249,20 +248,23 @@ public abstract class LogContract {
     }
 
     @Test
-    void nothingIsAppendedOverAConnectionUntilOwnershipIsConfirmed() {
+    void nothingIsAppendedToASinkUntilOwnershipIsConfirmed() {
         Log log = newLog();
         Partition partition = newPartition();
-        AtomicBoolean owner = new AtomicBoolean();
+        CompletableFuture<Void> confirmation = new CompletableFuture<>();
         AtomicInteger asked = new AtomicInteger();
-        log.confirmConnectionsWith(() -> asked.incrementAndGet() > 0 && owner.get());
         Appender appender = log.appender(partition);
+        appender.guard(() -> {
+            asked.incrementAndGet();
+            return confirmation;
+        });
         appender.append(text("key"), text("value"));
         await(() -> asked.get() > 0);
         settle();
         assertThat(join(log.endOffset(partition))).isZero();
         assertThat(log.stalledMs()).isPositive();
 
-        owner.set(true);
+        confirmation.complete(null);
         await(() -> appender.acknowledged() == 1);
     }
 

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /// One producer's view of a log that acknowledges at once, unless that producer is cut off.
@@ -146,9 +145,6 @@ public final class MemoryLog implements Log {
     private static Slice copy(Slice bytes) {
         return bytes.isNull() ? new Slice() : Slice.of(bytes.toArray());
     }
-
-    @Override
-    public void confirmConnectionsWith(BooleanSupplier stillOwner) {}
 
     @Override
     public int partitions(String topic) {

@@ -87,7 +87,7 @@ public final class Nemesis implements Invariant {
         if (fault == Fault.SLOW_DISK) {
             lastsNs += 4 * SECOND; // Long enough for a closing and a handoff to meet.
         } else if (fault == Fault.HIBERNATION) {
-            lastsNs += Brokers.FENCE_MEMORY_NS;
+            lastsNs += Brokers.USUAL_MEMORY.keptMs() * MS;
             hibernatingUntilNs = Math.max(hibernatingUntilNs, world.scheduler().nowNs() + lastsNs);
         }
         String story = "%s of %s or lane %s, for %d ms".formatted(fault, victim.machine(), lane, lastsNs / MS);

@@ -1,7 +1,8 @@
 package dev.tidewater.sim.log;
 
-import static dev.tidewater.sim.world.Scheduler.SECOND;
+import static dev.tidewater.sim.world.Scheduler.MS;
 
+import dev.tidewater.core.log.FenceMemory;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.sim.world.Actor;
 import dev.tidewater.sim.world.Dice;
@@ -13,12 +14,8 @@ import java.util.Map;
 
 /// The log's servers.
 public final class Brokers {
-    /// A connection that has carried no append for so long is closed.
-    public static final long IDLE_CONNECTION_NS = 10 * SECOND;
-
-    /// A fence is forgotten after so long. Kafka takes a day. This is only a little more than a writer's confirmation
-    /// and an idle connection last together.
-    public static final long FENCE_MEMORY_NS = 80 * SECOND;
+    /// Kafka keeps a fence for a day. This is only just long enough for the leader not to keep fences alive.
+    public static final FenceMemory USUAL_MEMORY = new FenceMemory(80_000, 10_000);
 
     private final Scheduler scheduler;
     private final Network network;
@@ -27,6 +24,8 @@ public final class Brokers {
     private final Map<Partition, SimPartition> partitions = new LinkedHashMap<>();
     private long nextProducerId;
     private double staleShare;
+    private FenceMemory memory = USUAL_MEMORY;
+    private FenceMemory toldMemory = USUAL_MEMORY;
 
     /// No append or fetch carries more than `batchRecords`.
     public Brokers(Scheduler scheduler, Network network, Dice dice, int batchRecords) {
@@ -37,7 +36,7 @@ public final class Brokers {
     }
 
     public SimPartition partition(Partition name) {
-        return partitions.computeIfAbsent(name, _ -> new SimPartition(name, scheduler, FENCE_MEMORY_NS));
+        return partitions.computeIfAbsent(name, _ -> new SimPartition(name, scheduler, () -> memory.keptMs() * MS));
     }
 
     public List<SimPartition> partitions() {
@@ -63,6 +62,20 @@ public final class Brokers {
     /// An end that a partition's leader may report when the true one is `end`.
     long reportedEnd(SimPartition partition, long end) {
         return dice.chance(staleShare) ? Math.max(Math.min(end, partition.oldEnd()), end - dice.scale(1, 200)) : end;
+    }
+
+    /// Changes their limits, and what they tell a client that asks.
+    public void setMemory(FenceMemory actual, FenceMemory told) {
+        memory = actual;
+        toldMemory = told;
+    }
+
+    FenceMemory toldMemory() {
+        return toldMemory;
+    }
+
+    long idleConnectionNs() {
+        return memory.idleMs() * MS;
     }
 
     int batchRecords() {

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Header;
+import dev.tidewater.core.log.Lease;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.sim.log.Stored.Payload;
 import java.util.ArrayDeque;
@@ -13,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// Sends one batch at a time over a connection of its own, and repeats it until it has an answer.
@@ -26,7 +29,10 @@ final class SimAppender implements Appender {
     private long backlogBytes;
     private long waitingSinceNs = SimLog.NOT_WAITING;
 
-    /// When the broker closes the confirmed connection, unless it is used before.
+    private @Nullable Lease lease;
+    /// When the connection was made, by its machine's clock.
+    private long connectedNs;
+    /// When the broker closes it, unless it is used before.
     private long connectedUntilNs;
 
     SimAppender(SimLog log, SimPartition partition) {
@@ -54,16 +60,40 @@ final class SimAppender implements Appender {
         return bytes.isNull() ? null : bytes.toArray();
     }
 
+    @Override
+    public void guard(Supplier<CompletableFuture<Void>> confirm) {
+        lease = new Lease(log.actor.machine(), confirm);
+    }
+
+    @Override
+    public void connect() {
+        if (lease != null) {
+            connectIfClosed();
+            lease.prepare(connectedNs);
+        }
+    }
+
+    private void connectIfClosed() {
+        if (log.nowNs() >= connectedUntilNs) {
+            connectedNs = log.actor.machine().nowNs();
+            connectedUntilNs = log.nowNs() + log.brokers.idleConnectionNs();
+        }
+    }
+
     private void sendNext() {
         send(unacknowledged.stream().limit(log.brokers.batchRecords()).toList());
     }
 
     private void send(List<Payload> batch) {
-        if (log.nowNs() >= connectedUntilNs && !log.isStillOwner()) {
+        connectIfClosed();
+        if (lease != null && !lease.allows(connectedNs)) {
             log.actor.postAfter(CONFIRM_AGAIN_NS, () -> send(batch));
             return;
         }
-        connectedUntilNs = log.nowNs() + Brokers.IDLE_CONNECTION_NS;
+        if (lease != null) {
+            lease.onSent();
+        }
+        connectedUntilNs = log.nowNs() + log.brokers.idleConnectionNs();
         long sequence = acknowledged;
         Runnable retry = () -> {
             connectedUntilNs = 0;
@@ -76,6 +106,9 @@ final class SimAppender implements Appender {
     }
 
     private void onAcknowledged(List<Payload> batch) {
+        if (lease != null) {
+            lease.onAccepted();
+        }
         acknowledged += batch.size();
         batch.forEach(_ -> backlogBytes -= unacknowledged.remove().bytes());
         waitingSinceNs = unacknowledged.isEmpty() ? SimLog.NOT_WAITING : log.nowNs();

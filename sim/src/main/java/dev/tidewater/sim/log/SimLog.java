@@ -3,6 +3,7 @@ package dev.tidewater.sim.log;
 import static dev.tidewater.sim.world.Scheduler.MS;
 
 import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.FenceMemory;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.Partition;
@@ -14,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,6 @@ public final class SimLog implements Log {
     private final Network network;
     private final Map<Partition, SimAppender> appenders = new LinkedHashMap<>();
     private final List<SimReader> readers = new ArrayList<>();
-    private BooleanSupplier stillOwner = () -> true;
     private @Nullable String failure;
 
     SimLog(Brokers brokers, long producerId, Actor actor, Network network, Dice dice) {
@@ -62,8 +61,8 @@ public final class SimLog implements Log {
     }
 
     @Override
-    public void confirmConnectionsWith(BooleanSupplier confirmation) {
-        stillOwner = confirmation;
+    public FenceMemory fenceMemory() {
+        return brokers.toldMemory();
     }
 
     @Override
@@ -123,10 +122,6 @@ public final class SimLog implements Log {
         if (!network.send(partition, actor.machine(), () -> actor.post(answer))) {
             actor.postAfter(TIMEOUT_NS, retry);
         }
-    }
-
-    boolean isStillOwner() {
-        return stillOwner.getAsBoolean();
     }
 
     void fail(String reason) {

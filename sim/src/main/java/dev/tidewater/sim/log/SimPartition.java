@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ public final class SimPartition {
 
     private final Partition name;
     private final Scheduler scheduler;
-    private final long fenceMemoryNs;
+    private final LongSupplier fenceMemoryNs;
     private final List<Stored> records = new ArrayList<>();
     private final Map<Long, Long> nextSequences = new HashMap<>();
     private final Map<Long, Long> fencedAtNs = new HashMap<>();
@@ -37,7 +38,7 @@ public final class SimPartition {
     private long readersOvertaken;
     private long transactionStart = NO_TRANSACTION;
 
-    SimPartition(Partition name, Scheduler scheduler, long fenceMemoryNs) {
+    SimPartition(Partition name, Scheduler scheduler, LongSupplier fenceMemoryNs) {
         this.name = name;
         this.scheduler = scheduler;
         this.fenceMemoryNs = fenceMemoryNs;
@@ -141,7 +142,7 @@ public final class SimPartition {
     /// Appends a batch unless it is a repeat. Returns false if its producer is fenced.
     boolean append(long producer, long sequence, List<Payload> batch) {
         Long fencedNs = fencedAtNs.get(producer);
-        if (fencedNs != null && scheduler.nowNs() - fencedNs < fenceMemoryNs) {
+        if (fencedNs != null && scheduler.nowNs() - fencedNs < fenceMemoryNs.getAsLong()) {
             return false;
         }
         if (sequence >= nextSequences.getOrDefault(producer, 0L)) {

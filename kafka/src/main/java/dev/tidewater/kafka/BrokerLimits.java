@@ -1,0 +1,82 @@
+package dev.tidewater.kafka;
+
+import static dev.tidewater.kafka.LoopTime.SECOND;
+
+import dev.tidewater.core.log.FenceMemory;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+
+/// Asks each broker how long it remembers a fence and keeps an idle connection. It asks again and again, since the
+/// first can be changed while the broker runs.
+final class BrokerLimits {
+    private static final String EXPIRY = "producer.id.expiration.ms";
+    private static final String IDLE = "connections.max.idle.ms";
+    private static final long INTERVAL_NS = 2 * SECOND;
+
+    private final Routes routes;
+    private final LoopTime time;
+    private final Map<Integer, FenceMemory> told = new HashMap<>();
+    /// The greatest long until somebody wants to know.
+    private long dueNs = Long.MAX_VALUE;
+
+    BrokerLimits(Routes routes, LoopTime time) {
+        this.routes = routes;
+        this.time = time;
+    }
+
+    /// The worst among the live brokers. The first call starts the asking.
+    FenceMemory worst() {
+        if (dueNs == Long.MAX_VALUE) {
+            dueNs = 0;
+        }
+        return routes.brokersById().keySet().stream()
+                .map(id -> told.getOrDefault(id, FenceMemory.UNTOLD))
+                .reduce(FenceMemory::and)
+                .orElse(FenceMemory.UNTOLD);
+    }
+
+    /// Whether each live broker has been tried, whatever came of it.
+    boolean isComplete() {
+        return !told.isEmpty() && told.keySet().containsAll(routes.brokersById().keySet());
+    }
+
+    void step() {
+        if (!time.reached(dueNs) || routes.brokersById().isEmpty()) {
+            return;
+        }
+        dueNs = time.nowNs() + INTERVAL_NS;
+        routes.brokersById().forEach(this::ask);
+    }
+
+    private void ask(int id, Broker broker) {
+        var resource = new DescribeConfigsResource()
+                .setResourceType(ConfigResource.Type.BROKER.id())
+                .setResourceName(Integer.toString(id))
+                .setConfigurationKeys(List.of(EXPIRY, IDLE));
+        broker.settings.submit(new Call<>(
+                Api.SETTINGS,
+                new DescribeConfigsRequestData().setResources(List.of(resource)),
+                answer -> told.put(
+                        id,
+                        new FenceMemory(
+                                limit(answer, EXPIRY, FenceMemory.UNTOLD.keptMs()),
+                                limit(answer, IDLE, FenceMemory.UNTOLD.idleMs()))),
+                () -> told.putIfAbsent(id, FenceMemory.UNTOLD)));
+    }
+
+    /// A refusal lists no settings. A negative limit is none.
+    private static long limit(DescribeConfigsResponseData answer, String name, long untold) {
+        return answer.results().stream()
+                .flatMap(result -> result.configs().stream())
+                .filter(setting -> setting.name().equals(name) && setting.value() != null)
+                .mapToLong(setting -> Long.parseLong(setting.value()))
+                .map(limitMs -> limitMs < 0 ? Long.MAX_VALUE : limitMs)
+                .findFirst()
+                .orElse(untold);
+    }
+}

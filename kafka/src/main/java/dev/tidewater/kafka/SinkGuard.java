@@ -1,0 +1,167 @@
+package dev.tidewater.kafka;
+
+import dev.tidewater.core.log.Lease;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/// Keeps a sink right although its brokers forget producers, and with them both fences and which batches they have.
+///
+/// A batch is sent only under a [Lease]. One whose answer was lost is sent again only if the partition does not hold
+/// it, so that nothing rests on the broker knowing a repeat. See `journal/forgotten-fences.md`.
+final class SinkGuard {
+    /// Its dealings with the brokers.
+    record Sources(Routes routes, OffsetQueries offsets, Fetcher fetcher, LoopTime time) {}
+
+    private final KafkaAppender appender;
+    private final Route route;
+    private final Sources sources;
+    private final Supplier<CompletableFuture<Void>> confirm;
+    private final Lease lease;
+    private @Nullable Inquiry inquiry;
+    private int leaderEpoch = -1;
+    /// No proof from before this counts: the leader has changed since, or an answer was lost.
+    private long notBeforeNs;
+    /// An offset that the partition has reached.
+    private long reached;
+    /// The batch that was sent last is not before this offset.
+    private long searchStart;
+
+    private long producerId;
+    private int sequence;
+    /// Whether its answer was lost, and it has been neither found nor sent again.
+    private boolean isInDoubt;
+
+    SinkGuard(KafkaAppender appender, Sources sources, Supplier<CompletableFuture<Void>> confirm) {
+        this.appender = appender;
+        this.route = appender.route;
+        this.sources = sources;
+        this.confirm = confirm;
+        this.lease = new Lease(sources.time().exact, this::inquire);
+    }
+
+    boolean allows(Connection connection) {
+        return lease.allows(Math.max(notBeforeNs, connection.establishedNs()));
+    }
+
+    void prepare(Connection connection) {
+        lease.prepare(Math.max(notBeforeNs, connection.establishedNs()));
+    }
+
+    void onSent(long producer, int firstSequence) {
+        lease.onSent();
+        producerId = producer;
+        sequence = firstSequence;
+        if (!isInDoubt) {
+            searchStart = reached;
+        }
+        isInDoubt = false;
+    }
+
+    /// The leader has answered that it took the batch. Finding a batch in the log proves nothing about a fence.
+    void onAccepted() {
+        lease.onAccepted();
+    }
+
+    void onAcknowledged(long end) {
+        reached = Math.max(reached, end);
+        isInDoubt = false;
+    }
+
+    void onLost() {
+        isInDoubt = true;
+        startAfresh();
+    }
+
+    /// Comes before [#allows] in each pass.
+    void step() {
+        if (route.leaderEpoch != leaderEpoch) {
+            leaderEpoch = route.leaderEpoch;
+            startAfresh();
+        }
+        if (inquiry != null && inquiry.step()) {
+            endInquiry();
+        }
+    }
+
+    private void startAfresh() {
+        notBeforeNs = sources.time().exactNs();
+        endInquiry();
+    }
+
+    private CompletableFuture<Void> inquire() {
+        endInquiry();
+        inquiry = new Inquiry();
+        sources.time().wakeAt(sources.time().nowNs());
+        return inquiry.answer;
+    }
+
+    void endInquiry() {
+        if (inquiry != null) {
+            inquiry.endSearch();
+            inquiry = null;
+        }
+    }
+
+    /// One confirmation of the lease, under one leader of the sink.
+    private final class Inquiry {
+        final CompletableFuture<Void> answer = new CompletableFuture<>();
+        private final long askedNs = sources.time().exactNs();
+        private final boolean searches = isInDoubt;
+        private @Nullable CompletableFuture<Void> standing;
+        private @Nullable CompletableFuture<Long> end;
+        private @Nullable BatchSearch search;
+
+        /// Returns whether it is over.
+        boolean step() {
+            if (standing == null || end == null) {
+                // A broker that slept beside this writer may think that it still leads the ledger. If the sink's
+                // leader is as far behind, it can get no batch replicated.
+                if (route.leader == null || !sources.routes().hasToldLeaders(route.leader, askedNs)) {
+                    return false;
+                }
+                standing = confirm.get();
+                end = searches
+                        ? sources.offsets().leadersEnd(route)
+                        : sources.offsets().end(route);
+            }
+            if (end.isCompletedExceptionally()) {
+                appender.stop(String.valueOf(end.exceptionNow().getMessage()));
+                return true;
+            }
+            if (!end.isDone() || !hasSearchedTo(end.resultNow()) || !standing.isDone()) {
+                return false;
+            }
+            if (!searches) {
+                reached = Math.max(reached, end.resultNow());
+            }
+            answer.complete(null);
+            return true;
+        }
+
+        /// Whether a batch in doubt is known to be before `offset`, and then acknowledged, or known not to be.
+        private boolean hasSearchedTo(long offset) {
+            if (!isInDoubt || searchStart >= offset) {
+                return true;
+            }
+            if (search == null) {
+                search = new BatchSearch(sources.fetcher(), route, producerId, sequence, searchStart);
+            }
+            searchStart = search.position();
+            Long found = search.found();
+            if (found != null) {
+                appender.acknowledge(found);
+            } else if (search.hasGap()) {
+                appender.stop("the log no longer shows whether a batch whose answer was lost is in it");
+            }
+            return found != null || searchStart >= offset;
+        }
+
+        void endSearch() {
+            if (search != null) {
+                search.close();
+                search = null;
+            }
+        }
+    }
+}
