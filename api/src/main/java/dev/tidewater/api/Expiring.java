@@ -114,6 +114,16 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O> {
         }
 
         @Override
+        public <M> void expect(MapState<M, ?> state, M entry) {
+            ExpiringCells cells = cellsByName.get(state.name());
+            if (cells == null) {
+                context.expect(state, entry);
+            } else {
+                context.expect(cells.stored(), Codecs.encode(state.keyCodec(), entry));
+            }
+        }
+
+        @Override
         public <T> void put(ValueState<T> state, T value) {
             ExpiringCells cells = cellsByName.get(state.name());
             if (cells == null) {

@@ -24,7 +24,18 @@ public record Scenario(
     /// Each seed has only a few kinds of fault, since with all at once little would happen but recovery.
     public static Scenario draw(long seed) {
         Dice dice = new Dice(seed).split();
-        Workload workload = Traffic.draw(dice);
+        return seed % 7 == 5 ? drawForOperators(seed) : draw(seed, dice, Traffic.draw(dice));
+    }
+
+    /// The library's operators, whose state is often cold if there are faults.
+    static Scenario drawForOperators(long seed) {
+        Dice dice = new Dice(seed).split();
+        Scenario any = draw(seed, dice, Traffic.drawForOperators(dice));
+        Setup setup = any.faults.isEmpty() ? any.setup : any.setup.withColdShare(dice.oneOf(5, 30, 90) / 100.0);
+        return new Scenario(seed, setup, any.workload, any.faults, any.operated, any.durationNs);
+    }
+
+    private static Scenario draw(long seed, Dice dice, Workload workload) {
         long durationNs = dice.between(3, 8) * SECOND;
         if (seed % 20 == 19) {
             durationNs *= 5; // The autopilot, and workers that come back, wait for longer than most runs last.

@@ -60,6 +60,13 @@ public record Setup(
                 batchRecords);
     }
 
+    /// The same, with this share of the model's reads missing memory.
+    public Setup withColdShare(double share) {
+        StateHabits cold =
+                new StateHabits(state.real(), state.storeNs(), share, state.mergeAtFiles(), state.flushEvery());
+        return new Setup(workers, threads, coordinators, worker, coordinator, cold, delayUs, batchRecords);
+    }
+
     /// Any setup, down to limits so small that every input meets them.
     public static Setup draw(Dice dice) {
         int workers = dice.between(2, 4);

@@ -20,9 +20,11 @@ import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.log.Stored.Payload;
 import dev.tidewater.sim.world.Dice;
+import dev.tidewater.testkit.workload.OperatorsJob;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /// Producers with uneven keys, who send in bursts, leave lanes idle, and sometimes send what they should not.
 ///
@@ -40,10 +42,25 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
     }
 
     public static Traffic draw(Dice dice) {
-        boolean fleet = dice.chance(0.4);
-        Graph graph = fleet
-                ? Flow.graphOf(new FleetJob(), Map.of("window", dice.oneOf(300, 1_000) + "ms", "grace", "200ms"))
-                : OrderJob.graph();
+        if (dice.chance(0.4)) {
+            Map<String, String> params = Map.of("window", dice.oneOf(300, 1_000) + "ms", "grace", "200ms");
+            return draw(dice, Flow.graphOf(new FleetJob(), params), null, FleetValues::next);
+        }
+        return draw(dice, OrderJob.graph(), OrderJob.BRIDGED, OrderJob::value);
+    }
+
+    /// For the job that uses every operator of the library. Some values are repeats, late or early.
+    public static Traffic drawForOperators(Dice dice) {
+        int unitMs = dice.oneOf(10, 50, 200);
+        int ids = dice.oneOf(4, 32, 256);
+        return draw(
+                dice,
+                Flow.graphOf(new OperatorsJob(), Map.of("unit", unitMs + "ms")),
+                OperatorsJob.PARCELS,
+                (each, wallMs) -> OperatorsJob.value(wallMs + unitMs - each.below(4 * unitMs), each.below(ids)));
+    }
+
+    private static Traffic draw(Dice dice, Graph graph, @Nullable String bridged, Values values) {
         int lanes = dice.between(1, 3);
         int exchangeLanes = dice.between(1, 2);
         JobSpec spec = new JobSpec(
@@ -52,12 +69,12 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
                 exchangeLanes,
                 exchangeLanes * dice.oneOf(1, 3),
                 "secret",
-                fleet ? Map.of() : Map.of(OrderJob.BRIDGED, Collections.nCopies(dice.between(1, 2), 0L)),
+                bridged == null ? Map.of() : Map.of(bridged, Collections.nCopies(dice.between(1, 2), 0L)),
                 dice.oneOf(Formats.FIRST, Formats.NEWEST));
         boolean busy = dice.chance(BUSY_SHARE);
         return new Traffic(
                 new Layout(graph, spec),
-                fleet ? FleetValues::next : OrderJob::value,
+                values,
                 busy ? 300 : dice.oneOf(1, 3, 10, 30),
                 (int) (busy ? dice.scale(150, 600) : dice.scale(3, 80)),
                 dice.oneOf(0, 5, 30) / 100.0,
