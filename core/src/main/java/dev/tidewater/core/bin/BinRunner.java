@@ -87,7 +87,7 @@ public final class BinRunner {
         committer.offset = record.offset();
         Slice key = record.key();
         if (isKeyless(key)) {
-            committer.reject(bin, timeMs, record, "the key is null or empty");
+            rejectKeyless(bin, record, timeMs);
         } else if (stage.kind() == Stage.Kind.EXCHANGE) {
             buffer(bin, record, timeMs);
         } else if (number == Stage.HOUSEKEEPING_BIN && !homeOf(record).equals(lane)) {
@@ -133,8 +133,7 @@ public final class BinRunner {
     }
 
     private boolean event(Bin bin, LogRecord record, long timeMs, boolean aheadOfTimers) {
-        Slice header = record.header(ORIGIN_HEADER);
-        Origin origin = header == null ? null : Origin.read(header, signer, lane, record.key(), record.value());
+        Origin origin = originOf(record);
         if (origin != null && !bin.isFirstCopy(origin)) {
             return true;
         }
@@ -149,6 +148,25 @@ public final class BinRunner {
             bin.noteCopy(origin);
         }
         return true;
+    }
+
+    /// A bridge leaves it to this lane to reject what cannot be an event. See [dev.tidewater.core.bridge.Copies].
+    private void rejectKeyless(Bin bin, LogRecord record, long timeMs) {
+        Origin origin = originOf(record);
+        if (origin == null) {
+            committer.reject(bin, timeMs, record, "the key is null or empty");
+        } else if (bin.isFirstCopy(origin)) {
+            bin.noteCopy(origin);
+            String reason = "the key is null or empty, or the record is too large to copy; see offset "
+                    + origin.offset() + " of the bridged topic's partition "
+                    + origin.lane().index();
+            committer.reject(bin, timeMs, record, reason);
+        }
+    }
+
+    private @Nullable Origin originOf(LogRecord record) {
+        Slice header = record.header(ORIGIN_HEADER);
+        return header == null ? null : Origin.read(header, signer, lane, record.key(), record.value());
     }
 
     private LaneId homeOf(LogRecord record) {

@@ -78,8 +78,9 @@ final class Holding implements Consumer<Output> {
 
     /// Starts a tenure, and sends what the bin has produced since the cut. Returns false if some of that is no longer
     /// held, so that the bin has to be loaded again.
-    boolean start(int generation, Cut cut) {
-        ownership = new Ownership(generation, cut);
+    boolean start(Ownership tenure) {
+        Cut cut = tenure.start();
+        ownership = tenure;
         ownershipChanged();
         if (copy != null && !held.covers(copy.bin, cut, checkpointOffset)) {
             return false;

@@ -3,7 +3,9 @@ package dev.tidewater.core.worker;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.model.Stage;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /// A started tenure of one bin, as its writer sees it: how far each channel has been sent, and where to stop.
 ///
@@ -14,6 +16,9 @@ final class Ownership {
     final int generation;
     private final long[] next;
     private final int[] digests;
+    /// A bridged topic can be compacted between two readings, so the count of its forwards says nothing about which
+    /// have been sent. They are all sent again from the checkpoint on, and their receivers drop the repeats.
+    private final boolean isBridge;
     /// The latest of the tenure's start and the time of all that it has sent.
     private long timeMs;
     /// The time of the latest output that it has sent itself, or 0 if it is known to have sent all before that.
@@ -25,10 +30,13 @@ final class Ownership {
     private boolean diverged;
     private boolean handingOff;
 
-    Ownership(int generation, Cut start) {
+    Ownership(int generation, Cut start, boolean isBridge) {
+        this.isBridge = isBridge;
         this.generation = generation;
         this.next = start.ordinals().stream().mapToLong(Long::longValue).toArray();
-        this.digests = start.digests().stream().mapToInt(Integer::intValue).toArray();
+        this.digests = start.digests().stream()
+                .mapToInt(digest -> isBridge ? 0 : digest)
+                .toArray();
         this.timeMs = start.timeMs();
     }
 
@@ -40,18 +48,32 @@ final class Ownership {
     /// Notes an output that belongs to the tenure, and returns whether it still has to be sent.
     boolean claim(Output output) {
         int channel = output.channel;
-        if (output.ordinal < next[channel]) {
+        if (output.ordinal < next[channel] && !isRepeated(channel)) {
             if (output.ordinal == next[channel] - 1 && digests[channel] != 0 && digests[channel] != output.digest) {
                 diverged = true;
                 stopped = true;
             }
             return false;
         }
-        next[channel] = output.ordinal + 1;
-        digests[channel] = output.digest;
+        next[channel] = Math.max(next[channel], output.ordinal + 1);
+        digests[channel] = isBridge ? 0 : output.digest;
         timeMs = Math.max(timeMs, output.timeMs);
         sentMs = Math.max(sentMs, output.timeMs);
         return true;
+    }
+
+    private boolean isRepeated(int channel) {
+        return isBridge && channel != Stage.REJECTS;
+    }
+
+    /// Where its sending begins, before it has sent anything.
+    Cut start() {
+        return new Cut(
+                timeMs,
+                IntStream.range(0, next.length)
+                        .mapToObj(channel -> isRepeated(channel) ? 0 : next[channel])
+                        .toList(),
+                Arrays.stream(digests).boxed().toList());
     }
 
     /// Whether this copy of the bin computed other output than was sent. It then sends no more.
@@ -76,7 +98,7 @@ final class Ownership {
     /// Whether the bin has replayed all that has been sent, and has sent all that it has produced since.
     boolean isLevelWith(Bin bin) {
         for (int channel = 0; channel < next.length; channel++) {
-            if (bin.produced(channel) < next[channel]) {
+            if (bin.produced(channel) < next[channel] && !isRepeated(channel)) {
                 return false;
             }
         }

@@ -85,7 +85,8 @@ final class Tenures implements Cursor.Listener, AutoCloseable {
 
     private Ownership start(Holding holding, int generation) {
         scanning.clear(holding.number);
-        if (!holding.start(generation, ledger.lastCut(holding.number))) {
+        if (!holding.start(
+                new Ownership(generation, ledger.lastCut(holding.number), stage.kind() == Stage.Kind.BRIDGE))) {
             LOG.debug(
                     "Bin {} of lane {} goes back to a checkpoint for output that it no longer holds",
                     holding.number,

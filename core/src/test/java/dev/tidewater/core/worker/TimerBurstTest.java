@@ -28,7 +28,7 @@ class TimerBurstTest {
 
     @BeforeEach
     void setTimers() {
-        holding.start(1, new Cut(0, List.of(0L, 0L, 0L, 0L), List.of(0, 0, 0, 0)));
+        holding.start(new Ownership(1, new Cut(0, List.of(0L, 0L, 0L, 0L), List.of(0, 0, 0, 0)), false));
         for (int key = 0; key < KEYS; key++) {
             rig.append(1, ("key " + key).getBytes(UTF_8));
         }
