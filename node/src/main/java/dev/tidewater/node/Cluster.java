@@ -104,7 +104,8 @@ public final class Cluster {
                 String name = code.job().name();
                 JobRecord job = JobRecord.read(topics, name).orElseThrow(() -> new NoSuchJob(name, complete.kafka()));
                 JobCode hosted = code.hostedFor(job, complete);
-                found = new Found(job, hosted, job.layout(hosted, complete), job.bind(complete.kafka()));
+                Layout layout = job.layout(hosted, complete);
+                found = new Found(job, hosted, layout, job.bind(complete.kafka(), layout));
             }
         }
         return found;

@@ -1,6 +1,7 @@
 package dev.tidewater.core.bridge;
 
 import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.wire.SourceTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -8,9 +9,6 @@ import java.util.concurrent.TimeUnit;
 /// Gives one partition's records their times. Producers stamp them, and time never goes back, so one stamp that is far
 /// ahead would make all that follows late. Such a record takes the time of a neighbour.
 final class Dating {
-    /// How far a producer's clock may be ahead of the log's.
-    private static final long SKEW_MS = 1_000;
-
     /// A longer leap within history is believed only if the records that follow bear it out.
     private static final long LEAP_MS = TimeUnit.HOURS.toMillis(1);
 
@@ -26,7 +24,8 @@ final class Dating {
 
     /// The time of the reader's next record, which has this stamp. Call [LogReader#peek] again afterwards.
     long next(LogReader records, long stampMs, long presentMs) {
-        long latestMs = presentMs + SKEW_MS;
+        long latestMs = presentMs + SourceTime.SKEW_MS;
+        timeMs = Math.min(timeMs, latestMs);
         if (stampMs > latestMs) {
             if (timeMs == 0) {
                 timeMs = stamps(records).stream()

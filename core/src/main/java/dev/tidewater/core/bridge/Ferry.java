@@ -119,7 +119,7 @@ public final class Ferry implements AutoCloseable {
 
     private void announce(long nowMs) {
         for (int home = 0; home < homes.length; home++) {
-            if (share.feeds(home) && toldMs[home] < merge.timeMs()) {
+            if (share.feeds(home) && toldMs[home] != merge.timeMs()) {
                 toldMs[home] = merge.timeMs();
                 new Control.Frontier(merge.timeMs())
                         .appendTo(homes[home], signer, new LaneId(share.home().index(), home));

@@ -6,6 +6,7 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.wire.SourceTime;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -68,7 +69,7 @@ final class Inflow implements AutoCloseable {
                 if (probe.end().resultNow() > records.position()) {
                     return;
                 }
-                drainedMs = Math.max(drainedMs, probe.askedMs());
+                drainedMs = probe.askedMs();
             }
             probes.removeFirst();
         }
@@ -87,8 +88,9 @@ final class Inflow implements AutoCloseable {
     }
 
     /// The earliest that the head can have been written. For history that is being written now, that is not its stamp.
-    long arrivedMs() {
-        return arrivedMs;
+    long arrivedMs(long presentMs) {
+        // The clock has been set back since, and is not waited for.
+        return arrivedMs > presentMs + SourceTime.SKEW_MS ? 0 : arrivedMs;
     }
 
     /// No record that it has yet to pass is stamped before this, unless that was slow on its way.

@@ -4,6 +4,7 @@ import static dev.tidewater.core.bridge.Ferry.HISTORY_MS;
 
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.wire.SourceTime;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -51,6 +52,10 @@ final class Merge implements AutoCloseable {
     ///
     /// @throws LogGapException if a partition is no longer the one that was being read
     int take(int limit, long presentMs, Receiver receiver) {
+        // Only a clock that was wrong can have taken these further.
+        long latestMs = presentMs + SourceTime.SKEW_MS;
+        timeMs = Math.min(timeMs, latestMs);
+        heardMs = Math.min(heardMs, latestMs);
         long quietMs = Long.MAX_VALUE;
         for (int i = headless.size() - 1; i >= 0; i--) {
             if (headless.get(i).findHead(presentMs)) {
@@ -60,7 +65,7 @@ final class Merge implements AutoCloseable {
             }
         }
         int taken = 0;
-        for (; taken < limit && !heads.isEmpty() && mayGo(heads.element(), quietMs); taken++) {
+        for (; taken < limit && !heads.isEmpty() && mayGo(heads.element(), quietMs, presentMs); taken++) {
             Inflow first = heads.remove();
             if (first.headMs() > timeMs) {
                 timeMs = first.headMs();
@@ -79,8 +84,8 @@ final class Merge implements AutoCloseable {
     }
 
     /// A late record gains nothing by waiting, and a stream of them would keep the other partitions' records back.
-    private boolean mayGo(Inflow first, long quietMs) {
-        return first.headMs() <= timeMs || first.arrivedMs() <= quietMs;
+    private boolean mayGo(Inflow first, long quietMs, long presentMs) {
+        return first.headMs() <= timeMs || first.arrivedMs(presentMs) <= quietMs;
     }
 
     private static long quietMs(Inflow headless) {

@@ -22,10 +22,13 @@ final class SourceTimeReader extends ForwardingReader {
         @Override
         public long timestampMs() {
             if (key().isNull() && header(CONTROL_HEADER) != null) {
-                return SourceTime.of(Control.read(value(), signer, lane), null);
+                return SourceTime.of(Control.read(value(), signer, lane), null, record.timestampMs());
             }
             Slice origin = header(ORIGIN_HEADER);
-            return SourceTime.of(null, origin == null ? null : Origin.read(origin, signer, lane, key(), value()));
+            return SourceTime.of(
+                    null,
+                    origin == null ? null : Origin.read(origin, signer, lane, key(), value()),
+                    record.timestampMs());
         }
 
         @Override

@@ -4,9 +4,17 @@ import org.jspecify.annotations.Nullable;
 
 /// The time of a record in a lane that a bridge keeps the time of. Only what the bridge has signed moves it on.
 public final class SourceTime {
+    /// How far a producer's clock may be ahead of the log's.
+    public static final long SKEW_MS = 1_000;
+
     private SourceTime() {}
 
-    public static long of(@Nullable Control control, @Nullable Origin origin) {
+    /// The broker's stamp bounds it, so that a worker with a wrong clock cannot take the lane into the future.
+    public static long of(@Nullable Control control, @Nullable Origin origin, long stampMs) {
+        return Math.min(signedMs(control, origin), stampMs + SKEW_MS);
+    }
+
+    private static long signedMs(@Nullable Control control, @Nullable Origin origin) {
         if (control != null) {
             return control instanceof Control.Frontier(long timeMs) ? timeMs : 0;
         }

@@ -194,6 +194,19 @@ class FerryTest {
     }
 
     @Test
+    void aClockThatWasAnHourAheadDoesNotStopTime() {
+        write(0, "first", time.wallMs);
+        run(1_000);
+        for (int i = 0; i < 1_000; i++, time.wallMs += 10) {
+            ferry.doWork(100, time.wallMs, time.wallMs + HOUR_MS);
+        }
+        run(3_000);
+        Copy later = write(1, "later", time.wallMs);
+        run(1_000);
+        assertThat(copies()).endsWith(later);
+    }
+
+    @Test
     void anAddedPartitionIsReadFromItsStart() {
         write(0, "old", time.wallMs);
         run(1_000);

@@ -60,7 +60,7 @@ public final class JobCreation {
         }
         Layout layout = job.layout(code, config);
         progress.accept("Checking the topics and the fence");
-        KafkaConfig kafka = job.bind(config.kafka());
+        KafkaConfig kafka = job.bind(config.kafka(), layout);
         try (Topics topics = Topics.open(kafka)) {
             new TopicSetup(topics).check(layout, job.durability());
             if (hasRun(topics, layout)) {

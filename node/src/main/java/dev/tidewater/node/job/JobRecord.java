@@ -62,11 +62,8 @@ public record JobRecord(
     }
 
     /// The connection, with the job's way of fencing and its topics.
-    public KafkaConfig bind(KafkaConfig connection) {
-        return connection
-                .withFencing(fencing)
-                .withTopics(topics)
-                .withGrowing(spec.startOffsets().keySet());
+    public KafkaConfig bind(KafkaConfig connection, Layout layout) {
+        return connection.withFencing(fencing).withTopics(topics).withGrowing(layout.growingTopics());
     }
 
     /// The URL by which a node with these settings reaches the store.
