@@ -5,19 +5,11 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.wire.OutputPosition;
-import dev.tidewater.fleet.FleetJob;
-import dev.tidewater.fleet.proto.Score;
 import dev.tidewater.node.Waits;
-import dev.tidewater.tools.Shard;
 import dev.tidewater.tools.StockKafka;
 import dev.tidewater.tools.Tasks;
-import dev.tidewater.tools.Unchecked;
-import dev.tidewater.tools.load.LaneTraffic;
-import dev.tidewater.tools.load.Traffic;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
@@ -30,13 +22,13 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 
-/// A user's services: Kafka's own producer sending fleet traffic at a fixed rate, and its own `read_committed`
+/// A user's services: Kafka's own producer sending a job's input at a fixed rate, and its own `read_committed`
 /// consumer on every sink. Both run through all faults, and note what they see in a [Recording].
 final class Clients implements AutoCloseable {
     private static final Duration SEND_INTERVAL = Duration.ofMillis(2);
     private static final Duration POLL = Duration.ofMillis(100);
 
-    private final Layout layout;
+    private final Subject subject;
     private final Recording recording;
     private final Tasks<Boolean> sender = new Tasks<>("producer", 1);
     private final Tasks<Boolean> receiver = new Tasks<>("consumer", 1);
@@ -49,26 +41,24 @@ final class Clients implements AutoCloseable {
     private volatile boolean sending = true;
     private volatile boolean receiving = true;
 
-    Clients(StockKafka kafka, Layout layout, Recording recording, Traffic traffic, int eventsPerSecond) {
-        this.layout = layout;
+    Clients(StockKafka kafka, Subject subject, Subject.Feed feed, Recording recording, int eventsPerSecond) {
+        this.subject = subject;
         this.recording = recording;
-        int lanes = layout.stage(0).lanes();
-        List<LaneTraffic> traffics = LaneTraffic.of(traffic, lanes, Shard.ALL.lanes(lanes));
         receiver.start(() ->
                 receive(kafka.consumer(recording.received().keySet().stream().collect(toMap(identity(), _ -> 0L)))));
-        sender.start(() -> send(kafka.producer("none"), traffics, eventsPerSecond));
+        sender.start(() -> send(kafka.producer("none"), feed, eventsPerSecond));
     }
 
-    private boolean send(Producer<byte[], byte[]> producer, List<LaneTraffic> lanes, int eventsPerSecond) {
+    private boolean send(Producer<byte[], byte[]> producer, Subject.Feed feed, int eventsPerSecond) {
         try {
             long startUs = System.currentTimeMillis() * 1000;
+            long events = 0;
             while (sending) {
-                long dueUs = startUs + sent.get() * 1_000_000 / eventsPerSecond;
+                long dueUs = startUs + events * 1_000_000 / eventsPerSecond;
                 if (dueUs > System.currentTimeMillis() * 1000) {
                     Waits.sleep(SEND_INTERVAL);
                 } else {
-                    lanes.get((int) (sent.getAndIncrement() % lanes.size()))
-                            .sendNext(dueUs, (lane, key, value) -> send(producer, lane, bytes(key), bytes(value)));
+                    feed.sendNext(events++, dueUs, (to, key, value) -> send(producer, to, key, value));
                 }
             }
             producer.flush();
@@ -78,20 +68,18 @@ final class Clients implements AutoCloseable {
         }
     }
 
-    private void send(Producer<byte[], byte[]> producer, int lane, byte @Nullable [] key, byte @Nullable [] value) {
-        Partition partition = layout.stage(0).partition(lane);
-        var _ = producer.send(new ProducerRecord<>(partition.topic(), lane, key, value), (receipt, failure) -> {
-            if (failure == null) {
-                Recording.of(recording.acknowledged(), partition)
-                        .add(receipt.offset(), receipt.timestamp(), key, value, null);
-            } else {
-                Recording.of(recording.doubtful(), partition).add(0, 0, key, value, null);
-            }
-        });
-    }
-
-    private static byte @Nullable [] bytes(Slice slice) {
-        return slice.isNull() ? null : slice.toArray();
+    private void send(
+            Producer<byte[], byte[]> producer, Partition partition, byte @Nullable [] key, byte @Nullable [] value) {
+        sent.incrementAndGet();
+        var _ = producer.send(
+                new ProducerRecord<>(partition.topic(), partition.index(), key, value), (receipt, failure) -> {
+                    if (failure == null) {
+                        Recording.of(recording.acknowledged(), partition)
+                                .add(receipt.offset(), receipt.timestamp(), key, value, null);
+                    } else {
+                        Recording.of(recording.doubtful(), partition).add(0, 0, key, value, null);
+                    }
+                });
     }
 
     private boolean receive(Consumer<byte[], byte[]> consumer) {
@@ -111,21 +99,19 @@ final class Clients implements AutoCloseable {
         OutputPosition position = OutputPosition.read(
                 Slice.of(record.headers().lastHeader(OutputPosition.HEADER).value()));
         newestMs.merge(partition, position.timeMs(), Math::max);
-        if (record.topic().equals(FleetJob.SCORES)) {
-            long dueMs = Unchecked.get(() -> Score.parseFrom(record.value())).getSentUs() / 1000;
-            waitsMs.merge(dueMs - dueMs % 50, System.currentTimeMillis() - dueMs, Math::max);
-        }
+        subject.dueMs(record.topic(), record.value())
+                .ifPresent(dueMs -> waitsMs.merge(dueMs - dueMs % 50, System.currentTimeMillis() - dueMs, Math::max));
     }
 
     long sent() {
         return sent.get();
     }
 
-    /// Whether every partition of scores and of fleet windows has delivered something from after this time. A fleet
+    /// Whether every partition of the steady sinks has delivered something from after this time. A later stage's
     /// window closes only when every bin upstream has passed its time, so this shows that none is stuck there.
     boolean haveOutputAfter(long timeMs) {
         return recording.received().keySet().stream()
-                .filter(sink -> List.of(FleetJob.SCORES, FleetJob.FLEET_WINDOWS).contains(sink.topic()))
+                .filter(sink -> subject.steadySinks().contains(sink.topic()))
                 .allMatch(sink -> newestMs.getOrDefault(sink, 0L) > timeMs);
     }
 

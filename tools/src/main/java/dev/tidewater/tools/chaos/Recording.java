@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /// What the clients saw.
@@ -21,9 +22,12 @@ import java.util.stream.Stream;
 record Recording(Map<Partition, Tape> acknowledged, Map<Partition, Tape> doubtful, Map<Partition, Tape> received)
         implements AutoCloseable {
     static Recording in(Path folder, Layout layout) {
-        List<Partition> inputs = layout.lanes().stream()
-                .filter(lane -> lane.stage() == 0)
-                .map(lane -> layout.stage(0).partition(lane.index()))
+        Map<String, Integer> topics =
+                new HashMap<>(Map.of(layout.stage(0).topic(), layout.stage(0).lanes()));
+        layout.spec().startOffsets().forEach((bridged, starts) -> topics.put(bridged, starts.size()));
+        List<Partition> inputs = topics.entrySet().stream()
+                .flatMap(topic ->
+                        IntStream.range(0, topic.getValue()).mapToObj(index -> new Partition(topic.getKey(), index)))
                 .toList();
         List<Partition> sinks = layout.lanes().stream()
                 .flatMap(lane -> layout.stage(lane.stage()).sinks(lane.index()).stream())

@@ -7,15 +7,12 @@ import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.tools.StockKafka;
 import dev.tidewater.tools.Unchecked;
-import dev.tidewater.tools.load.Shape;
-import dev.tidewater.tools.load.Traffic;
 import dev.tidewater.tools.verify.KafkaLogs;
 import dev.tidewater.tools.verify.Verdict;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 
@@ -46,11 +43,11 @@ final class Witness implements AutoCloseable {
             Consumer<String> progress) {
         this.progress = progress;
         Layout layout = cluster.layout();
-        Traffic traffic = new Traffic(seed, 4_000, 64, 4, Set.of(Shape.BAD_RECORDS, Shape.WRONG_PARTITION));
+        Subject subject = Subject.named(layout.graph().name());
         operator = cluster.operator();
         checker = new Checker(layout, new KafkaLogs(kafka), dir, PATIENCE);
         recording = Recording.in(Unchecked.get(() -> Files.createDirectories(dir.resolve("recording"))), layout);
-        clients = new Clients(kafka, layout, recording, traffic, eventsPerSecond);
+        clients = new Clients(kafka, subject, subject.feed(layout, seed), recording, eventsPerSecond);
         mover = new Mover(operator, layout, workers, seed);
     }
 

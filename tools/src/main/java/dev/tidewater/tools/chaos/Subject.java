@@ -1,0 +1,52 @@
+package dev.tidewater.tools.chaos;
+
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.node.local.Blueprint;
+import dev.tidewater.testkit.workload.OperatorsJob;
+import dev.tidewater.tools.StockKafka;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/// The job that a run tests, and how its users feed it and tell that it answers.
+interface Subject {
+    /// Takes a record to send.
+    @FunctionalInterface
+    interface Out {
+        void send(Partition to, byte @Nullable [] key, byte @Nullable [] value);
+    }
+
+    /// One producer's records.
+    @FunctionalInterface
+    interface Feed {
+        /// Sends event number `index`, which was due at `dueUs`.
+        void sendNext(long index, long dueUs, Out out);
+    }
+
+    static Subject named(String job) {
+        return switch (job) {
+            case "fleet" -> new FleetSubject();
+            case OperatorsJob.NAME -> new OperatorsSubject();
+            default -> throw new UserError("Chaos runs the job fleet or operators, not '%s'.".formatted(job));
+        };
+    }
+
+    /// Adds the job, with parameters by which its timers come round every few seconds, so that faults meet them.
+    ///
+    /// @param dir for any file that this takes
+    Blueprint addTo(Blueprint blueprint, Path dir);
+
+    /// Creates the topics that must exist before the job.
+    default void createTopics(StockKafka kafka) {}
+
+    Feed feed(Layout layout, long seed);
+
+    /// The sinks whose every partition has output all the time. The last one's waits for every bin upstream.
+    List<String> steadySinks();
+
+    /// When the event was due that an output answers at once, if it is such an output.
+    OptionalLong dueMs(String topic, byte[] value);
+}
