@@ -28,9 +28,11 @@ final class AvroCodec<T> implements Codec<T> {
     private final String type;
     private final DatumReader<T> reader;
     private final DatumWriter<T> writer;
+    private final AvroNesting nesting;
 
     AvroCodec(Schema schema, GenericData model) {
         type = "avro<%s, %016x>".formatted(schema.getFullName(), SchemaNormalization.parsingFingerprint64(schema));
+        nesting = new AvroNesting(schema);
         reader = Flow.erase(model.createDatumReader(schema));
         writer = new SortingWriter<>(schema, model instanceof SpecificData specific ? specific : SpecificData.get());
     }
@@ -71,17 +73,28 @@ final class AvroCodec<T> implements Codec<T> {
 
     @Override
     public void encode(T value, ByteWriter out) {
+        byte[] bytes = AvroNesting.withStack(() -> write(value));
+        nesting.check(bytes, 0, bytes.length);
+        out.putBytes(bytes);
+    }
+
+    private byte[] write(T value) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try {
             writer.write(value, EncoderFactory.get().directBinaryEncoder(bytes, null));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        out.putBytes(bytes.toByteArray());
+        return bytes.toByteArray();
     }
 
     @Override
     public T decode(byte[] bytes, int offset, int length) {
+        nesting.check(bytes, offset, length);
+        return AvroNesting.withStack(() -> read(bytes, offset, length));
+    }
+
+    private T read(byte[] bytes, int offset, int length) {
         BinaryDecoder in = DecoderFactory.get().binaryDecoder(bytes, offset, length, null);
         try {
             T value = reader.read(null, in);

@@ -12,7 +12,9 @@ public final class ByteWriter {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     static final VarHandle LOW_FIRST = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private byte[] array = new byte[64];
+    private static final int FIRST_BYTES = 64;
+
+    private byte[] array = new byte[FIRST_BYTES];
     private int length;
 
     /// Appends `count` bytes for the caller to fill, and returns their offset. Call [#array] only afterwards.
@@ -98,6 +100,12 @@ public final class ByteWriter {
     /// Keeps only the first `newLength` bytes.
     public void truncate(int newLength) {
         length = Objects.checkIndex(newLength, length + 1);
+    }
+
+    /// Empties it, and gives back the memory that it has grown to.
+    public void release() {
+        array = new byte[FIRST_BYTES];
+        length = 0;
     }
 
     public byte[] toArray() {

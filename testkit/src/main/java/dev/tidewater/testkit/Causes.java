@@ -12,7 +12,7 @@ final class Causes {
                 .putInt(stage)
                 .putInt(timer.key().array().length)
                 .put(timer.key().array())
-                .putInt(Integer.MAX_VALUE - timer.node())
+                .putInt(~timer.node())
                 .putLong(timer.tag() ^ Long.MIN_VALUE)
                 .array();
     }

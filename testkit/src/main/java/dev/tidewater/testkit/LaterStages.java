@@ -48,6 +48,11 @@ public final class LaterStages {
         }
     }
 
+    /// Has it reject the inputs that a cluster has decided to reject.
+    public void follow(Decisions decisions) {
+        runs().forEach(run -> run.follow(decisions));
+    }
+
     /// Takes a record from a [SourceLane], once, in any order.
     public void accept(ExchangeRecord record) {
         Stage stage = stages.get(record.stage());

@@ -55,6 +55,11 @@ public final class Reference {
         }
     }
 
+    /// Has it reject the inputs that a cluster has decided to reject.
+    public void follow(Decisions decisions) {
+        runs().forEach(run -> run.follow(decisions));
+    }
+
     /// The part that runs a source lane, to be told of upgrades.
     public SourceLane source(Lane lane) {
         SourceLane source = sources.get(lane);

@@ -52,9 +52,18 @@ public final class SourceLane {
         lastOffset = input.offset();
         timeMs = Math.max(timeMs, input.timestampMs());
         run.fireThrough(timeMs);
-        if (isEvent(input)) {
-            run.apply(timeMs, Causes.ofEvent(lane, input.offset()), input.key(), input.value());
+        byte[] key = input.key();
+        if (key != null && key.length > 0 && partitioner.laneOf(key, lanes) != lane.index()) {
+            // A key that does not decode is rejected where it is found, so that its reject does not wait for a copy.
+            run.checkKey(timeMs, Causes.ofEvent(lane, input.offset()), key, input.value());
+        } else if (isEvent(input)) {
+            run.apply(timeMs, Causes.ofEvent(lane, input.offset()), key, input.value());
         }
+    }
+
+    /// Has it reject the inputs that a cluster has decided to reject.
+    public void follow(Decisions decisions) {
+        run.follow(decisions);
     }
 
     /// Takes in the announcement of a later version, which was the last record accepted. It begins at `atMs`, or just
@@ -67,25 +76,11 @@ public final class SourceLane {
     }
 
     private boolean isEvent(Input input) {
-        byte[] key = input.key();
-        if (key == null && input.control()) {
+        if (input.key() == null && input.control()) {
             return false;
-        }
-        if (key != null && key.length > 0 && partitioner.laneOf(key, lanes) != lane.index()) {
-            return !isReadable(key);
         }
         Input.Origin origin = input.origin();
         return origin == null || isFirstCopy(origin);
-    }
-
-    /// A key that does not decode is rejected where it is found, so that its reject does not wait for a copy.
-    private boolean isReadable(byte[] key) {
-        try {
-            run.decodeKey(key, timeMs);
-            return true;
-        } catch (Exception _) {
-            return false;
-        }
     }
 
     private boolean isFirstCopy(Input.Origin origin) {

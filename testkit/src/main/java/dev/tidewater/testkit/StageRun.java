@@ -5,6 +5,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.guard.Guard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,6 +25,7 @@ final class StageRun {
     private final ColdCells cold = new ColdCells();
     private final List<Upgrade> upgrades = new ArrayList<>();
     private Topology topology;
+    private Decisions decisions = new Decisions();
 
     StageRun(Topology topology, Lane lane, Consumer<Output> onOutput, Consumer<ExchangeRecord> onExchange) {
         this.topology = topology;
@@ -38,6 +40,10 @@ final class StageRun {
 
     ColdCells cold() {
         return cold;
+    }
+
+    void follow(Decisions recorded) {
+        decisions = recorded;
     }
 
     /// Hands the state to another instance of the job, as a move does.
@@ -64,10 +70,9 @@ final class StageRun {
         return versionFor(key, timeMs).roots().get(lane.stage());
     }
 
-    /// Reads a source's key, in the version that handles it at a time.
-    Object decodeKey(byte[] key, long timeMs) {
-        Codec<Object> codec = ((Node.Source) root(key, timeMs)).keyCodec();
-        return JobEnvironment.callWith(versionFor(key, timeMs).graph().loader(), () -> Codecs.decode(codec, key));
+    /// Rejects a source's record if its key cannot be read, in the version that handles it at a time.
+    void checkKey(long timeMs, byte[] cause, byte[] key, byte @Nullable [] value) {
+        attempt(timeMs, cause, new Bytes(key), value, _ -> {});
     }
 
     /// Fires every timer up to and including `timeMs`, with those that they set on the way.
@@ -104,19 +109,24 @@ final class StageRun {
         Codec<Object> codec =
                 root instanceof Node.Source source ? source.keyCodec() : ((Node.Exchange) root).keyCodec();
         Topology version = versionFor(key.array(), timeMs);
+        Guard guard = Guard.ofThisThread();
         Supplier<Step> call = () -> {
-            Step tried = new Step(version, store, cold, lane, timeMs, cause, key, Codecs.decode(codec, key.array()));
+            Step tried =
+                    new Step(version, store, cold, guard, lane, timeMs, cause, key, Codecs.decode(codec, key.array()));
             work.accept(tried);
             return tried;
         };
-        Step step;
-        try {
-            step = JobEnvironment.callWith(version.graph().loader(), () -> cold.untilWarm(call));
-        } catch (Exception | AssertionError | StackOverflowError e) {
-            reject(timeMs, key.array(), value, e.toString());
-            return;
+        Step[] step = new Step[1];
+        String rejection = decisions.attempt(
+                lane.stage(),
+                timeMs,
+                cause,
+                () -> step[0] = JobEnvironment.callWith(version.graph().loader(), () -> cold.untilWarm(call)));
+        if (rejection == null) {
+            step[0].commit(onOutput, onExchange);
+        } else {
+            reject(timeMs, key.array(), value, rejection);
         }
-        step.commit(onOutput, onExchange);
     }
 
     private void reject(long timeMs, byte @Nullable [] key, byte @Nullable [] value, String reason) {

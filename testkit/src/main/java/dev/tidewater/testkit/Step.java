@@ -10,6 +10,7 @@ import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.guard.Guard;
 import dev.tidewater.testkit.Store.Cell;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ final class Step {
     private final Topology topology;
     private final Store store;
     private final ColdCells cold;
+    private final Guard guard;
     private final Lane lane;
     private final long timeMs;
     private final byte[] cause;
@@ -34,11 +36,15 @@ final class Step {
     private final List<Timer> timers = new ArrayList<>();
     private final List<Output> outputs = new ArrayList<>();
     private final List<ExchangeRecord> exchanged = new ArrayList<>();
+    private long outputBytes;
+    private long writtenBytes;
+    private int written;
 
     Step(
             Topology topology,
             Store store,
             ColdCells cold,
+            Guard guard,
             Lane lane,
             long timeMs,
             byte[] cause,
@@ -47,6 +53,7 @@ final class Step {
         this.topology = topology;
         this.store = store;
         this.cold = cold;
+        this.guard = guard;
         this.lane = lane;
         this.timeMs = timeMs;
         this.cause = cause;
@@ -67,7 +74,7 @@ final class Step {
                 }
                 case Node.Keyed keyed -> keyed.function().onEvent(value, new NodeContext(keyed.id()));
                 case Node.Sink sink -> {
-                    byte[] bytes = encode(sink.codec(), value, keyBytes.array().length);
+                    byte[] bytes = encodeOutput(sink.codec(), value, keyBytes.array().length);
                     outputs.add(new Output(sink.topic(), lane, timeMs, keyBytes.array(), bytes, null));
                 }
                 case Node.Exchange exchange ->
@@ -94,7 +101,20 @@ final class Step {
                 timeMs,
                 Causes.ofRecord(cause, exchanged.size()),
                 newKeyBytes,
-                encode(exchange.valueCodec(), value, newKeyBytes.length)));
+                encodeOutput(exchange.valueCodec(), value, newKeyBytes.length)));
+    }
+
+    private byte[] encodeOutput(Codec<Object> codec, Object value, int keyLength) {
+        byte[] bytes = encode(codec, value, keyLength);
+        outputBytes += keyLength + bytes.length;
+        guard.checkEffects("outputs", outputs.size() + exchanged.size() + 1, outputBytes);
+        return bytes;
+    }
+
+    private void change(Cell cell, @Nullable Bytes value) {
+        writtenBytes += cell.entry().array().length + (value == null ? 0 : value.array().length);
+        guard.checkEffects("changes of state", ++written, writtenBytes);
+        writes.put(cell, value);
     }
 
     private static <T> byte[] encode(Codec<T> codec, T value, int keyLength) {
@@ -146,6 +166,7 @@ final class Step {
                 throw new IllegalArgumentException("a timer for " + atMs + " is not later than " + timeMs);
             }
             timers.add(new Timer(atMs, keyBytes, node, tag));
+            guard.checkEffects("timers", timers.size(), (long) timers.size() * keyBytes.array().length);
         }
 
         @Override
@@ -170,12 +191,12 @@ final class Step {
 
         @Override
         public void remove(ValueState<?> state) {
-            writes.put(cell(state, Bytes.EMPTY), null);
+            change(cell(state, Bytes.EMPTY), null);
         }
 
         @Override
         public <M> void remove(MapState<M, ?> state, M entry) {
-            writes.put(entryCell(state, entry), null);
+            change(entryCell(state, entry), null);
         }
 
         private <M> Cell entryCell(MapState<M, ?> state, M entry) {
@@ -202,7 +223,7 @@ final class Step {
 
         private <T> void write(Cell cell, Codec<T> codec, T value) {
             int keyLength = keyBytes.array().length + cell.entry().array().length;
-            writes.put(cell, new Bytes(encode(codec, value, keyLength)));
+            change(cell, new Bytes(encode(codec, value, keyLength)));
         }
     }
 }

@@ -92,6 +92,7 @@ public final class History {
     private final int lane;
     private final LaneLedger ledger;
     private final List<List<Span>> spans;
+    private final List<Rejection> rejections = new ArrayList<>();
     private int trimmedGeneration;
 
     /// Begins before the ledger's first record.
@@ -108,6 +109,7 @@ public final class History {
     History(Layout layout, LaneId lane, LaneLedger.Snapshot summary) {
         this(layout, lane);
         ledger.load(summary);
+        rejections.addAll(ledger.rejections().kept());
         trimmedGeneration = summary.generation();
         ledger.all().stream().forEach(bin -> startHead(bin, spans.get(bin)));
     }
@@ -127,7 +129,11 @@ public final class History {
 
     /// Takes in the next record.
     public void apply(LedgerRecord record) {
-        for (int bin : ledger.apply(record).bins().toArray()) {
+        LaneLedger.Verdict verdict = ledger.apply(record);
+        if (verdict.valid() && record instanceof LedgerRecord.Rejected rejected) {
+            rejections.add(rejected.rejection().withoutStack());
+        }
+        for (int bin : verdict.bins().toArray()) {
             List<Span> own = spans.get(bin);
             Span last = own.isEmpty() ? null : own.getLast();
             if (last != null && last.toMs() == null) {
@@ -182,6 +188,11 @@ public final class History {
     /// All tenures, by bin and then oldest first.
     public List<Span> tenures() {
         return spans.stream().flatMap(List::stream).toList();
+    }
+
+    /// Every decision to reject an input, as far back as the ledger reaches.
+    public List<Rejection> rejections() {
+        return List.copyOf(rejections);
     }
 
     /// What the records so far add up to.

@@ -50,6 +50,7 @@ public final class LaneLedger {
     /// The whole state, as a summary holds it.
     ///
     /// @param transfers null in a summary that was stored without them
+    /// @param rejections likewise
     /// @param bridged null unless a bridge has recorded any progress
     public record Snapshot(
             int format,
@@ -63,6 +64,7 @@ public final class LaneLedger {
             List<Long> fenceOffsets,
             Map<Long, Long> published,
             @Nullable List<Transfers.Group> transfers,
+            Rejections.@Nullable Stored rejections,
             @Nullable Progress bridged) {}
 
     private final Checkpoint origin;
@@ -71,6 +73,7 @@ public final class LaneLedger {
     private final Cuts cuts;
 
     private final Transfers transfers;
+    private final Rejections rejections = new Rejections();
     private final Set<Long> evicted = new TreeSet<>();
     private final Set<Long> unfenced = new TreeSet<>();
     private final Map<Long, Long> published = new TreeMap<>();
@@ -139,6 +142,7 @@ public final class LaneLedger {
                 bridged = bridged.plus(progress);
                 yield Verdict.NOTED;
             }
+            case LedgerRecord.Rejected(int by, Rejection rejection) -> onRejected(by, rejection);
             case Summary _ -> Verdict.NOTED;
         };
     }
@@ -231,7 +235,16 @@ public final class LaneLedger {
                 return counts ? status.published(checkpoint, part.base()) : null;
             }));
         }
+        rejections.prune(bin -> statuses.get(bin).previous().timeMs());
         return Verdict.of(valid);
+    }
+
+    private Verdict onRejected(int by, Rejection rejection) {
+        if (!hasCut(rejection.bin()) || liveHead(statuses.get(rejection.bin()), by) == null) {
+            return Verdict.IGNORED;
+        }
+        rejections.add(rejection);
+        return Verdict.NOTED;
     }
 
     /// The head tenure, if it is of this generation and its writer still has rights.
@@ -281,6 +294,10 @@ public final class LaneLedger {
     /// How far the partitions have been copied that the lane merges, if it is a bridge's.
     public Progress bridged() {
         return bridged;
+    }
+
+    public Rejections rejections() {
+        return rejections;
     }
 
     public Checkpoint origin() {
@@ -345,6 +362,7 @@ public final class LaneLedger {
                 fenceOffsets,
                 new TreeMap<>(published),
                 transfers.groups(),
+                rejections.store(),
                 bridged.equals(Progress.NONE) ? null : bridged);
     }
 
@@ -363,6 +381,9 @@ public final class LaneLedger {
         published.clear();
         published.putAll(snapshot.published());
         transfers.load(Objects.requireNonNullElse(snapshot.transfers(), List.of()));
+        if (snapshot.rejections() != null) {
+            rejections.load(snapshot.rejections());
+        }
         bridged = Objects.requireNonNullElse(snapshot.bridged(), Progress.NONE);
     }
 }

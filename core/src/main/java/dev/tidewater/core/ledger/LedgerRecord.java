@@ -57,6 +57,16 @@ public sealed interface LedgerRecord {
     /// Makes a checkpoint current for the bins of its parts.
     record Published(Checkpoint checkpoint, List<Part> parts) implements LedgerRecord {}
 
+    /// Decides that an input is rejected. It counts if it comes from the bin's owner, once that tenure has started.
+    record Rejected(int generation, Rejection rejection) implements LedgerRecord, Versioned {
+        public static final int FORMAT = 2;
+
+        @Override
+        public int format() {
+            return FORMAT;
+        }
+    }
+
     /// Bins of a checkpoint that share a tenure, and the checkpoint that they build on.
     record Part(BinSet bins, int generation, CheckpointId base) {}
 

@@ -68,6 +68,7 @@ final class LaterStagesCheck {
                                 scope.notes().exchanged(scope.spool(), new LaneId(lane.stage(), lane.index()), group)));
             }
             lanes.forEach((lane, outputs) -> takeControls(lane, outputs.tenures()));
+            reference.follow(RecordedDecisions.of(scope, lanes.keySet()));
             merge();
             lanes.forEach((lane, outputs) -> outputs.finish(times.frontierMs(lane.stage()), endsAreOrdered));
         } finally {

@@ -1,0 +1,114 @@
+package dev.tidewater.api.guard;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/// Tells the [Watchdog] when a thread is in job code, at the cost of one plain store on the way in and one on the way
+/// out. Both [#enter] and [#leave] belong inside a `try` that catches everything, and whose handler leaves again.
+public final class Guard {
+    private static final ThreadLocal<Guard> OWN = ThreadLocal.withInitial(() -> Watchdog.watch(new Guard()));
+    private static final long TIMED_LATELY_NS = 2_000_000_000L;
+
+    /// Odd during a call, and different for each.
+    private final AtomicLong calls = new AtomicLong();
+
+    final Thread owner = Thread.currentThread();
+    /// The owner, or a thread with a deeper stack that it waits for.
+    volatile Thread thread = owner;
+
+    volatile Limits limits = Limits.USUAL;
+    volatile @Nullable LimitExceeded stop;
+    volatile long timedNs = System.nanoTime() - TIMED_LATELY_NS;
+
+    private Guard() {}
+
+    public static Guard ofThisThread() {
+        return OWN.get();
+    }
+
+    public void enter() {
+        calls.setOpaque(calls.getPlain() + 1 | 1);
+    }
+
+    /// Ends a call that threw `thrown`, or null. Returns that, or the error that stopped the call even if the job's
+    /// code
+    /// caught it.
+    public @Nullable Throwable leave(@Nullable Throwable thrown) {
+        calls.setOpaque(calls.getPlain() + 1 & ~1L);
+        LimitExceeded stopped = stop;
+        if (stopped == null) {
+            return thrown;
+        }
+        stop = null;
+        Thread.interrupted(); // A stop wakes a sleeping thread by interrupting it.
+        return stopped;
+    }
+
+    /// Makes one call, and returns what it threw or null.
+    public @Nullable Throwable run(Runnable call) {
+        try {
+            enter();
+            call.run();
+            return leave(null);
+        } catch (Throwable e) {
+            return leave(e);
+        }
+    }
+
+    /// The same on a thread with the stack that some limits allow, while this one waits.
+    public @Nullable Throwable runWithin(Limits allowed, Runnable call) {
+        Limits before = limits;
+        limits = allowed;
+        try {
+            return onDeepThread(allowed.stackBytes(), () -> {
+                thread = Thread.currentThread();
+                return run(call);
+            });
+        } finally {
+            thread = owner;
+            limits = before;
+        }
+    }
+
+    /// Gives a part of a call a stack of its own. Returns what it threw, or null.
+    public static @Nullable Throwable runAside(long stackBytes, Runnable part) {
+        return onDeepThread(stackBytes, () -> ofThisThread().run(part));
+    }
+
+    private static @Nullable Throwable onDeepThread(long stackBytes, Supplier<@Nullable Throwable> work) {
+        @Nullable Throwable[] thrown = new Throwable[1];
+        try {
+            Thread.ofPlatform()
+                    .name(Thread.currentThread().getName() + "-deep")
+                    .stackSize(stackBytes)
+                    .start(() -> thrown[0] = work.get())
+                    .join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("interrupted while the job's code was running", e);
+        }
+        return thrown[0];
+    }
+
+    /// Stops the present call if its outputs, its timers or its changes of state have grown too large.
+    public void checkEffects(String kind, int count, long bytes) {
+        long total = bytes + count * Limits.BYTES_PER_EFFECT;
+        if (total > Limits.LEAST_EFFECT_BYTES && total > limits.effectBytes()) {
+            LimitExceeded error = new LimitExceeded(
+                    "its %d %s took more than %d MiB".formatted(count, kind, limits.effectBytes() >> 20));
+            stop = error;
+            throw error;
+        }
+    }
+
+    /// Whether a long call has just been using up its time. Its thread is then late, but will not be for ever.
+    public boolean isTimingCall() {
+        return System.nanoTime() - timedNs < TIMED_LATELY_NS;
+    }
+
+    /// A number for the present call, which is even if there is none.
+    long call() {
+        return calls.getOpaque();
+    }
+}

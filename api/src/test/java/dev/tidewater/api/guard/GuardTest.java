@@ -1,0 +1,84 @@
+package dev.tidewater.api.guard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class GuardTest {
+    private static final Limits SHORT =
+            new Limits(Duration.ofMillis(60), Duration.ofMillis(60), 1 << 20, 1, Limits.LEAST_EFFECT_BYTES);
+
+    private final Guard guard = Guard.ofThisThread();
+
+    static Stream<Runnable> endlessCalls() {
+        return Stream.of(
+                GuardTest::halveZero,
+                () -> assertThat(("a".repeat(80) + "!").matches("(.*a){30}")).isFalse(),
+                () -> Stream.generate(() -> 0).forEach(_ -> LockSupport.park()),
+                () -> {
+                    try {
+                        halveZero();
+                    } catch (Throwable _) {
+                        // The job's code swallows the stop, and returns as if all were well.
+                    }
+                });
+    }
+
+    private static void halveZero() {
+        long n = Long.parseLong("0");
+        while (n != 1) {
+            n /= 2;
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("endlessCalls")
+    void aCallThatNeverEndsIsStoppedAndTheNextIsUnharmed(Runnable call) {
+        assertThat(guard.runWithin(SHORT, call))
+                .isInstanceOf(LimitExceeded.class)
+                .hasStackTraceContaining("GuardTest");
+        assertThat(guard.run(() -> {})).isNull();
+    }
+
+    /// A thread that waits for a lock stands in for one that gets no processor, or waits for a disk.
+    @Test
+    void timeThatIsNotTheCallsOwnDoesNotCount() throws InterruptedException {
+        Object lock = new Object();
+        Throwable[] thrown = {new AssertionError("the call has not ended")};
+        Thread caller = new Thread(() -> thrown[0] = Guard.ofThisThread().runWithin(SHORT, () -> {
+            synchronized (lock) {
+                Thread.onSpinWait();
+            }
+        }));
+        synchronized (lock) {
+            caller.start();
+            assertThat(caller.join(SHORT.time().multipliedBy(10))).isFalse();
+        }
+        caller.join();
+        assertThat(thrown[0]).isNull();
+    }
+
+    @Test
+    void theLimitHalvesOnlyInAMethodThatHasBeenStoppedLately() {
+        Patience patience = new Patience();
+        StackTraceElement[] looping = {new StackTraceElement("Job", "loop", null, 1)};
+        StackTraceElement[] other = {new StackTraceElement("Job", "slow", null, 1)};
+        long[] limitsMs = new long[8];
+        for (int i = 0; i < limitsMs.length; i++) {
+            long limitNs = patience.limitNs(looping, Limits.USUAL, 0);
+            patience.onStopped(looping, limitNs, 0);
+            limitsMs[i] = limitNs / 1_000_000;
+        }
+        assertThat(limitsMs).containsExactly(10_000, 5_000, 2_500, 1_250, 625, 312, 250, 250);
+        long usualNs = Limits.USUAL.time().toNanos();
+        assertThat(patience.limitNs(other, Limits.USUAL, 0)).isEqualTo(usualNs);
+        assertThat(patience.limitNs(looping, Limits.GENEROUS, 0)).isEqualTo(2 * usualNs);
+        assertThat(patience.limitNs(looping, Limits.USUAL, Patience.MEMORY.toNanos() + 1))
+                .isEqualTo(usualNs);
+    }
+}

@@ -1,0 +1,92 @@
+package dev.tidewater.core.ledger;
+
+import dev.tidewater.api.guard.InputId;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+
+/// The decisions to reject inputs that a lane's ledger still knows: those that a replay may meet, and the latest.
+public final class Rejections {
+    /// So many are kept although no checkpoint needs them, for a bin that has to replay its lane from the start.
+    static final int KEPT = 1024;
+
+    static final int WITH_STACK = 10;
+
+    /// As a summary holds them.
+    ///
+    /// @param total how many there have ever been
+    /// @param forgottenMs for each bin that has one, the time of its latest input whose decision is no longer kept
+    public record Stored(long total, List<Rejection> kept, Map<Integer, Long> forgottenMs) {}
+
+    /// Oldest first.
+    private final SequencedMap<InputId, Rejection> kept = new LinkedHashMap<>();
+
+    private final Map<Integer, Long> forgottenMs = new TreeMap<>();
+    private long total;
+
+    void add(Rejection rejection) {
+        if (kept.putIfAbsent(rejection.input(), rejection) == null) {
+            total++;
+            kept.reversed().values().stream()
+                    .skip(WITH_STACK)
+                    .findFirst()
+                    .ifPresent(older -> kept.put(older.input(), older.withoutStack()));
+        }
+    }
+
+    /// Forgets the oldest that no replay will meet.
+    ///
+    /// @param replayedFromMs gives the time of the earliest checkpoint from which a bin's owner may replay
+    void prune(IntToLongFunction replayedFromMs) {
+        Iterator<Rejection> oldest = kept.values().iterator();
+        for (int excess = kept.size() - KEPT; excess > 0; excess--) {
+            Rejection rejection = oldest.next();
+            long timeMs = rejection.input().timeMs();
+            if (timeMs < replayedFromMs.applyAsLong(rejection.bin())) {
+                forgottenMs.merge(rejection.bin(), timeMs, Math::max);
+                oldest.remove();
+            }
+        }
+    }
+
+    /// Oldest first.
+    public Collection<Rejection> kept() {
+        return Collections.unmodifiableCollection(kept.values());
+    }
+
+    /// The few that still have their stacks, newest first.
+    public List<Rejection> latest() {
+        return kept.reversed().values().stream().limit(WITH_STACK).toList();
+    }
+
+    public boolean keeps(InputId input) {
+        return kept.containsKey(input);
+    }
+
+    /// Whether a bin's replay from a checkpoint would find all of its decisions here.
+    public boolean suffice(int bin, Checkpoint from) {
+        return from.timeMs() > forgottenMs.getOrDefault(bin, Long.MIN_VALUE);
+    }
+
+    /// How many there have ever been.
+    public long total() {
+        return total;
+    }
+
+    Stored store() {
+        return new Stored(total, List.copyOf(kept.values()), new TreeMap<>(forgottenMs));
+    }
+
+    void load(Stored stored) {
+        total = stored.total();
+        kept.clear();
+        stored.kept().forEach(rejection -> kept.put(rejection.input(), rejection));
+        forgottenMs.putAll(stored.forgottenMs());
+    }
+}

@@ -1,0 +1,76 @@
+package dev.tidewater.core.ledger;
+
+import static dev.tidewater.core.ledger.Script.A;
+import static dev.tidewater.core.ledger.Script.B;
+import static dev.tidewater.core.ledger.Script.BIN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.guard.InputId;
+import dev.tidewater.core.model.Json;
+import dev.tidewater.core.state.CheckpointId;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RejectionsTest {
+    private final LaneLedger ledger = new LaneLedger(Script.LAYOUT, Script.LANE);
+    private final Rejections rejections = ledger.rejections();
+
+    @BeforeEach
+    void giveTheBinToA() {
+        ledger.apply(new LedgerRecord.Term(1));
+        ledger.apply(Script.assign(1, A));
+    }
+
+    private boolean reject(int generation, long timeMs) {
+        Rejection rejection = new Rejection(0, InputId.of(timeMs, new byte[1]), timeMs, "an event", "k", "why", "at");
+        return ledger.apply(new LedgerRecord.Rejected(generation, rejection)).valid();
+    }
+
+    private Checkpoint publish(long sequence, long timeMs) {
+        Checkpoint checkpoint =
+                new Checkpoint(new CheckpointId(A.id(), sequence), timeMs, timeMs, List.of(0L), List.of());
+        CheckpointId base = ledger.status(0).current().id();
+        ledger.apply(new LedgerRecord.Published(checkpoint, List.of(new LedgerRecord.Part(BIN, 1, base))));
+        return checkpoint;
+    }
+
+    @Test
+    void onlyAnOwnerThatKnowsWhatWasSentDecides() {
+        ledger.apply(Script.assign(2, B));
+        assertThat(reject(2, 1)).as("a successor in waiting").isFalse();
+        assertThat(reject(1, 2)).as("the owner").isTrue();
+        ledger.apply(Script.evicted(A));
+        assertThat(reject(1, 3)).as("an evicted owner").isFalse();
+        ledger.apply(Script.fenced(A));
+        assertThat(reject(2, 4)).as("a successor that has not scanned").isFalse();
+        ledger.apply(Script.scanned(2, 0));
+        assertThat(reject(2, 5)).as("one that has").isTrue();
+        assertThat(rejections.kept()).extracting(Rejection::offset).containsExactly(2L, 5L);
+    }
+
+    @Test
+    void aDecisionIsForgottenOnlyWhenBothCheckpointsArePastItAndManyHaveFollowed() {
+        LongStream.range(0, 3 * Rejections.KEPT).forEach(timeMs -> reject(1, timeMs));
+        Checkpoint first = publish(1, 100);
+        assertThat(rejections.kept()).hasSize(3 * Rejections.KEPT);
+
+        Checkpoint second = publish(2, 10_000);
+        assertThat(rejections.kept()).hasSize(3 * Rejections.KEPT - 100);
+        assertThat(rejections.suffice(0, first)).isTrue();
+        assertThat(rejections.suffice(0, ledger.origin())).isFalse();
+
+        publish(3, 20_000);
+        assertThat(rejections.kept()).hasSize(Rejections.KEPT);
+        assertThat(rejections.suffice(0, first)).isFalse();
+        assertThat(rejections.suffice(0, second)).isTrue();
+        assertThat(rejections.total()).isEqualTo(3 * Rejections.KEPT);
+        assertThat(rejections.kept().stream().filter(kept -> kept.stack() != null))
+                .containsExactlyElementsOf(rejections.latest().reversed());
+
+        LaneLedger late = new LaneLedger(Script.LAYOUT, Script.LANE);
+        late.load(Json.read(Json.write(ledger.snapshot()), LaneLedger.Snapshot.class));
+        assertThat(late.rejections().store()).isEqualTo(rejections.store());
+    }
+}

@@ -1,0 +1,67 @@
+package dev.tidewater.testkit;
+
+import dev.tidewater.api.guard.Failure;
+import dev.tidewater.api.guard.Guard;
+import dev.tidewater.api.guard.InputId;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// Decides which inputs a reference run rejects for what the job's code does with them. It follows a cluster's recorded
+/// decisions, and otherwise judges a failure as a worker does. Threads may share it.
+public final class Decisions {
+    private record Place(int stage, InputId input) {}
+
+    private final Map<Place, String> reasons = new ConcurrentHashMap<>();
+    /// Spares nearly all inputs the digest of their cause.
+    private final Set<Long> timesMs = ConcurrentHashMap.newKeySet();
+
+    private final @Nullable Consumer<Decisions> catchUp;
+
+    /// For a run that judges by the limits of a worker like this machine.
+    public Decisions() {
+        this.catchUp = null;
+    }
+
+    /// For a run that checks a cluster, whose workers may have got through an input that fails here.
+    ///
+    /// @param catchUp adds what has been decided by now; it is called when such an input fails
+    public Decisions(Consumer<Decisions> catchUp) {
+        this.catchUp = catchUp;
+    }
+
+    /// Has an input rejected without a call of the job's code.
+    public void add(int stage, InputId input, String reason) {
+        reasons.put(new Place(stage, input), reason);
+        timesMs.add(input.timeMs());
+    }
+
+    /// Makes the call for an input, as often as it takes to judge it. Returns why the input is rejected, or null.
+    @Nullable
+    String attempt(int stage, long timeMs, byte[] cause, Runnable call) {
+        String decided = recorded(stage, timeMs, cause);
+        if (decided != null) {
+            return decided;
+        }
+        Guard guard = Guard.ofThisThread();
+        Failure failure = Failure.of(guard.run(call), guard, call, () -> {});
+        if (failure != null && failure.blame() != Failure.Blame.CERTAIN && catchUp != null) {
+            catchUp.accept(this);
+            decided = recorded(stage, timeMs, cause);
+            if (decided != null) {
+                return decided;
+            }
+            failure = Failure.ofGenerous(guard, call, () -> {});
+        }
+        if (failure != null && failure.blame() == Failure.Blame.MACHINE) {
+            throw new IllegalStateException("this machine cannot run the job: " + failure.reason(), failure.thrown());
+        }
+        return failure == null ? null : failure.reason();
+    }
+
+    private @Nullable String recorded(int stage, long timeMs, byte[] cause) {
+        return timesMs.contains(timeMs) ? reasons.get(new Place(stage, InputId.of(timeMs, cause))) : null;
+    }
+}
