@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator;
 
+import dev.tidewater.core.bridge.Ferry;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.message.WorkerMessage;
@@ -43,7 +44,7 @@ final class ExchangeFrontier {
     /// A lane that sends to the exchange.
     private static final class Feed {
         final Coverage coverage;
-        /// Null unless it is a source's lane.
+        /// Null unless ticks move the lane's time.
         final @Nullable Ticker ticker;
 
         long movedMs = Member.NEVER;
@@ -56,6 +57,7 @@ final class ExchangeFrontier {
 
     private final Stage stage;
     private final Signer signer;
+    private final boolean mayReplayHistory;
     private final List<Appender> lanes;
     private final long[] appendedMs;
     private final SortedMap<LaneId, Feed> feeds = new TreeMap<>();
@@ -72,12 +74,16 @@ final class ExchangeFrontier {
     /// The latest wanted time that the frontier has passed.
     private long latestMetMs;
 
+    /// When the frontier last moved, by the wall clock.
+    private long movedMs;
+
     private boolean reported;
     private boolean behind;
 
     ExchangeFrontier(Layout layout, Stage stage, Log log, Signer signer, Function<LaneId, Ticker> tickers) {
         this.stage = stage;
         this.signer = signer;
+        this.mayReplayHistory = layout.stages().stream().anyMatch(layout::hasSourceTime);
         this.lanes = IntStream.range(0, stage.lanes())
                 .mapToObj(lane -> log.appender(stage.partition(lane)))
                 .toList();
@@ -85,7 +91,9 @@ final class ExchangeFrontier {
         for (LaneId lane : layout.lanes()) {
             Stage upstream = layout.stage(lane.stage());
             if (upstream.channels().contains(new Channel.Exchange(stage.index()))) {
-                Ticker ticker = upstream.kind() == Stage.Kind.SOURCE ? tickers.apply(lane) : null;
+                Ticker ticker = upstream.kind() == Stage.Kind.SOURCE && !layout.hasSourceTime(upstream)
+                        ? tickers.apply(lane)
+                        : null;
                 feeds.put(lane, new Feed(new Coverage(upstream.binsPerLane()), ticker));
             }
         }
@@ -127,7 +135,9 @@ final class ExchangeFrontier {
     boolean round(long reportIntervalMs, long nowMs, long wallMs) {
         if (reported) {
             reported = false;
+            long beforeMs = frontierMs;
             update(nowMs);
+            movedMs = frontierMs > beforeMs ? wallMs : movedMs;
         }
         if (frontierMs > announcedMs && nowMs - lastAnnouncementMs >= announcementGapMs(reportIntervalMs, nowMs)) {
             announcedMs = frontierMs;
@@ -224,7 +234,13 @@ final class ExchangeFrontier {
 
     /// Why the exchange waits, if something in it has been due for a while.
     Optional<String> problem(long wallMs) {
-        if (wants.isEmpty() || wallMs - wants.firstKey() < 2 * IDLE_APPEND_MS) {
+        if (wants.isEmpty()) {
+            return Optional.empty();
+        }
+        // A bridge's history is old without having waited, and time rests after it before it leaps to the present.
+        long waitedMs = wallMs - Math.max(wants.firstKey(), mayReplayHistory ? movedMs : 0);
+        boolean isInHistory = mayReplayHistory && frontierMs < movedMs - Ferry.HISTORY_MS;
+        if (waitedMs < 2 * IDLE_APPEND_MS + (isInHistory ? Ferry.HISTORY_MS : 0)) {
             return Optional.empty();
         }
         return feeds.entrySet().stream()
@@ -232,7 +248,7 @@ final class ExchangeFrontier {
                 .map(feed -> "%s has waited %d s for bins %s of lane %s to report their output"
                         .formatted(
                                 stage.topic(),
-                                (wallMs - wants.firstKey()) / 1000,
+                                waitedMs / 1000,
                                 feed.getValue().coverage.laggards(),
                                 feed.getKey()));
     }

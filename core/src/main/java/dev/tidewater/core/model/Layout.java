@@ -64,7 +64,8 @@ public final class Layout {
     }
 
     private Stage bridge(int source, String topic) {
-        int lanes = requireNonNull(spec.startOffsets().get(topic), topic).size();
+        int lanes = BridgeShare.lanes(
+                spec, requireNonNull(spec.startOffsets().get(topic), topic).size());
         List<Channel> channels = List.of(new Channel.Sink(graph.rejectsTopic()), new Channel.Forward(stageOf(source)));
         return new Stage(stages.size(), Stage.Kind.BRIDGE, topic, source, lanes, 1, channels);
     }

@@ -4,8 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.bridge.LaneReaders;
+import dev.tidewater.core.bridge.Skip;
 import dev.tidewater.core.ledger.Checkpoint;
-import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
@@ -67,6 +68,7 @@ final class Cursor implements AutoCloseable {
     private boolean isPrompt;
     private boolean isReplaying = true;
     private @Nullable String gap;
+    private @Nullable Skip skip;
 
     Cursor(Host host, LaneId lane, BinRunner runner, Listener listener, Checkpoint start) {
         this.host = host;
@@ -133,7 +135,7 @@ final class Cursor implements AutoCloseable {
     }
 
     private LogReader open(long offset) {
-        return host.log().read(stage.partition(lane.index()), offset, Log.Isolation.COMMITTED);
+        return LaneReaders.open(host.log(), host.layout(), host.signer(), lane, offset, found -> skip = found);
     }
 
     /// Only a cold cell stops a cursor in the middle of a record with work to spare. Once it is level, detours suffice.
@@ -344,6 +346,14 @@ final class Cursor implements AutoCloseable {
     /// The versions that a checkpoint taken here has to record.
     List<JobVersion> versions() {
         return upgrades.from(timeMs());
+    }
+
+    /// What it last found removed from a bridged topic, once.
+    @Nullable
+    Skip takeSkip() {
+        Skip taken = skip;
+        skip = null;
+        return taken;
     }
 
     /// Why it cannot go on for now, or null.

@@ -83,8 +83,11 @@ final class Handoff {
     }
 
     /// For a bridge, whose lane cannot take a handoff record. Its one bin's own time is the agreed one.
+    /// With source time the bin reads nothing itself, and the present stands in for that.
     void stopWhereTheyStand() {
         stop(_ -> true);
+        long leastMs = host.layout().spec().hasSourceTime() ? host.presentMs() : 0;
+        cuts.replaceAll((_, cut) -> new Cut(Math.max(cut.timeMs(), leastMs), cut.ordinals(), cut.digests()));
         agreedMs = cuts.values().iterator().next().timeMs();
         missedRecord = false;
     }

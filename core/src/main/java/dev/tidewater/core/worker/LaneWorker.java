@@ -38,6 +38,9 @@ final class LaneWorker implements AutoCloseable {
     private final Checkpointer checkpointer;
     private final Holdings holdings;
     private final Tenures tenures;
+    private final @Nullable Bridge bridge;
+
+    private final boolean isTicked;
 
     private boolean isInformed;
     private boolean hasRehearsed;
@@ -58,6 +61,8 @@ final class LaneWorker implements AutoCloseable {
         this.holdings = new Holdings(host, id, outlet, loader);
         this.tenures = new Tenures(host, id, ledger, outlet, scribe, loader, holdings);
         this.checkpointer = new Checkpointer(host, id, ledger, cursors, outlet);
+        this.bridge = stage.kind() == Stage.Kind.BRIDGE ? new Bridge(host, id, ledger, outlet, scribe) : null;
+        this.isTicked = stage.kind() == Stage.Kind.SOURCE && !host.layout().hasSourceTime(stage);
     }
 
     private Cursor newCursor(Checkpoint start) {
@@ -76,6 +81,7 @@ final class LaneWorker implements AutoCloseable {
         worked |= loader.doWork();
         worked |= tenures.advanceScans();
         worked |= cursors.advance();
+        worked |= bridge != null && bridge.doWork(holding(Stage.HOUSEKEEPING_BIN), nowMs);
         tenures.advanceHandoffs(nowMs);
         scribe.record(checkpointer.advance(nowMs));
         if (nowMs - lastTickMs >= TICK_INTERVAL_MS && untilTickMs() <= 0) {
@@ -128,7 +134,7 @@ final class LaneWorker implements AutoCloseable {
 
     /// How long until a tick would move the lane's time to where it is awaited.
     private long untilTickMs() {
-        long awaitedMs = stage.kind() == Stage.Kind.SOURCE ? awaitedMs() : Long.MAX_VALUE;
+        long awaitedMs = isTicked ? awaitedMs() : Long.MAX_VALUE;
         if (awaitedMs == Long.MAX_VALUE || scribe.isAppendingToLane()) {
             return Long.MAX_VALUE;
         }
@@ -137,7 +143,12 @@ final class LaneWorker implements AutoCloseable {
 
     /// How long the thread may wait for I/O, as far as this lane goes.
     long idleMs() {
-        return Math.min(untilTickMs(), cursors.idleMs());
+        return Math.min(Math.min(untilTickMs(), cursors.idleMs()), bridge == null ? Long.MAX_VALUE : bridge.idleMs());
+    }
+
+    /// How far behind the partitions are that it merges, if it is a bridge.
+    long bridgeLagMs() {
+        return bridge == null ? 0 : bridge.lagMs();
     }
 
     /// Does what need not be done in every cycle.
@@ -171,7 +182,11 @@ final class LaneWorker implements AutoCloseable {
     }
 
     List<WorkerMessage.Problem> problems() {
-        return Stream.of(cursors.problems(id), tenures.problems(), holdings.problems())
+        return Stream.of(
+                        cursors.problems(id),
+                        tenures.problems(),
+                        holdings.problems(),
+                        Stream.ofNullable(bridge).flatMap(Bridge::problems))
                 .flatMap(Function.identity())
                 .toList();
     }
@@ -219,6 +234,9 @@ final class LaneWorker implements AutoCloseable {
 
     @Override
     public void close() {
+        if (bridge != null) {
+            bridge.close();
+        }
         holdings.close();
         loader.close();
         tenures.close();

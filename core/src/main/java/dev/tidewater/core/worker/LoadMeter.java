@@ -139,7 +139,7 @@ final class LoadMeter {
     private long lagMs(LaneWorker lane) {
         Cursor slowest = lane.stage.kind() == Stage.Kind.EXCHANGE ? null : slowest(lane);
         return slowest == null || slowest.isAtEnd() || slowest.timeMs() == 0
-                ? 0
+                ? lane.bridgeLagMs()
                 : Math.max(0, host.presentMs() - slowest.timeMs());
     }
 }

@@ -2,14 +2,17 @@ package dev.tidewater.sim.invariant;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.graph.Node;
-import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.BridgeShare;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.sim.log.Brokers;
+import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.log.Stored.Payload;
 import java.util.ArrayDeque;
@@ -17,6 +20,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.stream.IntStream;
 
 /// Each record in a wrong lane or a bridged topic is copied to its home unchanged, and first copies keep their order.
 public final class ForwardsHaveNoGap implements Invariant {
@@ -32,23 +36,52 @@ public final class ForwardsHaveNoGap implements Invariant {
         this.signer = new Signer(layout.spec());
         for (LaneId lane : layout.lanes()) {
             Stage stage = layout.stage(lane.stage());
-            if (stage.kind() != Stage.Kind.EXCHANGE) {
+            if (stage.kind() == Stage.Kind.SOURCE) {
                 brokers.partition(stage.partition(lane.index())).observe(stored -> onRecord(lane, stored));
             }
+        }
+        layout.spec()
+                .startOffsets()
+                .forEach((topic, starts) -> IntStream.range(0, starts.size())
+                        .forEach(index -> watchBridged(brokers.partition(new Partition(topic, index)))));
+    }
+
+    private void watchBridged(SimPartition partition) {
+        int index = partition.name().index();
+        for (Stage stage : layout.stages()) {
+            if (stage.topic().equals(partition.name().topic())) {
+                BridgeShare share = BridgeShare.of(layout, new LaneId(stage.index(), index % stage.lanes()));
+                partition.observe(stored -> onBridged(share, index, stored));
+            }
+        }
+    }
+
+    /// What has no key goes to the first lane to be rejected, unless the bridge's own bin reads and rejects it.
+    private void onBridged(BridgeShare share, int partition, Stored stored) {
+        byte[] key = stored.payload().key();
+        boolean isControl = key == null && stored.payload().headers().containsKey(Control.HEADER);
+        boolean isKeyed = key != null && key.length > 0;
+        if (isKeyed || !(isControl || share.isOwn(partition))) {
+            int home = key != null && isKeyed ? share.home().laneOf(KeyHash.of(key, 0, key.length)) : 0;
+            waiting(new Route(
+                            new LaneId(share.stage().index(), partition),
+                            new LaneId(share.home().index(), home)))
+                    .add(stored);
         }
     }
 
     private void onRecord(LaneId lane, Stored stored) {
         byte[] key = stored.payload().key();
-        if (key == null || key.length == 0) {
-            return;
-        }
-        Stage source = layout.stage(layout.stageOf(layout.stage(lane.stage()).root()));
-        LaneId home = new LaneId(source.index(), source.laneOf(KeyHash.of(key, 0, key.length)));
+        Stage source = layout.stage(lane.stage());
         if (stored.producer() != Stored.OUTSIDER) {
-            onCopy(lane, stored);
-        } else if (lane.stage() != home.stage() || (!home.equals(lane) && isReadable(source, key))) {
-            waiting(new Route(lane, home)).add(stored);
+            if (stored.payload().control(signer, lane) == null) {
+                onCopy(lane, stored);
+            }
+        } else if (key != null && key.length > 0) {
+            LaneId home = new LaneId(source.index(), source.laneOf(KeyHash.of(key, 0, key.length)));
+            if (!home.equals(lane) && isReadable(source, key)) {
+                waiting(new Route(lane, home)).add(stored);
+            }
         }
     }
 
@@ -64,8 +97,7 @@ public final class ForwardsHaveNoGap implements Invariant {
 
     private void onCopy(LaneId home, Stored copy) {
         Payload payload = copy.payload();
-        Slice header = Slice.of(payload.headers().get(Origin.HEADER));
-        Origin origin = Origin.read(header, signer, home, Slice.of(payload.key()), Slice.of(payload.value()));
+        Origin origin = payload.origin(signer, home);
         if (origin == null) {
             throw broken("the copy at offset " + copy.offset() + " of lane " + home + " has no valid origin");
         }

@@ -39,7 +39,7 @@ public final class FrontiersStopAtHandoffs implements Invariant {
     private void onInput(LaneId lane, Stored stored) {
         Control control = stored.payload().control(signer, lane);
         long byRecordMs = layout.stage(lane.stage()).kind() != Stage.Kind.EXCHANGE
-                ? stored.timestampMs() + 1
+                ? stored.timeMs(layout, signer, lane) + 1
                 : control instanceof Control.Frontier(long timeMs) ? timeMs : 0;
         long nowMs = untouchedMs.merge(lane, byRecordMs, Math::max);
         if (control instanceof Control.Handoff(var bins, int generation, long timeMs)) {

@@ -1,7 +1,7 @@
 package dev.tidewater.sim.invariant;
 
 import dev.tidewater.api.graph.Graph;
-import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.BridgeShare;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
@@ -59,7 +59,9 @@ public final class OutputEqualsReference implements Invariant {
             if (stage.kind() == Stage.Kind.SOURCE) {
                 brokers.partition(stage.partition(lane.index())).observe(stored -> onInput(lane, stored));
             } else if (stage.kind() == Stage.Kind.BRIDGE) {
-                brokers.partition(stage.partition(lane.index())).observe(stored -> onBridged(lane, stored));
+                if (BridgeShare.of(layout, lane).isOwn(lane.index())) {
+                    brokers.partition(stage.partition(lane.index())).observe(stored -> onBridged(lane, stored));
+                }
             } else {
                 brokers.partition(stage.partition(lane.index())).observe(stored -> onExchanged(lane, stored));
             }
@@ -111,15 +113,10 @@ public final class OutputEqualsReference implements Invariant {
 
     private void onInput(LaneId lane, Stored stored) {
         Payload payload = stored.payload();
-        Origin origin = Origin.read(
-                Slice.of(payload.headers().get(Origin.HEADER)),
-                signer,
-                lane,
-                Slice.of(payload.key()),
-                Slice.of(payload.value()));
+        Origin origin = payload.origin(signer, lane);
         Input input = new Input(
                 stored.offset(),
-                stored.timestampMs(),
+                stored.timeMs(layout, signer, lane),
                 payload.key(),
                 payload.value(),
                 payload.headers().containsKey(Control.HEADER),

@@ -2,8 +2,11 @@ package dev.tidewater.sim.log;
 
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
+import dev.tidewater.core.wire.SourceTime;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +17,13 @@ public record Stored(long offset, long timestampMs, long producer, Payload paylo
     /// A producer that is not part of Tidewater.
     public static final long OUTSIDER = -1;
 
+    /// The time that it takes its lane to, if that is a source's.
+    public long timeMs(Layout layout, Signer signer, LaneId lane) {
+        return layout.hasSourceTime(layout.stage(lane.stage()))
+                ? SourceTime.of(payload.control(signer, lane), payload.origin(signer, lane), timestampMs)
+                : timestampMs;
+    }
+
     /// What a producer sends.
     @SuppressWarnings("ArrayRecordComponent")
     public record Payload(byte @Nullable [] key, byte @Nullable [] value, Map<String, byte @Nullable []> headers) {
@@ -22,6 +32,11 @@ public record Stored(long offset, long timestampMs, long producer, Payload paylo
             return key == null && headers.containsKey(Control.HEADER)
                     ? Control.read(Slice.of(value), signer, lane)
                     : null;
+        }
+
+        /// Where it was found, if it is a copy that Tidewater made for the lane.
+        public @Nullable Origin origin(Signer signer, LaneId lane) {
+            return Origin.read(Slice.of(headers.get(Origin.HEADER)), signer, lane, Slice.of(key), Slice.of(value));
         }
 
         int bytes() {

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /// Where the check stops in each partition, although the job runs on.
@@ -23,11 +24,22 @@ record Ends(Map<Partition, Long> offsets) {
                         Stream.of(layout.ledger(lane)), layout.stage(lane.stage()).sinks(lane.index()).stream()))));
         offsets.putAll(logs.ends(
                 each(layout, lane -> Stream.of(layout.stage(lane.stage()).partition(lane.index())))));
+        layout.spec()
+                .startOffsets()
+                .forEach((topic, starts) ->
+                        offsets.putAll(logs.ends(IntStream.range(0, logs.partitions(topic, starts.size()))
+                                .mapToObj(index -> new Partition(topic, index))
+                                .toList())));
         return new Ends(offsets);
     }
 
     private static List<Partition> each(Layout layout, Function<LaneId, Stream<Partition>> partitions) {
         return layout.lanes().stream().flatMap(partitions).distinct().toList();
+    }
+
+    /// Those of a topic's partitions that have an end.
+    Stream<Partition> partitions(String topic) {
+        return offsets.keySet().stream().filter(partition -> partition.topic().equals(topic));
     }
 
     long of(Partition partition) {

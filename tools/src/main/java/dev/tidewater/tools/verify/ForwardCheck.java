@@ -3,8 +3,11 @@ package dev.tidewater.tools.verify;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.BridgeShare;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.tools.verify.Finding.Kind;
 import java.util.HashMap;
@@ -16,19 +19,23 @@ import org.jspecify.annotations.Nullable;
 
 /// Checks that every record which belongs in one lane, but was written elsewhere, has a copy there: unchanged, and
 /// the first copies from each origin in order. The first pass took the copies as the events, and would not miss one.
+///
+/// A bridged topic may have lost records since they were copied, to compaction or retention. Their copies stand alone.
 final class ForwardCheck {
-    /// The records that one other lane owes this one.
+    /// The records that one other partition owes this one.
     private final class Debt {
-        final Notes.In<Notes.Stray> strays;
+        final Strays strays;
+        final boolean isBridged;
         final Partition from;
         long lastCopied = -1;
         /// What was found in place of the next copy.
         @Nullable
         Finding fault;
 
-        Debt(LaneId origin) {
-            strays = scope.notes().strays(scope.spool(), origin, lane.index());
-            from = scope.layout().stage(origin.stage()).partition(origin.index());
+        Debt(Stage stage, int partition, Strays strays) {
+            this.strays = strays;
+            isBridged = stage.kind() == Stage.Kind.BRIDGE;
+            from = stage.partition(partition);
         }
 
         boolean isWaiting() {
@@ -37,13 +44,16 @@ final class ForwardCheck {
 
         void onCopy(long origin, ConsumerRecord<byte[], byte[]> copy) {
             Notes.Stray due = strays.peek();
-            if (origin <= lastCopied || (due == null && origin >= strays.end().offset())) {
+            if (origin <= lastCopied || (due == null && origin >= strays.end())) {
                 return;
             }
             if (fault != null) {
                 if (fault.kind() == Kind.LOST && due != null && due.offset() == origin) {
                     fault = finding(Kind.REORDERED, origin, copy, "has its first copy after that of a later record");
                 }
+            } else if (isBridged && (due == null || origin < due.offset())) {
+                lastCopied = origin;
+                copied++;
             } else if (due == null || origin < due.offset()) {
                 fault = finding(Kind.SURPLUS, origin, copy, "was copied here, but should not have been");
             } else if (origin > due.offset()) {
@@ -98,12 +108,14 @@ final class ForwardCheck {
     }
 
     static long digest(ConsumerRecord<byte[], byte[]> record) {
+        return digest(Slice.of(record.key()), Slice.of(record.value()));
+    }
+
+    static long digest(Slice key, Slice value) {
         CRC32C sum = new CRC32C();
-        sum.update(record.key());
-        if (record.value() != null) {
-            sum.update(record.value());
-        }
-        return (long) (record.value() == null ? -1 : record.value().length) << 32 | sum.getValue();
+        sum.update(key.array(), key.offset(), Math.max(key.length(), 0));
+        sum.update(value.array(), value.offset(), Math.max(value.length(), 0));
+        return (long) value.length() << 32 | sum.getValue();
     }
 
     void run() {
@@ -111,7 +123,7 @@ final class ForwardCheck {
         try {
             for (LaneId origin : scope.notes().inputLanes()) {
                 if (scope.layout().stage(origin.stage()).channels().contains(new Channel.Forward(lane.stage()))) {
-                    debts.put(origin, new Debt(origin));
+                    addDebts(origin, debts);
                 }
             }
             if (holdsCopies || debts.values().stream().anyMatch(Debt::isWaiting)) {
@@ -121,6 +133,25 @@ final class ForwardCheck {
             scope.verdict().forwards(copied);
         } finally {
             debts.values().forEach(debt -> debt.strays.close());
+        }
+    }
+
+    /// Debts go by the name that a copy gives its origin: a stage and a partition.
+    private void addDebts(LaneId origin, Map<LaneId, Debt> debts) {
+        Stage stage = scope.layout().stage(origin.stage());
+        BridgeShare share = stage.kind() == Stage.Kind.BRIDGE ? BridgeShare.of(scope.layout(), origin) : null;
+        if (share == null || share.isOwn(origin.index())) {
+            Strays noted = new Strays.Spooled(scope.notes().strays(scope.spool(), origin, lane.index()));
+            debts.put(origin, new Debt(stage, origin.index(), noted));
+        }
+        if (share != null && share.feeds(lane.index())) {
+            scope.ends()
+                    .join()
+                    .partitions(stage.topic())
+                    .filter(from -> share.merges(from.index()))
+                    .forEach(from -> debts.put(
+                            new LaneId(stage.index(), from.index()),
+                            new Debt(stage, from.index(), new MergedStrays(scope, from, lane))));
         }
     }
 
@@ -136,7 +167,8 @@ final class ForwardCheck {
                 for (ConsumerRecord<byte[], byte[]> record : records) {
                     lastMs = record.timestamp();
                     Origin origin = marks.origin(record);
-                    if (origin != null) {
+                    // A partition may have been added since the ends were fixed.
+                    if (origin != null && (record.offset() < end || debts.containsKey(origin.lane()))) {
                         requireNonNull(debts.get(origin.lane()), "a signed copy from an unknown lane")
                                 .onCopy(origin.offset(), record);
                     }

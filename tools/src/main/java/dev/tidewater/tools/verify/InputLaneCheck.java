@@ -2,12 +2,14 @@ package dev.tidewater.tools.verify;
 
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.BridgeShare;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
+import dev.tidewater.core.wire.SourceTime;
 import dev.tidewater.testkit.Input;
 import dev.tidewater.testkit.Lane;
 import dev.tidewater.testkit.Output;
@@ -29,6 +31,11 @@ final class InputLaneCheck {
     private final Notes.Out notes;
     /// A bridge has none: it only forwards.
     private final @Nullable SourceLane reference;
+    /// What a bridge merges is left to the second pass.
+    private final boolean isRead;
+
+    private final boolean hasSourceTime;
+
     private long timeMs;
     private long inputs;
     private boolean holdsCopies;
@@ -43,6 +50,9 @@ final class InputLaneCheck {
         Stage stage = scope.layout().stage(lane.stage());
         partition = stage.partition(lane.index());
         marks = new Marks(scope.layout(), lane);
+        isRead = stage.kind() != Stage.Kind.BRIDGE
+                || BridgeShare.of(scope.layout(), lane).isOwn(lane.index());
+        hasSourceTime = scope.layout().hasSourceTime(stage);
         reference = stage.kind() == Stage.Kind.BRIDGE
                 ? null
                 : new SourceLane(
@@ -59,7 +69,7 @@ final class InputLaneCheck {
         try (LaneOutputs outputs = new LaneOutputs(scope, lane);
                 Notes.Out notes = scope.notes().write(scope.spool(), lane)) {
             InputLaneCheck check = new InputLaneCheck(scope, lane, outputs, notes);
-            long end = check.read();
+            long end = check.isRead ? check.read() : 0;
             notes.end(new Notes.End(end, check.timeMs));
             scope.verdict().inputs(check.inputs);
             outputs.finish(check.timeMs, true);
@@ -73,7 +83,9 @@ final class InputLaneCheck {
     private long read() {
         long next = scope.layout().spec().startOffset(partition);
         Patience patience = new Patience(scope.patience());
-        try (Logs.Cursor cursor = scope.logs().open(partition, next)) {
+        try (Logs.Cursor cursor = reference == null
+                ? new BridgedCursor(scope.logs(), partition, next)
+                : scope.logs().open(partition, next)) {
             while (next < scope.end(partition)) {
                 var records = cursor.poll(Patience.POLL);
                 long end = Math.max(next, scope.end(partition));
@@ -93,21 +105,22 @@ final class InputLaneCheck {
     }
 
     private void onRecord(ConsumerRecord<byte[], byte[]> record) {
-        timeMs = Math.max(timeMs, record.timestamp());
         Control control = marks.control(record);
+        Origin origin = marks.origin(record);
+        long stampMs = hasSourceTime ? SourceTime.of(control, origin, record.timestamp()) : record.timestamp();
+        timeMs = Math.max(timeMs, stampMs);
         if (control instanceof Control.Handoff handoff) {
             outputs.tenures().onHandoff(handoff, timeMs + 1);
         }
         byte[] key = record.key();
         boolean keyed = key != null && key.length > 0;
-        Origin origin = marks.origin(record);
         holdsCopies |= origin != null;
         inputs += control == null && origin == null ? 1 : 0;
         if (reference != null) {
             lastReject = null;
             reference.accept(new Input(
                     record.offset(),
-                    record.timestamp(),
+                    stampMs,
                     key,
                     record.value(),
                     control != null,

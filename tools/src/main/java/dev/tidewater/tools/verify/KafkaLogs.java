@@ -22,6 +22,11 @@ public record KafkaLogs(StockKafka kafka) implements Logs {
     }
 
     @Override
+    public int partitions(String topic, int atFirst) {
+        return Math.max(atFirst, kafka.partitions(topic).size());
+    }
+
+    @Override
     public Cursor open(Partition partition, long offset) {
         TopicPartition assigned = StockKafka.inKafka(partition);
         Consumer<byte[], byte[]> consumer = kafka.consumer(Map.of(partition, offset));

@@ -11,6 +11,11 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 public interface Logs {
     Map<Partition, Long> ends(List<Partition> partitions);
 
+    /// How many partitions a bridged topic has, which had `atFirst` when the job was created.
+    default int partitions(String topic, int atFirst) {
+        return atFirst;
+    }
+
     Cursor open(Partition partition, long offset);
 
     /// Reads one partition in order, for one thread.

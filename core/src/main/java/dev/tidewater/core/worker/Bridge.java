@@ -1,0 +1,128 @@
+package dev.tidewater.core.worker;
+
+import dev.tidewater.core.bridge.Ferry;
+import dev.tidewater.core.bridge.Progress;
+import dev.tidewater.core.bridge.Skip;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.state.CheckpointId;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Runs the [Ferry] of a bridge's lane while this writer owns the lane's bin, and keeps its progress in the ledger.
+final class Bridge implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Bridge.class);
+
+    /// Progress that becomes true once the barrier has passed.
+    private record Saving(Progress progress, Barrier sent) {}
+
+    private final Host host;
+    private final LaneId lane;
+    private final LaneLedger ledger;
+    private final Outlet outlet;
+    private final Scribe scribe;
+
+    private @Nullable Ferry ferry;
+    private @Nullable Saving saving;
+    private @Nullable String gap;
+    private long savedMs;
+    private boolean isHeldUp;
+
+    Bridge(Host host, LaneId lane, LaneLedger ledger, Outlet outlet, Scribe scribe) {
+        this.host = host;
+        this.lane = lane;
+        this.ledger = ledger;
+        this.outlet = outlet;
+        this.scribe = scribe;
+    }
+
+    /// It must have its turn before a handoff does. Its last progress then precedes the release in the ledger, and the
+    /// successor repeats nothing.
+    boolean doWork(@Nullable Holding holding, long nowMs) {
+        boolean worked = false;
+        if (holding != null) {
+            // A follower's first copy should not wait for the topic to be described.
+            var _ = host.log().partitions(host.layout().stage(lane.stage()).topic());
+        }
+        if (holding != null && holding.isSending() && ledger.format() > Formats.FIRST) {
+            worked = run(holding, nowMs);
+        } else if (ferry != null) {
+            saving = new Saving(ferry.progress(), outlet.barrier());
+            close();
+        }
+        if (saving != null && saving.sent().hasPassed()) {
+            if (!saving.progress().offsets().isEmpty()
+                    && !ledger.bridged().plus(saving.progress()).equals(ledger.bridged())) {
+                scribe.record(new LedgerRecord.Bridged(saving.progress()));
+            }
+            saving = null;
+        }
+        return worked;
+    }
+
+    private boolean run(Holding holding, long nowMs) {
+        if (ferry == null) {
+            ferry = new Ferry(host.log(), host.layout(), host.signer(), lane, ledger.bridged(), this::onSkip);
+            savedMs = nowMs;
+        }
+        Skip skip = holding.copy == null ? null : holding.copy.cursor.takeSkip();
+        if (skip != null && skip.to() > holding.checkpointOffset) {
+            onSkip(skip);
+        }
+        int taken = 0;
+        isHeldUp = gap != null || outlet.hasBacklogOver(host.settings().backlogBytes());
+        try {
+            taken = isHeldUp ? 0 : ferry.doWork(host.settings().sliceItems(), nowMs, host.presentMs());
+        } catch (LogGapException e) {
+            gap = e.getMessage();
+        }
+        holding.events += taken;
+        holding.items += taken;
+        if (saving == null && nowMs - savedMs >= host.settings().checkpointMs()) {
+            savedMs = nowMs;
+            saving = new Saving(ferry.progress(), outlet.barrier());
+        }
+        return taken > 0;
+    }
+
+    /// A job starts with what the topic holds when it first reads it, so what goes before that is not missed.
+    private void onSkip(Skip skip) {
+        boolean hasBegun = host.layout().spec().hasSourceTime()
+                ? !ledger.bridged().offsets().isEmpty()
+                : !ledger.status(Stage.HOUSEKEEPING_BIN).current().id().equals(CheckpointId.ORIGIN);
+        if (hasBegun) {
+            LOG.warn("The bridge of lane {} goes on past offsets that have been removed: {}", lane, skip);
+            scribe.record(new LedgerRecord.Bridged(Progress.skipped(skip, host.presentMs())));
+        }
+    }
+
+    long idleMs() {
+        return ferry == null || isHeldUp
+                ? Long.MAX_VALUE
+                : ferry.idleMs(host.clock().nowMs());
+    }
+
+    long lagMs() {
+        return ferry == null ? 0 : ferry.lagMs(host.presentMs());
+    }
+
+    Stream<WorkerMessage.Problem> problems() {
+        return Stream.ofNullable(gap).map(text -> new WorkerMessage.Problem(lane, ledger.all(), text));
+    }
+
+    @Override
+    public void close() {
+        if (ferry != null) {
+            ferry.close();
+        }
+        ferry = null;
+        gap = null;
+    }
+}

@@ -1,0 +1,66 @@
+package dev.tidewater.tools.verify;
+
+import dev.tidewater.core.bridge.Copies;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.wire.Control;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/// The records that a bridge owes a lane from a partition that it merges. They are read from the partition itself.
+final class MergedStrays implements Strays {
+    private final Scope scope;
+    private final Partition partition;
+    private final LaneId home;
+    private final Logs.Cursor records;
+    private final Patience patience;
+    private final Queue<Notes.Stray> next = new ArrayDeque<>();
+
+    MergedStrays(Scope scope, Partition partition, LaneId home) {
+        this.scope = scope;
+        this.partition = partition;
+        this.home = home;
+        this.records =
+                new BridgedCursor(scope.logs(), partition, scope.layout().spec().startOffset(partition));
+        this.patience = new Patience(scope.patience());
+    }
+
+    @Override
+    public Notes.@Nullable Stray peek() {
+        while (next.isEmpty() && records.position() < end()) {
+            records.poll(Patience.POLL).forEach(this::onRecord);
+            scope.verdict().inputs(next.size());
+            patience.demand(records.position(), partition);
+        }
+        return next.peek();
+    }
+
+    private void onRecord(ConsumerRecord<byte[], byte[]> record) {
+        boolean isControl = record.key() == null && record.headers().lastHeader(Control.HEADER) != null;
+        Slice key = Slice.of(record.key());
+        Slice value = Slice.of(record.value());
+        if (!isControl
+                && record.offset() < end()
+                && Copies.shape(key, value, scope.layout().stage(home.stage())) == home.index()) {
+            next.add(new Notes.Stray(record.offset(), ForwardCheck.digest(key, value)));
+        }
+    }
+
+    @Override
+    public void advance() {
+        next.remove();
+    }
+
+    @Override
+    public long end() {
+        return scope.end(partition);
+    }
+
+    @Override
+    public void close() {
+        records.close();
+    }
+}
