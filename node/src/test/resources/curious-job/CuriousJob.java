@@ -51,6 +51,12 @@ public final class CuriousJob implements Job {
     private final int taxWhenLoaded = tax();
     private final Codec<Speed> avro = Codecs.avro(Speed.class);
 
+    public CuriousJob() {
+        if (Boolean.getBoolean("curious.needs-engines-library") && answer("library").equals("the jar's")) {
+            throw new NoSuchMethodError("milliseconds");
+        }
+    }
+
     @Override
     public String name() {
         return "curious";

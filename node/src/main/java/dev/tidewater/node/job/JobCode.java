@@ -29,26 +29,32 @@ import java.util.zip.ZipFile;
 ///
 /// @param fingerprint the same for two jars exactly if they hold the same files, whenever they were built
 /// @param loader the context class loader for its code
-public record JobCode(Job job, String fingerprint, ClassLoader loader) {
+public record JobCode(Job job, String fingerprint, Hosting hosting, ClassLoader loader) {
     /// The fingerprint of a job that comes with Tidewater.
     public static final String BUILT_IN = "built-in";
 
-    /// Loads the code as that of a new job.
+    /// Loads the code far enough to tell its name, by which the record is found that says how it is hosted. Code of the
+    /// first format may not even load as a new job's.
     public static JobCode load(Config config) {
-        return load(config, Hosting.ISOLATED);
+        try {
+            return load(config, Hosting.ISOLATED);
+        } catch (UserError _) {
+            return load(config, Hosting.EXPOSED);
+        }
     }
 
     private static JobCode load(Config config, Hosting hosting) {
         hosting.install();
         String job = config.get(Setting.JOB);
-        return isJar(job) ? fromJar(config.resolve(job), config.resolve(job).toString(), hosting) : builtIn(job);
+        return isJar(job)
+                ? fromJar(config.resolve(job), config.resolve(job).toString(), hosting)
+                : builtIn(job, hosting);
     }
 
-    /// The code as an existing job runs it. That job's record is found by its name, which only loaded code can tell.
-    public JobCode hostedFor(JobRecord record, Config config) {
-        Hosting hosting = Hosting.of(record.spec());
-        hosting.check();
-        return hosting == Hosting.ISOLATED ? this : load(config, hosting);
+    /// The code as a job runs it.
+    public JobCode hosted(Hosting wanted, Config config) {
+        wanted.check();
+        return wanted == hosting ? this : load(config, wanted);
     }
 
     public static boolean isJar(String job) {
@@ -68,14 +74,14 @@ public record JobCode(Job job, String fingerprint, ClassLoader loader) {
         }
     }
 
-    private static JobCode builtIn(String name) {
+    private static JobCode builtIn(String name, Hosting hosting) {
         List<Job> jobs = ServiceLoader.load(Job.class).stream()
                 .map(ServiceLoader.Provider::get)
                 .toList();
         return jobs.stream()
                 .filter(job -> job.name().equals(name))
                 .findFirst()
-                .map(job -> new JobCode(job, BUILT_IN, Job.class.getClassLoader()))
+                .map(job -> new JobCode(job, BUILT_IN, hosting, Job.class.getClassLoader()))
                 .orElseThrow(() -> new UserError("There is no job '%s'. Name a .jar file, or one of %s."
                         .formatted(name, jobs.stream().map(Job::name).toList())));
     }
@@ -86,7 +92,8 @@ public record JobCode(Job job, String fingerprint, ClassLoader loader) {
             String fingerprint = fingerprint(jar);
             ClassLoader loader = hosting.open(jar);
             ClassLoader context = hosting.contextOf(loader);
-            return new JobCode(JobEnvironment.callWith(context, () -> onlyJob(loader, called)), fingerprint, context);
+            return new JobCode(
+                    JobEnvironment.callWith(context, () -> onlyJob(loader, called)), fingerprint, hosting, context);
         } catch (IOException | ServiceConfigurationError | LinkageError e) {
             throw new UserError("Cannot load a job from %s: %s".formatted(called, e), e);
         }

@@ -34,7 +34,7 @@ public final class JobCreation {
 
     /// Refuses settings from which no job can be made, without Kafka.
     public static void check(Config config) {
-        JobCode.load(config).graph(config.under(Setting.PARAM_PREFIX));
+        JobCode.load(config).hosted(Hosting.ISOLATED, config).graph(config.under(Setting.PARAM_PREFIX));
         spec(config, Map.of());
         config.store();
     }
@@ -51,14 +51,15 @@ public final class JobCreation {
                             config.find(Setting.BROKER_QUORUM).map(List::size).orElse(1));
             Optional<JobRecord> existing = JobRecord.read(topics, name);
             if (existing.isEmpty()) {
-                job = draft(config, code, topics, progress).propose(topics);
-                job.layout(code, config);
+                JobCode hosted = code.hosted(Hosting.ISOLATED, config);
+                job = draft(config, hosted, topics, progress).propose(topics);
+                job.layout(hosted, config);
                 StoreClaim.claim(job.store(config), job.id());
                 return job;
             }
             job = existing.get();
         }
-        Layout layout = job.layout(code, config);
+        Layout layout = job.layout(code.hosted(Hosting.of(job.spec()), config), config);
         progress.accept("Checking the topics and the fence");
         KafkaConfig kafka = job.bind(config.kafka(), layout);
         try (Topics topics = Topics.open(kafka)) {

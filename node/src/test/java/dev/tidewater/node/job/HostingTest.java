@@ -2,6 +2,7 @@ package dev.tidewater.node.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.JobEnvironment;
@@ -88,6 +89,19 @@ class HostingTest {
         JobCode code = load(Hosting.of(new JobSpec(1, 1, 1, 1, "secret", Map.of(), Formats.FIRST)));
         assertThat(ask(code, "library")).isEqualTo("the engine's");
         assertThat(ask(code, "plug-in")).isEqualTo("19");
+    }
+
+    @Test
+    void codeThatLoadsOnlyAsItDidGoesOnButMakesNoNewJob() {
+        Config config = Config.empty().with(Map.of("job", jar.toString()));
+        System.setProperty("curious.needs-engines-library", "true");
+        try {
+            JobCode code = JobCode.load(config);
+            assertThat(ask(code.hosted(Hosting.EXPOSED, config), "library")).isEqualTo("the engine's");
+            assertThatThrownBy(() -> JobCreation.check(config)).hasMessageContaining("Cannot load a job");
+        } finally {
+            System.clearProperty("curious.needs-engines-library");
+        }
     }
 
     private static JobCode load(Hosting hosting) {
