@@ -1,11 +1,12 @@
 package dev.tidewater.api;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tidewater.api.graph.Edition;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
@@ -13,28 +14,55 @@ import org.apache.avro.SchemaNormalization;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DatumReader;
-import org.apache.avro.io.DatumWriter;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.avro.io.EncoderFactory;
 import org.apache.avro.specific.SpecificData;
-import org.apache.avro.specific.SpecificDatumWriter;
 import org.apache.avro.util.ClassSecurityValidator;
 
 /// Avro's binary encoding, with map entries in order. The bytes mean nothing under another schema, so the type
-/// carries the schema's fingerprint.
+/// carries the schema's fingerprint, and the logical types that this leaves out.
 final class AvroCodec<T> implements Codec<T> {
     private static final Set<String> TRUSTED = new HashSet<>();
 
     private final String type;
     private final DatumReader<T> reader;
-    private final DatumWriter<T> writer;
+    private final Schema schema;
+    private final SpecificData writing;
+    private final boolean exact = Edition.ofCaller() != Edition.FIRST;
     private final AvroNesting nesting;
 
     AvroCodec(Schema schema, GenericData model) {
-        type = "avro<%s, %016x>".formatted(schema.getFullName(), SchemaNormalization.parsingFingerprint64(schema));
+        this.schema = schema;
+        StringBuilder logical = new StringBuilder();
+        describeLogicalTypes(schema, "", new HashSet<>(), logical);
+        type = "avro<%s, %016x%s>"
+                .formatted(schema.getFullName(), SchemaNormalization.parsingFingerprint64(schema), logical);
         nesting = new AvroNesting(schema);
         reader = Flow.erase(model.createDatumReader(schema));
-        writer = new SortingWriter<>(schema, model instanceof SpecificData specific ? specific : SpecificData.get());
+        writing = model instanceof SpecificData specific ? specific : SpecificData.get();
+    }
+
+    /// They give a number its unit or scale.
+    private static void describeLogicalTypes(Schema schema, String path, Set<String> seen, StringBuilder out) {
+        if (schema.getObjectProp("logicalType") instanceof String name) {
+            out.append(", ").append(path).append(": ").append(name);
+            if (name.equals("decimal")) {
+                out.append(" scale=").append(requireNonNullElse(schema.getObjectProp("scale"), 0));
+            }
+        }
+        switch (schema.getType()) {
+            case RECORD -> {
+                if (seen.add(schema.getFullName())) {
+                    schema.getFields()
+                            .forEach(field ->
+                                    describeLogicalTypes(field.schema(), path + "." + field.name(), seen, out));
+                }
+            }
+            case ARRAY -> describeLogicalTypes(schema.getElementType(), path, seen, out);
+            case MAP -> describeLogicalTypes(schema.getValueType(), path, seen, out);
+            case UNION -> schema.getTypes().forEach(branch -> describeLogicalTypes(branch, path, seen, out));
+            default -> {}
+        }
     }
 
     /// Avro makes instances only of classes that the program says it trusts. These are the types that the job's own
@@ -74,14 +102,17 @@ final class AvroCodec<T> implements Codec<T> {
     @Override
     public void encode(T value, ByteWriter out) {
         byte[] bytes = AvroNesting.withStack(() -> write(value));
-        nesting.check(bytes, 0, bytes.length);
+        if (!exact) {
+            nesting.check(bytes, 0, bytes.length);
+        }
         out.putBytes(bytes);
     }
 
     private byte[] write(T value) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try {
-            writer.write(value, EncoderFactory.get().directBinaryEncoder(bytes, null));
+            new AvroWriter<T>(schema, writing, exact)
+                    .write(value, EncoderFactory.get().directBinaryEncoder(bytes, null));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -90,33 +121,26 @@ final class AvroCodec<T> implements Codec<T> {
 
     @Override
     public T decode(byte[] bytes, int offset, int length) {
-        nesting.check(bytes, offset, length);
+        if (!exact) {
+            nesting.check(bytes, offset, length);
+        }
         return AvroNesting.withStack(() -> read(bytes, offset, length));
     }
 
     private T read(byte[] bytes, int offset, int length) {
         BinaryDecoder in = DecoderFactory.get().binaryDecoder(bytes, offset, length, null);
         try {
+            if (exact) {
+                AvroBytes.check(schema, bytes, offset, length);
+            }
             T value = reader.read(null, in);
             if (!in.isEnd()) {
                 throw new IOException("bytes are left over");
             }
             return value;
-        } catch (IOException | AvroRuntimeException e) {
-            throw new IllegalArgumentException("not an " + type + ": " + e, e);
-        }
-    }
-
-    private static final class SortingWriter<T> extends SpecificDatumWriter<T> {
-        SortingWriter(Schema schema, SpecificData model) {
-            super(schema, model);
-        }
-
-        @Override
-        protected Iterable<Map.Entry<Object, Object>> getMapEntries(Object map) {
-            return Flow.<Map<Object, Object>>erase(map).entrySet().stream()
-                    .sorted(Comparator.comparing(entry -> entry.getKey().toString()))
-                    .toList();
+        } catch (IOException | AvroRuntimeException | IllegalArgumentException e) {
+            String reason = "not an " + type + ": " + requireNonNullElse(e.getMessage(), e);
+            throw Unreadable.because(reason, e, bytes, offset, length);
         }
     }
 }

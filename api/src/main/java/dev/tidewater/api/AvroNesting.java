@@ -12,8 +12,8 @@ import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.io.Decoder;
 import org.apache.avro.io.DecoderFactory;
 
-/// Gives values of a recursive Avro schema a fixed greatest depth. Avro's own limit is the thread's stack, which holds
-/// several times more once the code has been compiled.
+/// Gives values of a recursive Avro schema a fixed greatest depth in the first edition, which has no [Nesting] limit.
+/// Avro's own limit is the thread's stack, which holds several times more once the code has been compiled.
 final class AvroNesting {
     /// Of records, arrays and maps within each other.
     static final int MAX_DEPTH = 10_000;

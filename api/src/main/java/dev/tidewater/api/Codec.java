@@ -2,8 +2,20 @@ package dev.tidewater.api;
 
 /// Turns values into bytes and back. Threads share a codec, and equal values must give equal bytes.
 public interface Codec<T> {
-    /// Names the stored form. A new version of a job may take over state only where this is unchanged.
+    /// Names the stored form. Unless [#storedForm] says more, a new version of a job may take over state only where
+    /// this is unchanged.
     String type();
+
+    /// What an upgrade compares, and where a job's definition looks for flaws. A codec that is built on another should
+    /// pass this on, and [#forUse] too, as [Codecs#mapped] does.
+    default Form storedForm() {
+        return Form.of(type());
+    }
+
+    /// The codec to use in one place in a job, which may write other bytes than this one.
+    default Codec<T> forUse(Use use) {
+        return this;
+    }
 
     void encode(T value, ByteWriter out);
 

@@ -1,6 +1,7 @@
 package dev.tidewater.api;
 
 import com.google.protobuf.Message;
+import dev.tidewater.api.json.JsonCodec;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.avro.Schema;
@@ -50,8 +51,11 @@ public final class Codecs {
 
     /// JSON, through Jackson, with properties, maps and sets in sorted order. Unknown properties are ignored, and a
     /// missing or null one is refused if its type is primitive.
+    ///
+    /// In state and between stages it keeps every field that is not transient, and each collection's order. A job
+    /// is refused when it is defined if the class cannot do what the job uses it for.
     public static <T> Codec<T> json(Class<T> type) {
-        return new JsonCodec<>(type);
+        return JsonCodec.of(type);
     }
 
     /// Avro's binary encoding of a generated class, with no header.
@@ -66,22 +70,7 @@ public final class Codecs {
 
     /// Stores a `T` as an `S`. Its type is that of `stored`.
     public static <S, T> Codec<T> mapped(Codec<S> stored, Function<S, T> fromStored, Function<T, S> toStored) {
-        return new Codec<>() {
-            @Override
-            public String type() {
-                return stored.type();
-            }
-
-            @Override
-            public void encode(T value, ByteWriter out) {
-                stored.encode(toStored.apply(value), out);
-            }
-
-            @Override
-            public T decode(byte[] bytes, int offset, int length) {
-                return fromStored.apply(stored.decode(bytes, offset, length));
-            }
-        };
+        return new MappedCodec<>(stored, fromStored, toStored);
     }
 
     /// Encodes one value on its own.

@@ -1,10 +1,22 @@
 package dev.tidewater.api;
 
+import java.util.Map;
+
 /// A byte for the side, and then that side's value.
 record EitherCodec<L, R>(Codec<L> left, Codec<R> right) implements Codec<Either<L, R>> {
     @Override
     public String type() {
         return "either<" + left.type() + ", " + right.type() + ">";
+    }
+
+    @Override
+    public Form storedForm() {
+        return Form.of("either", Map.of("left", left.storedForm(), "right", right.storedForm()));
+    }
+
+    @Override
+    public Codec<Either<L, R>> forUse(Use use) {
+        return new EitherCodec<>(left.forUse(use), right.forUse(use));
     }
 
     @Override

@@ -165,7 +165,12 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O> {
 
         private <T> @Nullable T read(ExpiringCells cells, byte[] entry, Codec<T> codec) {
             Cell cell = context.get(cells.stored(), entry);
-            return cell == null || cell.expiresMs() <= timeMs() ? null : Codecs.decode(codec, cell.value());
+            if (cell != null && cell.expiresMs() <= timeMs()) {
+                // Its timer was set for a longer life. A later version with that life must not bring it back.
+                context.remove(cells.stored(), entry);
+                return null;
+            }
+            return cell == null ? null : Codecs.decode(codec, cell.value());
         }
 
         private void write(ExpiringCells cells, byte[] entry, byte[] value) {

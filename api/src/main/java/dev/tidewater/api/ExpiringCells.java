@@ -1,5 +1,7 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.graph.Edition;
+
 /// How one expiring state is stored: as a map from an entry's bytes, which are none for a value state, to a [Cell].
 record ExpiringCells(MapState<byte[], Cell> stored, long lifeMs) {
     /// A value in its own codec. `ticket` names the one timer that watches it; a timer with another is left from a
@@ -7,29 +9,44 @@ record ExpiringCells(MapState<byte[], Cell> stored, long lifeMs) {
     @SuppressWarnings("ArrayRecordComponent") // Carries bytes, and is never compared.
     record Cell(long expiresMs, long ticket, byte[] value) {}
 
-    private static final Codec<Cell> CELL = Codecs.mapped(
-            Stamped.codec(Stamped.codec(Codecs.bytes())),
-            stored -> new Cell(
-                    stored.stamp(), stored.value().stamp(), stored.value().value()),
-            cell -> new Stamped<>(cell.expiresMs(), new Stamped<>(cell.ticket(), cell.value())));
+    private static final Codec<Stamped<Stamped<byte[]>>> STAMPS = Stamped.codec(Stamped.codec(Codecs.bytes()));
 
+    /// A cell stores when it was put, so an upgrade's new time to live holds for it too. In the first edition it stores
+    /// when it expires, and the time to live is part of its form.
     static ExpiringCells of(TimeToLive life) {
-        Codec<Cell> codec = new Named("expiring<" + life.state().type() + ">");
-        return new ExpiringCells(
-                new MapState<>(life.state().name(), Codecs.bytes(), codec),
-                life.duration().toMillis());
+        long lifeMs = life.duration().toMillis();
+        Codec<Cell> codec = Edition.ofCaller() == Edition.FIRST
+                ? new Stored(life.state(), "expiring after " + lifeMs + " ms", 0)
+                : new Stored(life.state(), "expiring", lifeMs);
+        return new ExpiringCells(new MapState<>(life.state().name(), Codecs.bytes(), codec), lifeMs);
     }
 
-    /// Shows the declared state's type, so that a change to it is noticed.
-    private record Named(String type) implements Codec<Cell> {
+    /// Shows the declared state's form, so that a change to it is noticed.
+    ///
+    /// @param leadMs how long before a cell expires its stored time is
+    private record Stored(State declared, String kind, long leadMs) implements Codec<Cell> {
+        @Override
+        public String type() {
+            return "expiring<" + declared.type() + ">";
+        }
+
+        @Override
+        public Form storedForm() {
+            return Form.around(kind, declared.storedForm());
+        }
+
         @Override
         public void encode(Cell cell, ByteWriter out) {
-            CELL.encode(cell, out);
+            STAMPS.encode(new Stamped<>(cell.expiresMs() - leadMs, new Stamped<>(cell.ticket(), cell.value())), out);
         }
 
         @Override
         public Cell decode(byte[] bytes, int offset, int length) {
-            return CELL.decode(bytes, offset, length);
+            Stamped<Stamped<byte[]>> stored = STAMPS.decode(bytes, offset, length);
+            return new Cell(
+                    stored.stamp() + leadMs,
+                    stored.value().stamp(),
+                    stored.value().value());
         }
     }
 }

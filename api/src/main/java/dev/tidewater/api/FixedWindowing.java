@@ -2,10 +2,12 @@ package dev.tidewater.api;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.api.graph.Settled;
 import java.util.List;
+import java.util.Map;
 
 /// Tumbling and sliding windows. An open window is one entry and one timer, both named by the window's start.
-final class FixedWindowing<K, V, A> implements KeyedFunction<K, V, Windowed<A>> {
+final class FixedWindowing<K, V, A> implements KeyedFunction<K, V, Windowed<A>>, Settled {
     private final Windows<V> windows;
     private final Aggregate<V, A> aggregate;
 
@@ -22,6 +24,12 @@ final class FixedWindowing<K, V, A> implements KeyedFunction<K, V, Windowed<A>> 
     @Override
     public List<State> states() {
         return List.of(open);
+    }
+
+    @Override
+    public Map<String, String> settings() {
+        return Map.of(
+                "size", windows.sizeMs + " ms", "slide", windows.slideMs + " ms", "closing", windows.closingInWords);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.graph.CodecFlaws;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import java.util.HashMap;
@@ -29,6 +30,13 @@ final class GraphRules {
             rules.claim(own, "Tidewater's own topic");
         }
         graph.nodes().forEach(node -> rules.visit(graph, node));
+        List<String> flaws = CodecFlaws.in(graph).stream()
+                .filter(flaw -> !flaw.tolerated())
+                .map(Form.Flaw::text)
+                .toList();
+        if (!flaws.isEmpty()) {
+            throw new IllegalArgumentException(String.join("; ", flaws));
+        }
     }
 
     private void visit(Graph graph, Node node) {

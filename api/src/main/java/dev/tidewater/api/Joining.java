@@ -1,11 +1,13 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.graph.Settled;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /// Pairs each value with those that the other side still holds, and then holds it for the join's interval. A timer's
 /// tag is a left ticket, or the complement of a right one.
-final class Joining<K, L, R> implements KeyedFunction<K, Either<L, R>, Joined<L, R>> {
+final class Joining<K, L, R> implements KeyedFunction<K, Either<L, R>, Joined<L, R>>, Settled {
     private final Shelf<L> lefts;
     private final Shelf<R> rights;
     private final long withinMs;
@@ -19,6 +21,11 @@ final class Joining<K, L, R> implements KeyedFunction<K, Either<L, R>, Joined<L,
     @Override
     public List<State> states() {
         return Stream.concat(lefts.states().stream(), rights.states().stream()).toList();
+    }
+
+    @Override
+    public Map<String, String> settings() {
+        return Map.of("interval", withinMs + " ms");
     }
 
     @Override

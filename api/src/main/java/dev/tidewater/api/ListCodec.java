@@ -12,6 +12,16 @@ record ListCodec<T>(Codec<T> element) implements Codec<List<T>> {
     }
 
     @Override
+    public Form storedForm() {
+        return Form.around("list", element.storedForm());
+    }
+
+    @Override
+    public Codec<List<T>> forUse(Use use) {
+        return new ListCodec<>(element.forUse(use));
+    }
+
+    @Override
     public void encode(List<T> values, ByteWriter out) {
         for (T value : values) {
             int at = out.reserve(Integer.BYTES);

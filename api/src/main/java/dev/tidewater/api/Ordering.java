@@ -1,12 +1,14 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.graph.Settled;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /// Holds each value until its own time plus the delay. Each has its own timer, so one that is rejected takes no
 /// other with it.
-final class Ordering<K, V> implements KeyedFunction<K, V, Ordering.Sorted<V>> {
+final class Ordering<K, V> implements KeyedFunction<K, V, Ordering.Sorted<V>>, Settled {
     /// To hold a value for years, because its sender's clock is wrong, would be to lose it.
     private static final long MAX_EARLY_MS = Duration.ofDays(1).toMillis();
 
@@ -25,6 +27,11 @@ final class Ordering<K, V> implements KeyedFunction<K, V, Ordering.Sorted<V>> {
     @Override
     public List<State> states() {
         return held.states();
+    }
+
+    @Override
+    public Map<String, String> settings() {
+        return Map.of("delay", delayMs + " ms");
     }
 
     @Override

@@ -23,9 +23,7 @@ final class PlainCodecs {
             byte[] bytes = value.getBytes(UTF_8);
             for (byte b : bytes) {
                 if (b == '?') {
-                    if (!UTF_8.newEncoder().canEncode(value)) {
-                        throw new IllegalArgumentException("the text has half of a surrogate pair");
-                    }
+                    checkWhole(value);
                     break;
                 }
             }
@@ -83,6 +81,15 @@ final class PlainCodecs {
         @Override
         public byte[] decode(byte[] bytes, int offset, int length) {
             return Arrays.copyOfRange(bytes, offset, offset + length);
+        }
+    }
+
+    /// Refuses text that UTF-8 cannot hold.
+    static void checkWhole(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (Character.isSurrogate(text.charAt(i)) && Character.isBmpCodePoint(text.codePointAt(i++))) {
+                throw new IllegalArgumentException("the text has half of a surrogate pair");
+            }
         }
     }
 

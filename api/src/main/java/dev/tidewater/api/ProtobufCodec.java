@@ -1,22 +1,39 @@
 package dev.tidewater.api;
 
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import dev.tidewater.api.graph.Edition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
-/// Standard Protobuf, with map entries in order. The type is the message's name, so fields may be added to it.
-record ProtobufCodec<T extends Message>(String type, Parser<T> parser) implements Codec<T> {
+/// Standard Protobuf, with map entries in order.
+record ProtobufCodec<T extends Message>(Descriptor message, Parser<T> parser, ProtobufLimits limits)
+        implements Codec<T> {
     ProtobufCodec(T prototype) {
         this(
-                "protobuf<" + prototype.getDescriptorForType().getFullName() + ">",
-                Flow.erase(prototype.getParserForType()));
+                prototype.getDescriptorForType(),
+                Flow.erase(prototype.getParserForType()),
+                Edition.ofCaller() == Edition.FIRST
+                        ? ProtobufLimits.NONE
+                        : ProtobufLimits.of(prototype.getDescriptorForType()));
+    }
+
+    @Override
+    public String type() {
+        return "protobuf<" + message.getFullName() + ">";
+    }
+
+    @Override
+    public Form storedForm() {
+        return ProtobufForms.of(message, message.getFields());
     }
 
     @Override
     public void encode(T value, ByteWriter out) {
+        limits.checkBeforeWriting(value);
         int size = value.getSerializedSize();
         int at = out.reserve(size);
         CodedOutputStream stream = CodedOutputStream.newInstance(out.array(), at, size);
@@ -26,6 +43,7 @@ record ProtobufCodec<T extends Message>(String type, Parser<T> parser) implement
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        limits.checkWritten(value, out.array(), at, size);
     }
 
     @Override
@@ -33,7 +51,7 @@ record ProtobufCodec<T extends Message>(String type, Parser<T> parser) implement
         try {
             return parser.parseFrom(bytes, offset, length);
         } catch (InvalidProtocolBufferException e) {
-            throw new IllegalArgumentException("not a " + type + ": " + e.getMessage(), e);
+            throw Unreadable.because("not a " + type() + ": " + e.getMessage(), e, bytes, offset, length);
         }
     }
 }

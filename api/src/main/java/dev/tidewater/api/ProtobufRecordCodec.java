@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /// It reads only [PlainFields] itself. All else goes to the message's own parser, so exactly that parser's input is
 /// accepted.
 final class ProtobufRecordCodec<R> implements Codec<R> {
-    private final Codec<Message> standard;
+    private final ProtobufCodec<Message> standard;
 
     /// In order of their numbers.
     private final List<NumberField> fields;
@@ -96,6 +96,13 @@ final class ProtobufRecordCodec<R> implements Codec<R> {
     @Override
     public String type() {
         return standard.type();
+    }
+
+    /// Only the record's fields are kept.
+    @Override
+    public Form storedForm() {
+        return ProtobufForms.of(
+                standard.message(), fields.stream().map(NumberField::descriptor).toList());
     }
 
     /// A test may send the message in place of the record.

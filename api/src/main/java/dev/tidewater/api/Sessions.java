@@ -1,25 +1,37 @@
 package dev.tidewater.api;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.tidewater.api.graph.Edition;
+import dev.tidewater.api.graph.Settled;
 import java.util.List;
+import java.util.Map;
 
-/// Session windows. A session has one timer, which is set again if the session has grown by the time that it fires.
-final class Sessions<K, V, A> implements KeyedFunction<K, V, Windowed<A>> {
-    private record Session<A>(long startMs, long endMs, A total) {}
+/// Session windows. A session has a timer, which is set again if the session has grown by the time that it fires.
+///
+/// A session stores the gap that its end was worked out with, so an upgrade's new gap holds for it too. In the first
+/// edition it does not, and the gap must stay.
+final class Sessions<K, V, A> implements KeyedFunction<K, V, Windowed<A>>, Settled {
+    /// @param endMs a timer fires for it by then
+    private record Session<A>(long startMs, long endMs, long gapMs, A total) {}
 
     private final long gapMs;
+    private final boolean storesGap = Edition.ofCaller() != Edition.FIRST;
     private final Aggregate<V, A> aggregate;
     private final ValueState<Session<A>> open;
 
     Sessions(long gapMs, Aggregate<V, A> aggregate) {
         this.gapMs = gapMs;
         this.aggregate = aggregate;
+        Codec<Stamped<A>> gapAndTotal = storesGap
+                ? Stamped.codec(aggregate.codec())
+                : Codecs.mapped(aggregate.codec(), total -> new Stamped<>(gapMs, total), Stamped::value);
         Codec<Session<A>> codec = Codecs.mapped(
-                Stamped.codec(Stamped.codec(aggregate.codec())),
-                stored -> new Session<>(
-                        stored.stamp(), stored.value().stamp(), stored.value().value()),
-                session -> new Stamped<>(session.startMs(), new Stamped<>(session.endMs(), session.total())));
+                Stamped.codec(Stamped.codec(gapAndTotal)),
+                stored -> {
+                    Stamped<A> rest = stored.value().value();
+                    return new Session<>(stored.stamp(), stored.value().stamp(), rest.stamp(), rest.value());
+                },
+                session -> new Stamped<>(
+                        session.startMs, new Stamped<>(session.endMs, new Stamped<>(session.gapMs, session.total))));
         this.open = new ValueState<>("session", codec);
     }
 
@@ -29,30 +41,59 @@ final class Sessions<K, V, A> implements KeyedFunction<K, V, Windowed<A>> {
     }
 
     @Override
+    public Map<String, String> settings() {
+        return storesGap ? Map.of() : Map.of("gap", gapMs + " ms");
+    }
+
+    @Override
     public void onEvent(V value, Context<K, Windowed<A>> context) {
         long nowMs = context.timeMs();
         Session<A> session = context.get(open);
         // A session that has outlived its end is left from a result that was rejected, and has no timer.
-        if (session == null || session.endMs() <= nowMs) {
+        if (session == null || session.endMs <= nowMs || endOf(session) <= nowMs) {
+            if (session != null && session.endMs > nowMs) {
+                emit(session, context);
+            }
             context.setTimer(nowMs + gapMs, 0);
             context.put(
-                    open, new Session<>(nowMs, nowMs + gapMs, aggregate.first().apply(value)));
+                    open,
+                    new Session<>(nowMs, nowMs + gapMs, gapMs, aggregate.first().apply(value)));
         } else {
-            long endMs = Math.max(session.endMs(), nowMs + gapMs);
+            long endMs = Math.max(endOf(session), nowMs + gapMs);
+            if (endMs < session.endMs) {
+                context.setTimer(endMs, 0);
+            }
             context.put(
                     open,
-                    new Session<>(session.startMs(), endMs, aggregate.add().apply(session.total(), value)));
+                    new Session<>(session.startMs, endMs, gapMs, aggregate.add().apply(session.total, value)));
         }
     }
 
+    /// After a change of the gap, a timer may be left from a session that has ended.
     @Override
     public void onTimer(long tag, Context<K, Windowed<A>> context) {
-        Session<A> session = requireNonNull(context.get(open));
-        if (session.endMs() > context.timeMs()) {
-            context.setTimer(session.endMs(), 0);
+        Session<A> session = context.get(open);
+        if (session == null) {
+            return;
+        }
+        long endMs = endOf(session);
+        if (endMs > context.timeMs()) {
+            context.setTimer(endMs, 0);
+            if (endMs != session.endMs) {
+                context.put(open, new Session<>(session.startMs, endMs, gapMs, session.total));
+            }
         } else {
             context.remove(open);
-            context.emit(new Windowed<>(session.startMs(), session.endMs(), context.timeMs(), session.total()));
+            emit(session, context);
         }
+    }
+
+    /// By this version's gap.
+    private long endOf(Session<A> session) {
+        return session.endMs - session.gapMs + gapMs;
+    }
+
+    private void emit(Session<A> session, Context<K, Windowed<A>> context) {
+        context.emit(new Windowed<>(session.startMs, endOf(session), context.timeMs(), session.total));
     }
 }

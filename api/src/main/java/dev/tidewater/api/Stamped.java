@@ -12,6 +12,16 @@ record Stamped<T>(long stamp, T value) {
             }
 
             @Override
+            public Form storedForm() {
+                return Form.around("stamped", inner.storedForm());
+            }
+
+            @Override
+            public Codec<Stamped<T>> forUse(Use use) {
+                return codec(inner.forUse(use));
+            }
+
+            @Override
             public void encode(Stamped<T> stamped, ByteWriter out) {
                 out.putLong(stamped.stamp());
                 inner.encode(stamped.value(), out);

@@ -10,6 +10,9 @@ public sealed interface State permits ValueState, MapState {
     /// Names the stored form, from the codecs' types.
     String type();
 
+    /// What an upgrade compares, from the codecs' forms.
+    Form storedForm();
+
     /// For [KeyedStream#process]: removes the value, or each entry of a map, `duration` after it was last put.
     default TimeToLive expiresAfter(Duration duration) {
         return new TimeToLive(this, duration);

@@ -22,13 +22,16 @@ public final class Windows<V> {
     final long sizeMs;
     final long slideMs;
     final Closing closing;
+    final String closingInWords;
     private final @Nullable ToLongFunction<V> ownTimeMs;
 
-    private Windows(long sizeMs, long slideMs, @Nullable ToLongFunction<V> ownTimeMs, Closing closing) {
+    private Windows(
+            long sizeMs, long slideMs, @Nullable ToLongFunction<V> ownTimeMs, Closing closing, String closingInWords) {
         this.sizeMs = sizeMs;
         this.slideMs = slideMs;
         this.ownTimeMs = ownTimeMs;
         this.closing = closing;
+        this.closingInWords = closingInWords;
     }
 
     /// Windows end to end, by logical time. Each closes at its end.
@@ -44,7 +47,7 @@ public final class Windows<V> {
             throw new IllegalArgumentException("a window's size (%d ms) must be 1 to %d times its slide (%d ms)"
                     .formatted(sizeMs, MAX_OVERLAP, slideMs));
         }
-        return new Windows<>(sizeMs, slideMs, null, (_, endMs, _) -> endMs);
+        return new Windows<>(sizeMs, slideMs, null, (_, endMs, _) -> endMs, "their end in logical time");
     }
 
     /// Places each value by a time of its own, and closes a window `grace` after logical time reaches its end.
@@ -53,12 +56,13 @@ public final class Windows<V> {
     /// its size and `grace`, so a sender with a wrong clock cannot hold state for ever.
     public <T> Windows<T> byOwnTime(ToLongFunction<T> timeMs, Duration grace) {
         long graceMs = Durations.positiveMs("a window's grace", grace);
-        return byOwnTime(timeMs, (_, endMs, nowMs) -> Math.clamp(endMs, nowMs, nowMs + sizeMs) + graceMs);
+        Closing closing = (_, endMs, nowMs) -> Math.clamp(endMs, nowMs, nowMs + sizeMs) + graceMs;
+        return new Windows<>(sizeMs, slideMs, timeMs, closing, "a grace of " + graceMs + " ms");
     }
 
     /// Places each value by a time of its own, and closes windows by a rule.
     public <T> Windows<T> byOwnTime(ToLongFunction<T> timeMs, Closing closing) {
-        return new Windows<>(sizeMs, slideMs, timeMs, closing);
+        return new Windows<>(sizeMs, slideMs, timeMs, closing, "the job's own rule");
     }
 
     long timeOf(V value, long nowMs) {

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AvroNestingTest {
     private static final Schema CHAIN = new Schema.Parser().parse("""
             {"type": "record", "name": "Link", "fields": [{"name": "next", "type": ["null", "Link"]}]}""");
-    private static final Codec<GenericRecord> CODEC = Codecs.avro(CHAIN);
+    private static final Codec<GenericRecord> CODEC = FirstEdition.make(() -> Codecs.avro(CHAIN));
 
     private static byte[] chain(int records) {
         byte[] bytes = new byte[records];

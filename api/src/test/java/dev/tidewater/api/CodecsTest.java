@@ -90,8 +90,8 @@ class CodecsTest {
     @Test
     void aJsonTypeIsItsShape() {
         assertThat(Codecs.json(Row.class).type())
-                .isEqualTo("json<{counts: map<String, Integer>, size: long, tags: [String]}>");
-        assertThat(Codecs.json(Tree.class).type()).isEqualTo("json<{children: [Tree]}>");
+                .isEqualTo("json<object<counts: Map<key: String, value: Integer>, size: long, tags: Set<String>>>");
+        assertThat(Codecs.json(Tree.class).type()).isEqualTo("json<object<children: List<Tree>>>");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tidewater.api.graph;
 
+import dev.tidewater.api.Form;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -8,8 +9,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /// All about a graph that its stored state and topics depend on, as plain data that can be kept as JSON.
-public record GraphShape(int version, String job, List<Stage> stages) {
-    public static final int VERSION = 1;
+///
+/// @param flaws of its codecs, which only a job of the first [Edition] can have
+public record GraphShape(int version, String job, List<Stage> stages, List<String> flaws) {
+    public static final int VERSION = 2;
 
     /// One stage.
     ///
@@ -17,13 +20,14 @@ public record GraphShape(int version, String job, List<Stage> stages) {
     /// @param valueType of the records in its exchange; null for a source, whose records are not the job's own
     /// @param sinks in order, since output is counted by each sink's position
     public record Stage(
-            String start, String keyType, @Nullable String valueType, List<String> sinks, List<Operator> operators) {}
+            String start, Form keyType, @Nullable Form valueType, List<String> sinks, List<Operator> operators) {}
 
     /// One keyed function.
     ///
     /// @param node its place in the graph, which its timers are stored and ordered by
     /// @param states the type of each state, by name
-    public record Operator(String name, int node, Map<String, String> states) {}
+    /// @param settings see [Settled]
+    public record Operator(String name, int node, Map<String, Form> states, Map<String, String> settings) {}
 
     public GraphShape {
         if (version != VERSION) {
@@ -35,19 +39,23 @@ public record GraphShape(int version, String job, List<Stage> stages) {
         List<Stage> stages = new ArrayList<>();
         for (Node node : graph.nodes()) {
             if (node instanceof Node.Source source) {
-                stages.add(stage(graph, node, source.keyCodec().type(), null));
+                stages.add(stage(graph, node, source.keyCodec().storedForm(), null));
             } else if (node instanceof Node.Exchange exchange) {
                 stages.add(stage(
                         graph,
                         node,
-                        exchange.keyCodec().type(),
-                        exchange.valueCodec().type()));
+                        exchange.keyCodec().storedForm(),
+                        exchange.valueCodec().storedForm()));
             }
         }
-        return new GraphShape(VERSION, graph.name(), List.copyOf(stages));
+        return new GraphShape(
+                VERSION,
+                graph.name(),
+                List.copyOf(stages),
+                CodecFlaws.in(graph).stream().map(Form.Flaw::text).toList());
     }
 
-    private static Stage stage(Graph graph, Node root, String keyType, @Nullable String valueType) {
+    private static Stage stage(Graph graph, Node root, Form keyType, @Nullable Form valueType) {
         List<String> sinks = new ArrayList<>();
         List<Operator> operators = new ArrayList<>();
         for (Node node : graph.nodes()) {
@@ -55,9 +63,11 @@ public record GraphShape(int version, String job, List<Stage> stages) {
             if (inStage && node instanceof Node.Sink sink) {
                 sinks.add(sink.topic());
             } else if (inStage && node instanceof Node.Keyed keyed) {
-                Map<String, String> states = new TreeMap<>();
-                keyed.function().states().forEach(state -> states.put(state.name(), state.type()));
-                operators.add(new Operator(keyed.name(), keyed.id(), states));
+                Map<String, Form> states = new TreeMap<>();
+                keyed.function().states().forEach(state -> states.put(state.name(), state.storedForm()));
+                Map<String, String> settings =
+                        keyed.function() instanceof Settled settled ? settled.settings() : Map.of();
+                operators.add(new Operator(keyed.name(), keyed.id(), states, new TreeMap<>(settings)));
             }
         }
         String start = nameOf(root);
@@ -70,7 +80,11 @@ public record GraphShape(int version, String job, List<Stage> stages) {
         return new Stage(start, keyType, valueType, List.copyOf(sinks), List.copyOf(operators));
     }
 
-    private static String nameOf(Node root) {
+    static String stateIn(String operator, String state) {
+        return "state '%s' of operator '%s'".formatted(state, operator);
+    }
+
+    static String nameOf(Node root) {
         if (root instanceof Node.Source source) {
             return source.bridgedTopic() == null ? "source " + source.topic() : "bridge " + source.bridgedTopic();
         }
@@ -87,6 +101,7 @@ public record GraphShape(int version, String job, List<Stage> stages) {
                 compareStages(stages.get(index), next.stages.get(index), obstacles);
             }
         }
+        next.flaws.stream().filter(flaw -> !flaws.contains(flaw)).forEach(obstacles::add);
         return obstacles;
     }
 
@@ -95,8 +110,11 @@ public record GraphShape(int version, String job, List<Stage> stages) {
     }
 
     private static void compareStages(Stage old, Stage next, List<String> obstacles) {
-        compare("the key type of " + old.start, old.keyType, next.keyType, obstacles);
-        compare("the value type of " + old.start, old.valueType, next.valueType, obstacles);
+        obstacles.addAll(FormComparison.obstacles("the key type of " + old.start, old.keyType, next.keyType, false));
+        if (old.valueType != null && next.valueType != null) {
+            obstacles.addAll(
+                    FormComparison.obstacles("the value type of " + old.start, old.valueType, next.valueType, false));
+        }
         compare("the sinks of " + old.start, old.sinks, next.sinks, obstacles);
         for (Operator operator : old.operators) {
             next.operators.stream()
@@ -115,10 +133,21 @@ public record GraphShape(int version, String job, List<Stage> stages) {
                     "operator '%s' moved from place %d to %d, so its timers would be lost: declare new operators last"
                             .formatted(old.name, old.node, next.node));
         }
+        if (!old.settings.equals(next.settings) && old.settings.keySet().equals(next.settings.keySet())) {
+            old.settings.forEach((name, value) -> {
+                if (!value.equals(next.settings.get(name))) {
+                    obstacles.add(
+                            "the %s of operator '%s' changed from %s to %s, which could not apply to what it holds"
+                                    .formatted(name, old.name, value, next.settings.get(name)));
+                }
+            });
+            return;
+        }
         old.states.forEach((name, type) -> {
-            String state = "state '%s' of operator '%s'".formatted(name, old.name);
-            if (next.states.containsKey(name)) {
-                compare("the type of " + state, type, next.states.get(name), obstacles);
+            String state = stateIn(old.name, name);
+            Form successor = next.states.get(name);
+            if (successor != null) {
+                obstacles.addAll(FormComparison.obstacles("the type of " + state, type, successor, true));
             } else {
                 obstacles.add(state + " is gone, so what it holds would be lost");
             }

@@ -2,6 +2,7 @@ package dev.tidewater.api.graph;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.Use;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -25,6 +26,11 @@ public sealed interface Node {
             Codec<Object> valueCodec,
             @Nullable Function<Object, Object> tombstone)
             implements Node {
+        public Source {
+            keyCodec = keyCodec.forUse(Use.SOURCE);
+            valueCodec = valueCodec.forUse(Use.SOURCE);
+        }
+
         public Source(
                 int id, String topic, @Nullable String bridgedTopic, Codec<Object> keyCodec, Codec<Object> valueCodec) {
             this(id, topic, bridgedTopic, keyCodec, valueCodec, null);
@@ -39,10 +45,19 @@ public sealed interface Node {
 
     /// Starts a stage that merges its feeds under new keys.
     record Exchange(int id, List<Feed> feeds, String name, Codec<Object> keyCodec, Codec<Object> valueCodec)
-            implements Node {}
+            implements Node {
+        public Exchange {
+            keyCodec = keyCodec.forUse(Use.KEY);
+            valueCodec = valueCodec.forUse(Use.STORED);
+        }
+    }
 
     /// Writes to a topic that no other node writes to.
-    record Sink(int id, int input, String topic, Codec<Object> codec) implements Node {}
+    record Sink(int id, int input, String topic, Codec<Object> codec) implements Node {
+        public Sink {
+            codec = codec.forUse(Use.SINK);
+        }
+    }
 
     /// One input of an exchange, with the function that gives each value its new key.
     record Feed(int input, Function<Object, Object> key) {}

@@ -10,6 +10,7 @@ import dev.tidewater.api.Params;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.state.Prefetcher;
@@ -49,18 +50,26 @@ final class OneBin {
     final List<List<String>> outputs;
 
     OneBin(int stage, int agendaBytes, Consumer<KeyedStream<String, String>> operators) {
-        JobSpec spec = new JobSpec(1, 1, 1, 1, "secret", Map.of());
-        Layout layout = new Layout(Flow.graphOf(new TextJob("job", operators), Map.of()), spec);
+        Layout layout = layoutOf(operators);
         outputs = Stream.<List<String>>generate(ArrayList::new)
                 .limit(layout.stage(stage).channels().size())
                 .toList();
-        runner = new BinRunner(layout, new LaneId(stage, 0), new Signer(spec));
+        runner = new BinRunner(layout, new LaneId(stage, 0), new Signer(layout.spec()));
         bin = new Bin(
                 cells,
                 layout.stage(stage),
                 agendaBytes,
                 output -> outputs.get(output.channel)
                         .add(output.timeMs + " " + text(output.key) + "=" + text(output.value)));
+    }
+
+    private static Layout layoutOf(Consumer<KeyedStream<String, String>> operators) {
+        return new Layout(
+                Flow.graphOf(new TextJob("job", operators), Map.of()), new JobSpec(1, 1, 1, 1, "secret", Map.of()));
+    }
+
+    void upgrade(int number, long fromMs, Consumer<KeyedStream<String, String>> operators) {
+        runner.addVersion(new JobVersion(number, "id", fromMs), layoutOf(operators));
     }
 
     /// Applies all that is due by the event's time, and then the event.

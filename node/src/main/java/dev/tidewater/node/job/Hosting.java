@@ -1,6 +1,7 @@
 package dev.tidewater.node.job;
 
 import dev.tidewater.api.Job;
+import dev.tidewater.api.graph.Edition;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
@@ -14,7 +15,8 @@ import java.nio.file.Path;
 public enum Hosting {
     /// The same on every machine, and as in the job's tests.
     ISOLATED,
-    /// For jobs of the first format: the machine's time zone and locale, and the engine's classes before the jar's.
+    /// For jobs of the first format: the machine's time zone and locale, the engine's classes before the jar's, and
+    /// the first [Edition] of the codecs.
     EXPOSED;
 
     private static final JobEnvironment MACHINE = JobEnvironment.current();
@@ -38,7 +40,9 @@ public enum Hosting {
 
     ClassLoader open(Path jar) throws IOException {
         if (this == EXPOSED) {
-            return new URLClassLoader(new URL[] {jar.toUri().toURL()}, ENGINE);
+            ClassLoader loader = new URLClassLoader(new URL[] {jar.toUri().toURL()}, ENGINE);
+            Edition.FIRST.assignTo(loader);
+            return loader;
         }
         FixedOrder.fixCalendarHashes();
         return new JobLoader(jar, ENGINE);

@@ -1,0 +1,79 @@
+package dev.tidewater.api;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.Comparator;
+import java.util.Map;
+import org.apache.avro.Schema;
+import org.apache.avro.io.Encoder;
+import org.apache.avro.specific.SpecificData;
+import org.apache.avro.specific.SpecificDatumWriter;
+
+/// Writes one Avro value, with map entries in order.
+final class AvroWriter<T> extends SpecificDatumWriter<T> {
+    /// Whether to refuse what Avro would change to make it fit, such as a `Long` that is too large for an `int` field.
+    private final boolean exact;
+
+    private int depth;
+
+    AvroWriter(Schema schema, SpecificData model, boolean exact) {
+        super(schema, model);
+        this.exact = exact;
+    }
+
+    @Override
+    protected Iterable<Map.Entry<Object, Object>> getMapEntries(Object map) {
+        return Flow.<Map<Object, Object>>erase(map).entrySet().stream()
+                .sorted(Comparator.comparing(entry -> entry.getKey().toString()))
+                .toList();
+    }
+
+    @Override
+    protected void writeWithoutConversion(Schema schema, Object datum, Encoder out) throws IOException {
+        int before = depth;
+        if (exact) {
+            switch (schema.getType()) {
+                case RECORD, ARRAY, MAP -> depth = Nesting.inside(depth);
+                case INT, LONG, FLOAT, DOUBLE -> checkFits(schema.getType(), datum);
+                default -> {}
+            }
+        }
+        super.writeWithoutConversion(schema, datum, out);
+        depth = before;
+    }
+
+    @Override
+    protected void writeString(Object datum, Encoder out) throws IOException {
+        if (exact && datum instanceof String text) {
+            PlainCodecs.checkWhole(text);
+        }
+        super.writeString(datum, out);
+    }
+
+    private static void checkFits(Schema.Type type, Object datum) {
+        if (datum instanceof Number number) {
+            Number written = switch (type) {
+                case INT -> Integer.valueOf(number.intValue());
+                case LONG -> Long.valueOf(number.longValue());
+                case FLOAT -> Float.valueOf(number.floatValue());
+                default -> Double.valueOf(number.doubleValue());
+            };
+            if (!written.equals(number) && !isSame(written, number)) {
+                throw new IllegalArgumentException(
+                        "%s does not fit an Avro %s, and would become %s".formatted(number, type.getName(), written));
+            }
+        }
+    }
+
+    /// The same as they are printed, so that the double 0.1 fits a float, or as doubles, so that the reverse holds too.
+    private static boolean isSame(Number written, Number given) {
+        if (given instanceof Double || given instanceof Float) {
+            if (Double.compare(written.doubleValue(), given.doubleValue()) == 0 && !(written instanceof Long)) {
+                return true;
+            }
+        }
+        return Double.isFinite(written.doubleValue())
+                && Double.isFinite(given.doubleValue())
+                && new BigDecimal(written.toString()).compareTo(new BigDecimal(given.toString())) == 0;
+    }
+}

@@ -1,0 +1,105 @@
+package dev.tidewater.api;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// What a codec's bytes mean, at every depth. An upgrade compares the forms of two versions.
+///
+/// @param kind must stay as it is under stored bytes
+/// @param parts by what the bytes know each as, such as a field's name or number
+/// @param id names a type that may occur again inside the whole. It is not compared.
+/// @param flaws of this form and all its parts
+public record Form(
+        String kind, Map<String, Part> parts, @Nullable String id, List<Flaw> flaws) {
+    /// The kind of a form that stands for the one with the same id, elsewhere in the whole.
+    public static final String REPEAT = "repeat";
+
+    /// The name of the part that is a [MapState]'s key.
+    public static final String ENTRY_KEY = "entry key";
+
+    /// Where a new version may bring a part that the old one lacks.
+    public enum Addition {
+        NOWHERE,
+        /// The part changes the bytes of every value, so keys would no longer match.
+        IN_STATE,
+        ANYWHERE
+    }
+
+    /// A field, element, constant or case.
+    ///
+    /// @param label what the job's code calls it
+    public record Part(String label, Form form, Addition addition) {}
+
+    /// Why a codec cannot do what it is used for, and what to change.
+    ///
+    /// @param tolerated whether a job may go on with it, because it was created before this was checked
+    public record Flaw(String text, boolean tolerated) {}
+
+    public Form {
+        parts = Collections.unmodifiableMap(new TreeMap<>(parts));
+        flaws = Stream.concat(flaws.stream(), parts.values().stream().flatMap(part -> part.form.flaws.stream()))
+                .distinct()
+                .toList();
+    }
+
+    /// A form with no parts.
+    public static Form of(String kind) {
+        return of(kind, Map.of());
+    }
+
+    /// A form that is made of just these others.
+    public static Form of(String kind, Map<String, Form> inner) {
+        Map<String, Part> parts = new TreeMap<>();
+        inner.forEach((name, form) -> parts.put(name, new Part(name, form, Addition.NOWHERE)));
+        return new Form(kind, parts, null, List.of());
+    }
+
+    /// A form with one part, which messages need not name.
+    public static Form around(String kind, Form inner) {
+        return of(kind, Map.of("", inner));
+    }
+
+    /// An enum that is stored by these names.
+    public static Form ofConstants(List<String> names) {
+        Map<String, Part> parts = new TreeMap<>();
+        names.forEach(name -> parts.put(name, new Part(name, of(""), Addition.ANYWHERE)));
+        return new Form("enum", parts, null, List.of());
+    }
+
+    /// A type that is spelled out here, and only named wherever else it occurs.
+    public static Form named(String id, String kind, Map<String, Part> parts) {
+        return new Form(kind, parts, id, List.of());
+    }
+
+    public static Form repeat(String id) {
+        return named(id, REPEAT, Map.of());
+    }
+
+    public Form with(List<Flaw> more) {
+        return new Form(
+                kind, parts, id, Stream.concat(flaws.stream(), more.stream()).toList());
+    }
+
+    /// All of it on one line.
+    @Override
+    public String toString() {
+        if (id != null && kind.equals(REPEAT)) {
+            return id.replaceAll("[\\w.$]*[.$]", "");
+        }
+        return parts.isEmpty()
+                ? kind
+                : parts.entrySet().stream()
+                        .map(part -> inWords(part.getKey(), part.getValue().form.toString()))
+                        .collect(joining(", ", kind + "<", ">"));
+    }
+
+    private static String inWords(String name, String form) {
+        return name.isEmpty() || form.isEmpty() ? name + form : name + ": " + form;
+    }
+}

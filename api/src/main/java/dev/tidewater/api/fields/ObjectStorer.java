@@ -1,0 +1,150 @@
+package dev.tidewater.api.fields;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.databind.JavaType;
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.Form;
+import dev.tidewater.api.Nesting;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.RecordComponent;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/// Stores each field of a record or class that is not static or transient, by name, whatever its visibility. Getters
+/// and setters play no part.
+final class ObjectStorer implements Storer {
+    /// @param component its place in a record's constructor
+    private record Member(Field field, Slot slot, int component) {}
+
+    private final Class<?> type;
+    private final Constructor<?> constructor;
+    private final Map<String, Member> members;
+
+    private ObjectStorer(Class<?> type, Constructor<?> constructor, Map<String, Member> members) {
+        this.type = type;
+        this.constructor = constructor;
+        this.members = members;
+    }
+
+    static Storer of(JavaType type, Storers storers) {
+        Class<?> raw = type.getRawClass();
+        List<String> components = raw.isRecord()
+                ? Arrays.stream(raw.getRecordComponents())
+                        .map(RecordComponent::getName)
+                        .toList()
+                : List.of();
+        Constructor<?> constructor = Instances.constructorOf(raw);
+        Map<String, Member> members = new TreeMap<>();
+        for (JavaType owner = type; owner != null; owner = owner.getSuperClass()) {
+            for (Field field : instanceFields(owner.getRawClass())) {
+                if (field.isSynthetic()) {
+                    return new Unstorable(raw, "it holds on to what encloses it. Make it a static class");
+                } else if (!field.trySetAccessible()) {
+                    return new Unstorable(raw, "it extends a class of the JDK. Do without that, " + Storers.USE_MAPPED);
+                } else if (Modifier.isTransient(field.getModifiers())) {
+                    if (constructor == null) {
+                        return new Unstorable(
+                                raw,
+                                "nothing would set its transient field '%s'. Give it a constructor with no arguments"
+                                        .formatted(field.getName()));
+                    }
+                    continue;
+                }
+                JavaType fieldType = storers.types.resolveMemberType(field.getGenericType(), owner.getBindings());
+                if (field.isAnnotationPresent(JsonIgnore.class) && isOnlyAHelper(fieldType)) {
+                    continue;
+                }
+                Member member = new Member(field, storers.slotFor(fieldType), components.indexOf(field.getName()));
+                if (members.put(Storers.nameOf(field), member) != null) {
+                    return new Unstorable(
+                            raw, "two of its fields are named '%s'. Rename one".formatted(Storers.nameOf(field)));
+                }
+            }
+        }
+        return new ObjectStorer(raw, constructor == null ? Instances.blankConstructorOf(raw) : constructor, members);
+    }
+
+    static List<Field> instanceFields(Class<?> type) {
+        List<Field> fields = new ArrayList<>(List.of(type.getDeclaredFields()));
+        fields.removeIf(field -> Modifier.isStatic(field.getModifiers()));
+        return fields;
+    }
+
+    /// A field that is kept out of the JSON is still part of the state, unless it is something like a logger or a lock.
+    private static boolean isOnlyAHelper(JavaType type) {
+        Class<?> raw = type.getRawClass();
+        boolean isData = Scalar.of(raw) != null || raw.isEnum() || type.isContainerType() || raw == Optional.class;
+        return !isData && (Storers.isOfJdk(raw) || (type.isAbstract() && !raw.isSealed()));
+    }
+
+    @Override
+    public void write(Object value, ByteWriter out, int depth) {
+        int inside = Nesting.inside(depth);
+        out.putVarint(members.size());
+        try {
+            for (Map.Entry<String, Member> member : members.entrySet()) {
+                Wire.putText(member.getKey(), out);
+                member.getValue().slot.write(member.getValue().field.get(value), out, inside);
+            }
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /// A field that an earlier version did not store keeps what a constructor with no arguments gives it.
+    @Override
+    public Object read(ByteBuffer in, int depth) {
+        int inside = Nesting.inside(depth);
+        @Nullable Object[] arguments = Instances.absentArguments(constructor);
+        Object object = type.isRecord() ? null : Instances.make(constructor);
+        try {
+            int count = Wire.count(in);
+            if (object != null && count < members.size()) {
+                emptyOptionals(object);
+            }
+            for (int i = 0; i < count; i++) {
+                Member member = Storers.known(members, Wire.text(in));
+                Object value = member.slot.read(in, inside);
+                if (object == null) {
+                    arguments[member.component] = value;
+                } else {
+                    member.field.set(object, value);
+                }
+            }
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
+        return object == null ? Instances.make(constructor, arguments) : object;
+    }
+
+    private void emptyOptionals(Object object) throws IllegalAccessException {
+        for (Member member : members.values()) {
+            if (member.field.get(object) == null) {
+                member.field.set(object, Instances.absent(member.field.getType()));
+            }
+        }
+    }
+
+    @Override
+    public Form form(Set<String> seen) {
+        Map<String, Form.Part> parts = new TreeMap<>();
+        members.forEach((name, member) -> parts.put(
+                name,
+                new Form.Part(
+                        name,
+                        member.slot.form(seen),
+                        Instances.mayLack(type, member.field.getName(), member.field.getType())
+                                ? Form.Addition.IN_STATE
+                                : Form.Addition.NOWHERE)));
+        return new Form("object", parts, null, List.of());
+    }
+}

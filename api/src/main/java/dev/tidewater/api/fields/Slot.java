@@ -1,0 +1,35 @@
+package dev.tidewater.api.fields;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.Form;
+import java.nio.ByteBuffer;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/// A place for a value or null, after a byte that says which. It exists before its storer, since a type may contain
+/// itself.
+final class Slot {
+    private @Nullable Storer storer;
+
+    void fill(Storer filling) {
+        storer = filling;
+    }
+
+    void write(@Nullable Object value, ByteWriter out, int depth) {
+        out.putByte(value == null ? 0 : 1);
+        if (value != null) {
+            requireNonNull(storer).write(value, out, depth);
+        }
+    }
+
+    @Nullable
+    Object read(ByteBuffer in, int depth) {
+        return in.get() == 0 ? null : requireNonNull(storer).read(in, depth);
+    }
+
+    Form form(Set<String> seen) {
+        return requireNonNull(storer).form(seen);
+    }
+}

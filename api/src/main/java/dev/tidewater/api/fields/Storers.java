@@ -1,0 +1,87 @@
+package dev.tidewater.api.fields;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.type.TypeFactory;
+import java.lang.reflect.Field;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/// Picks the storer for each type that one class is made of.
+final class Storers {
+    static final String USE_MAPPED = "or convert it with Codecs.mapped";
+
+    final TypeFactory types = TypeFactory.createDefaultInstance();
+    private final Map<String, Slot> slots = new HashMap<>();
+
+    Slot slotFor(JavaType type) {
+        String name = type.toCanonical();
+        Slot slot = slots.get(name);
+        if (slot == null) {
+            slot = new Slot();
+            slots.put(name, slot);
+            slot.fill(storerFor(type));
+        }
+        return slot;
+    }
+
+    private Storer storerFor(JavaType type) {
+        Class<?> raw = type.getRawClass();
+        Scalar scalar = Scalar.of(raw);
+        if (scalar != null) {
+            return scalar;
+        } else if (raw.isEnum()) {
+            return new EnumStorer(raw);
+        } else if (raw.isArray()) {
+            return new ArrayStorer(raw.getComponentType(), slotFor(type.getContentType()));
+        } else if (raw == Optional.class) {
+            return new OptionalStorer(slotFor(type.containedTypeOrUnknown(0)));
+        } else if (JsonNode.class.isAssignableFrom(raw)) {
+            return new TreeStorer(raw, slotFor(types.constructType(Object.class)));
+        } else if (raw == Object.class || raw == Number.class) {
+            return new AnyStorer(
+                    raw, slotFor(types.constructType(Collection.class)), slotFor(types.constructType(Map.class)));
+        } else if (type.isContainerType()) {
+            return ContainerStorer.of(type, this);
+        } else if (isOfJdk(raw)) {
+            return new Unstorable(raw, "use a class of your own, text, a number or java.time, " + USE_MAPPED);
+        } else if (raw.getTypeParameters().length > 0 && type.getBindings().isEmpty()) {
+            return new Unstorable(
+                    raw,
+                    "its type arguments are unknown. Put it in a record that gives them, such as record Held(%s<Item> value)"
+                            .formatted(raw.getSimpleName()));
+        }
+        return CaseStorer.of(type, this);
+    }
+
+    static boolean isOfJdk(Class<?> type) {
+        return type.getModule().isNamed() && type.getModule().getName().startsWith("java.");
+    }
+
+    /// What a field or constant is stored as. Giving the old name in `@JsonProperty` lets a new version rename it.
+    static String nameOf(Field field) {
+        JsonProperty property = field.getAnnotation(JsonProperty.class);
+        return property == null || property.value().isEmpty() ? field.getName() : property.value();
+    }
+
+    static IllegalArgumentException notDeclared(Object value, Class<?> declared) {
+        return new IllegalArgumentException(
+                "a %s cannot be stored as a %s, since it would not come back as it is: declare its own class, or a sealed type"
+                        .formatted(
+                                value.getClass().isHidden()
+                                        ? "lambda"
+                                        : value.getClass().getName(),
+                                declared.getSimpleName()));
+    }
+
+    static <T> T known(Map<String, T> byName, String name) {
+        T found = byName.get(name);
+        if (found == null) {
+            throw new IllegalArgumentException("the stored value has '" + name + "', which its class lacks");
+        }
+        return found;
+    }
+}

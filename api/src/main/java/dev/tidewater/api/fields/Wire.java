@@ -1,0 +1,63 @@
+package dev.tidewater.api.fields;
+
+import dev.tidewater.api.ByteWriter;
+import java.nio.ByteBuffer;
+
+/// Reads and writes varints, and text as one varint for each `char`, which keeps half of a surrogate pair too.
+final class Wire {
+    private Wire() {}
+
+    static void putText(String text, ByteWriter out) {
+        out.putVarint(text.length());
+        for (int i = 0; i < text.length(); i++) {
+            out.putVarint(text.charAt(i));
+        }
+    }
+
+    static String text(ByteBuffer in) {
+        char[] chars = new char[count(in)];
+        for (int i = 0; i < chars.length; i++) {
+            chars[i] = (char) varint(in);
+        }
+        return new String(chars);
+    }
+
+    static void putSigned(long number, ByteWriter out) {
+        out.putVarint((number << 1) ^ (number >> 63));
+    }
+
+    static long signed(ByteBuffer in) {
+        long zigzag = varint(in);
+        return (zigzag >>> 1) ^ -(zigzag & 1);
+    }
+
+    static void putBytes(byte[] bytes, ByteWriter out) {
+        out.putVarint(bytes.length);
+        out.putBytes(bytes);
+    }
+
+    static byte[] bytes(ByteBuffer in) {
+        byte[] bytes = new byte[count(in)];
+        in.get(bytes);
+        return bytes;
+    }
+
+    /// How many items follow, each of which takes a byte or more.
+    static int count(ByteBuffer in) {
+        long count = varint(in);
+        if (count < 0 || count > in.remaining()) {
+            throw new IllegalArgumentException("the stored value is cut short");
+        }
+        return (int) count;
+    }
+
+    private static long varint(ByteBuffer in) {
+        long value = 0;
+        byte group = -1;
+        for (int shift = 0; group < 0; shift += 7) {
+            group = in.get();
+            value |= (group & 0x7fL) << shift;
+        }
+        return value;
+    }
+}

@@ -1,0 +1,93 @@
+package dev.tidewater.api.graph;
+
+import dev.tidewater.api.Form;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/// Finds where bytes that were written in one [Form] would read differently in another.
+final class FormComparison {
+    private final String what;
+    private final boolean isState;
+    private final Map<String, Form> oldTypes = new HashMap<>();
+    private final Map<String, Form> nextTypes = new HashMap<>();
+    private final Set<List<String>> compared = new HashSet<>();
+    private final List<String> obstacles = new ArrayList<>();
+
+    private FormComparison(String what, boolean isState) {
+        this.what = what;
+        this.isState = isState;
+    }
+
+    /// A sentence for each difference.
+    ///
+    /// @param isState false for keys, and for values between stages, which the old version may have to read too
+    static List<String> obstacles(String what, Form old, Form next, boolean isState) {
+        FormComparison comparison = new FormComparison(what, isState);
+        index(old, comparison.oldTypes);
+        index(next, comparison.nextTypes);
+        comparison.compare("", old, next, isState);
+        return comparison.obstacles;
+    }
+
+    private static void index(Form form, Map<String, Form> types) {
+        if (form.id() != null && !form.kind().equals(Form.REPEAT)) {
+            types.put(form.id(), form);
+        }
+        form.parts().values().forEach(part -> index(part.form(), types));
+    }
+
+    private static Form spelledOut(Form form, Map<String, Form> types) {
+        return form.kind().equals(Form.REPEAT) ? types.getOrDefault(form.id(), form) : form;
+    }
+
+    private void compare(String path, Form oldUse, Form nextUse, boolean mayGrow) {
+        Form old = spelledOut(oldUse, oldTypes);
+        Form next = spelledOut(nextUse, nextTypes);
+        if (!old.kind().equals(next.kind())) {
+            obstacles.add(what + " changed from " + old + " to " + next + (path.isEmpty() ? "" : " at " + path));
+            return;
+        }
+        if (old.id() != null && next.id() != null && !compared.add(List.of(old.id(), next.id(), "" + mayGrow))) {
+            return;
+        }
+        old.parts().forEach((name, part) -> {
+            String at = pathOf(path, part);
+            Form.Part successor = next.parts().get(name);
+            if (successor == null) {
+                obstacles.add("%s has lost %s, which stored values may have: put it back".formatted(what, at));
+            } else if (!successor.label().equals(part.label()) && hasLabel(next, part.label())) {
+                obstacles.add("%s has moved %s away from %s: put it back".formatted(what, at, name));
+            } else {
+                compare(at, part.form(), successor.form(), mayGrow && !name.equals(Form.ENTRY_KEY));
+            }
+        });
+        next.parts().forEach((name, part) -> {
+            if (!old.parts().containsKey(name)) {
+                checkAddition(pathOf(path, part), part.addition(), mayGrow);
+            }
+        });
+    }
+
+    private void checkAddition(String at, Form.Addition addition, boolean mayGrow) {
+        if (addition != Form.Addition.ANYWHERE && !mayGrow) {
+            obstacles.add("%s has gained %s, but %s must keep their fields"
+                    .formatted(what, at, isState ? "a map's keys" : "keys and values between stages"));
+        } else if (addition == Form.Addition.NOWHERE) {
+            obstacles.add(
+                    "%s has gained %s, which stored values lack: let it be absent, as a Long can and a long cannot"
+                            .formatted(what, at));
+        }
+    }
+
+    private static boolean hasLabel(Form form, String label) {
+        return form.parts().values().stream().anyMatch(part -> part.label().equals(label));
+    }
+
+    private static String pathOf(String path, Form.Part part) {
+        return path.isEmpty() || part.label().isEmpty() ? path + part.label() : path + "." + part.label();
+    }
+}

@@ -1,0 +1,173 @@
+package dev.tidewater.api.json;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.BeanProperty;
+import com.fasterxml.jackson.databind.DeserializationConfig;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.deser.std.NumberDeserializers;
+import com.fasterxml.jackson.databind.module.SimpleDeserializers;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.type.ArrayType;
+import com.fasterxml.jackson.databind.util.ClassUtil;
+import dev.tidewater.api.graph.Edition;
+import java.io.IOException;
+import java.lang.reflect.Array;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/// Refuses the input that Jackson would turn into another value: 200 into the byte -56, 1e999 into infinity, 7 into
+/// true, and 1 into an enum's second constant.
+final class ExactInput extends SimpleModule {
+    private static final Set<Class<?>> CHECKED = Set.of(byte.class, boolean.class, float.class, double.class);
+
+    ExactInput() {
+        setDeserializers(new SimpleDeserializers(Map.of(Number.class, new AnyNumber())));
+        setDeserializerModifier(new BeanDeserializerModifier() {
+            @Override
+            public JsonDeserializer<?> modifyDeserializer(
+                    DeserializationConfig config, BeanDescription type, JsonDeserializer<?> standard) {
+                Class<?> primitive = ClassUtil.primitiveType(type.getBeanClass());
+                return primitive != null && CHECKED.contains(primitive)
+                        ? new Checked(standard)
+                        : PresentPrimitives.around(standard, type);
+            }
+
+            @Override
+            public JsonDeserializer<?> modifyArrayDeserializer(
+                    DeserializationConfig config,
+                    ArrayType type,
+                    BeanDescription description,
+                    JsonDeserializer<?> standard) {
+                return type.hasRawClass(double[].class) || type.hasRawClass(float[].class)
+                        ? new Reals(standard)
+                        : standard;
+            }
+
+            @Override
+            public JsonDeserializer<?> modifyEnumDeserializer(
+                    DeserializationConfig config,
+                    JavaType type,
+                    BeanDescription description,
+                    JsonDeserializer<?> standard) {
+                boolean isByName = description.findJsonValueAccessor() == null
+                        && description.getFactoryMethods().stream()
+                                .noneMatch(method -> method.hasAnnotation(JsonCreator.class))
+                        && !description.findExpectedFormat().getShape().isNumeric();
+                return isByName ? new Checked(standard) : standard;
+            }
+        });
+    }
+
+    private static final class Checked extends DelegatingDeserializer {
+        Checked(JsonDeserializer<?> standard) {
+            super(standard);
+        }
+
+        @Override
+        protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
+            return new Checked(standard);
+        }
+
+        @Override
+        public JsonDeserializer<?> createContextual(DeserializationContext context, BeanProperty property)
+                throws JsonMappingException {
+            JsonFormat.Value format = findFormatOverrides(context, property, handledType());
+            Checked checked = (Checked) super.createContextual(context, property);
+            return handledType().isEnum() && format.getShape().isNumeric() ? checked.getDelegatee() : checked;
+        }
+
+        @Override
+        public Object deserialize(JsonParser json, DeserializationContext context) throws IOException {
+            Object value = super.deserialize(json, context);
+            boolean fits = switch (value) {
+                case Byte small -> small >= 0 || json.getText().contains("-");
+                case Boolean _ ->
+                    !json.hasToken(JsonToken.VALUE_NUMBER_INT) || json.getText().matches("[01]");
+                case Number real ->
+                    !Double.isInfinite(real.doubleValue()) || json.getText().contains("I");
+                case Enum<?> constant ->
+                    !isNumber(json.getText())
+                            || (json.hasToken(JsonToken.VALUE_STRING)
+                                    && json.getText().equals(nameOf(constant)));
+                case null, default -> true;
+            };
+            return fits
+                    ? value
+                    : context.reportInputMismatch(
+                            this, "%s is no %s", json.getText(), handledType().getSimpleName());
+        }
+
+        private static boolean isNumber(String text) {
+            return !text.isEmpty()
+                    && Character.isDigit(text.charAt(0))
+                    && text.chars().allMatch(Character::isDigit);
+        }
+
+        private static String nameOf(Enum<?> constant) {
+            return Mappers.of(Edition.CURRENT).valueToTree(constant).asText();
+        }
+    }
+
+    /// Reads an array of `double` or `float` one by one, so that each is checked.
+    private static final class Reals extends DelegatingDeserializer {
+        Reals(JsonDeserializer<?> standard) {
+            super(standard);
+        }
+
+        @Override
+        protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
+            return new Reals(standard);
+        }
+
+        @Override
+        public Object deserialize(JsonParser json, DeserializationContext context) throws IOException {
+            if (!json.isExpectedStartArrayToken()) {
+                return super.deserialize(json, context);
+            }
+            Class<?> element = handledType().getComponentType();
+            JsonDeserializer<Object> each = context.findRootValueDeserializer(context.constructType(element));
+            List<Object> reals = new ArrayList<>();
+            while (json.nextToken() != JsonToken.END_ARRAY) {
+                reals.add(each.deserialize(json, context));
+            }
+            Object array = Array.newInstance(element, reals.size());
+            for (int i = 0; i < reals.size(); i++) {
+                Array.set(array, i, reals.get(i));
+            }
+            return array;
+        }
+    }
+
+    /// For a field that is an `Object` or a `Number`: a fraction is a `Double`, unless that would lose digits.
+    private static final class AnyNumber extends NumberDeserializers.NumberDeserializer {
+        @Override
+        public Object deserialize(JsonParser json, DeserializationContext context) throws IOException {
+            if (!json.hasToken(JsonToken.VALUE_NUMBER_FLOAT) || json.isNaN()) {
+                return super.deserialize(json, context);
+            }
+            String text = json.getText();
+            double near = Double.parseDouble(text);
+            BigDecimal exact = new BigDecimal(text);
+            return Double.isFinite(near) && isPrinted(near, exact) ? (Object) near : exact;
+        }
+
+        /// Some writers print a double with 17 digits, where fewer would do.
+        private static boolean isPrinted(double near, BigDecimal exact) {
+            return BigDecimal.valueOf(near).compareTo(exact) == 0
+                    || new BigDecimal(near).round(new MathContext(17)).compareTo(exact) == 0;
+        }
+    }
+}

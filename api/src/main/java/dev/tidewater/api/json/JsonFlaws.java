@@ -1,0 +1,172 @@
+package dev.tidewater.api.json;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.deser.AbstractDeserializer;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
+import com.fasterxml.jackson.databind.deser.DefaultDeserializationContext;
+import com.fasterxml.jackson.databind.deser.impl.UnsupportedTypeDeserializer;
+import com.fasterxml.jackson.databind.introspect.AnnotatedField;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import com.fasterxml.jackson.databind.ser.impl.UnknownSerializer;
+import com.fasterxml.jackson.databind.ser.impl.UnsupportedTypeSerializer;
+import com.fasterxml.jackson.databind.ser.std.BeanSerializerBase;
+import dev.tidewater.api.Form;
+import dev.tidewater.api.Use;
+import dev.tidewater.api.graph.Edition;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Collects why JSON cannot read a class, cannot write it, or would lose part of it. Jackson finds the first two only
+/// when a record comes, and never the third.
+final class JsonFlaws {
+    private final ObjectMapper mapper;
+    private final Edition edition;
+    private final Set<String> inReading = new TreeSet<>();
+    private final Set<String> inWriting = new TreeSet<>();
+    private final Set<String> unwritten = new TreeSet<>();
+    private final Set<String> inKeeping = new TreeSet<>();
+
+    JsonFlaws(Edition edition) {
+        this.mapper = Mappers.of(edition);
+        this.edition = edition;
+    }
+
+    /// Those that matter for this use.
+    List<Form.Flaw> in(@Nullable Use use) {
+        Stream<Set<String>> kinds = switch (use) {
+            case null -> Stream.of();
+            case SOURCE -> Stream.of(inReading);
+            case SINK -> Stream.of(inWriting);
+            case KEY, STORED -> Stream.of(inReading, inWriting, unwritten, inKeeping);
+        };
+        return kinds.flatMap(Set::stream)
+                .distinct()
+                .map(text -> new Form.Flaw(text, edition == Edition.FIRST))
+                .toList();
+    }
+
+    /// The fields that writing would drop.
+    List<String> losses() {
+        return List.copyOf(unwritten);
+    }
+
+    static boolean isLibrary(Class<?> type) {
+        return type.isArray() || type.getPackageName().matches("javax?\\..*|com\\.fasterxml\\.jackson\\..*");
+    }
+
+    /// Looks at one type, and not at those inside it.
+    void inspect(JavaType type) {
+        String name = type.getRawClass().getName();
+        JsonDeserializer<?> reader = readerOf(type);
+        JsonSerializer<?> writer = writerOf(type);
+        if (reader instanceof UnsupportedTypeDeserializer || writer instanceof UnsupportedTypeSerializer) {
+            String flaw = edition == Edition.FIRST
+                    ? "the JSON of a job that Tidewater 0.1.0 created has no %s: use text or a number".formatted(name)
+                    : "JSON has no %s: use text or a number".formatted(name);
+            inReading.add(flaw);
+            inWriting.add(flaw);
+        } else if (reader instanceof AbstractDeserializer) {
+            hasUnknownCases(type.getRawClass(), false);
+        } else if (reader instanceof BeanDeserializerBase bean
+                && !bean.getValueInstantiator().canInstantiate()) {
+            inReading.add(
+                    "JSON cannot make a %s: make it a record, or a static class with a constructor that has no arguments or @JsonCreator"
+                            .formatted(name));
+        }
+        if (writer instanceof UnknownSerializer && !type.isAbstract() && !type.isJavaLangObject()) {
+            inWriting.add("JSON finds nothing to write in %s: give it getters, or make it a record".formatted(name));
+        }
+        if (type.isMapLikeType()
+                && !isLibrary(type.getKeyType().getRawClass())
+                && !type.getKeyType().isTypeOrSubTypeOf(Comparable.class)) {
+            inWriting.add("JSON cannot sort a map by %s: use text for its keys"
+                    .formatted(type.getKeyType().getRawClass().getName()));
+        }
+        if (edition == Edition.FIRST
+                && (type.hasRawClass(LinkedHashSet.class) || type.hasRawClass(LinkedHashMap.class))) {
+            inKeeping.add("the JSON of a job that Tidewater 0.1.0 created sorts a %s: use a list".formatted(name));
+        }
+        if (writer instanceof BeanSerializerBase
+                && reader instanceof BeanDeserializerBase
+                && !isLibrary(type.getRawClass())) {
+            inspectFields(type);
+        }
+    }
+
+    void hasUnknownCases(Class<?> type, boolean isReadable) {
+        (isReadable ? inKeeping : inReading)
+                .add("JSON cannot tell the subclasses of %s: give it @JsonTypeInfo, and list them in @JsonSubTypes"
+                        .formatted(type.getName()));
+    }
+
+    /// A field that no property is named after may still lie behind one that has no field.
+    private void inspectFields(JavaType type) {
+        BeanDescription description = mapper.getSerializationConfig().introspect(type);
+        List<String> read = readProperties(type).stream()
+                .filter(property ->
+                        property.couldDeserialize() || property.getPrimaryType().isContainerType())
+                .map(BeanPropertyDefinition::getName)
+                .toList();
+        List<String> fields = new ArrayList<>();
+        for (AnnotatedField field : description.getClassInfo().fields()) {
+            if (!Modifier.isTransient(field.getModifiers())
+                    && !field.hasAnnotation(JsonIgnore.class)
+                    && !description.getIgnoredPropertyNames().contains(field.getName())) {
+                fields.add(field.getName());
+            }
+        }
+        int withoutField = description.findAnyGetter() == null ? 0 : 1;
+        for (BeanPropertyDefinition property : description.findProperties()) {
+            boolean isRead = read.contains(property.getName());
+            if (property.couldSerialize() && !fields.remove(property.getInternalName())) {
+                withoutField += isRead ? 1 : 0;
+            } else if (property.couldSerialize() && !isRead) {
+                inKeeping.add("JSON would not read %s of %s back: give it a setter"
+                        .formatted(property.getName(), type.getRawClass().getName()));
+            }
+        }
+        if (fields.size() > withoutField) {
+            unwritten.add("JSON would drop %s of %s: add a getter or @JsonProperty, or mark it transient"
+                    .formatted(new TreeSet<>(fields), type.getRawClass().getName()));
+        }
+    }
+
+    List<BeanPropertyDefinition> readProperties(JavaType type) {
+        return mapper.getDeserializationConfig().introspect(type).findProperties();
+    }
+
+    private @Nullable JsonDeserializer<?> readerOf(JavaType type) {
+        try {
+            JsonDeserializer<?> reader = ((DefaultDeserializationContext) mapper.getDeserializationContext())
+                    .createDummyInstance(mapper.getDeserializationConfig())
+                    .findContextualValueDeserializer(type, null);
+            return reader.getDelegatee() == null ? reader : reader.getDelegatee();
+        } catch (JsonMappingException e) {
+            inReading.add("JSON cannot read %s: %s".formatted(type.getRawClass().getName(), JsonReasons.of(e)));
+            return null;
+        }
+    }
+
+    private @Nullable JsonSerializer<?> writerOf(JavaType type) {
+        try {
+            return mapper.getSerializerProviderInstance().findValueSerializer(type, null);
+        } catch (JsonMappingException e) {
+            inWriting.add(
+                    "JSON cannot write %s: %s".formatted(type.getRawClass().getName(), JsonReasons.of(e)));
+            return null;
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package dev.tidewater.api.json;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.StreamWriteConstraints;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
+import dev.tidewater.api.Nesting;
+import dev.tidewater.api.graph.Edition;
+import java.io.IOException;
+import java.util.Locale;
+
+/// Jackson's settings in each [Edition].
+final class Mappers {
+    /// Jobs replay their input with this, so what it accepts and gives must never change.
+    private static final ObjectMapper FIRST = common(new JsonFactory())
+            .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+            .addModule(new FirstSets())
+            .build();
+
+    private static final ObjectMapper CURRENT = common(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNestingDepth(Nesting.LIMIT)
+                            .build())
+                    .streamWriteConstraints(StreamWriteConstraints.builder()
+                            .maxNestingDepth(Nesting.LIMIT)
+                            .build())
+                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+                    .build())
+            .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+            .defaultLeniency(false)
+            .withCoercionConfigDefaults(all -> all.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
+            .addModule(new Jdk8Module())
+            .addModule(new FixedOrder())
+            .addModule(new SimpleModule("names").addKeySerializer(String.class, new WholeNames()))
+            .addModule(new Times())
+            .addModule(new ExactInput())
+            .build();
+
+    private Mappers() {}
+
+    static ObjectMapper of(Edition edition) {
+        return edition == Edition.FIRST ? FIRST : CURRENT;
+    }
+
+    /// Jackson writes half of a surrogate pair in a map's key, but does not read it back.
+    private static final class WholeNames extends JsonSerializer<String> {
+        @Override
+        public void serialize(String name, JsonGenerator json, SerializerProvider provider) throws IOException {
+            if (name.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+                provider.reportMappingProblem("a map's key has half of a surrogate pair");
+            }
+            json.writeFieldName(name);
+        }
+    }
+
+    private static JsonMapper.Builder common(JsonFactory factory) {
+        return JsonMapper.builder(factory)
+                .defaultLocale(Locale.US)
+                .enable(MapperFeature.SORT_PROPERTIES_ALPHABETICALLY)
+                .disable(MapperFeature.SORT_CREATOR_PROPERTIES_FIRST)
+                .enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
+                .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+                .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+                .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+    }
+}

@@ -1,0 +1,125 @@
+package dev.tidewater.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.protobuf.ListValue;
+import com.google.protobuf.StringValue;
+import com.google.protobuf.Timestamp;
+import com.google.protobuf.Value;
+import java.util.HexFormat;
+import java.util.Map;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// Avro and Protobuf change no value on its way through.
+class BinaryCodecsTest {
+    private static final String CHAIN = "[\"null\", \"R\"]";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "string"                          | 04e96f             | not UTF-8
+            "boolean"                         | 07                 | a boolean is 7
+            "int"                             | 8080808010         | an int is 2147483648
+            {"type": "map", "values": "int"}  | 0402610202610400   | a key twice
+            ["null", "int"]                   | 04                 | a union's index is 2
+            """)
+    void avroInputThatWouldChangeIsRefused(String type, String hex, String reason) {
+        refused(() -> decode(Codecs.avro(schemaOf(type)), hex), reason);
+    }
+
+    @Test
+    void avroWritesNoOtherValueThanItIsGiven() {
+        refused(() -> avro("\"int\"", 1L << 40), "does not fit an Avro int");
+        refused(() -> avro("\"long\"", 1.5), "does not fit an Avro long");
+        refused(() -> avro("\"double\"", Long.MAX_VALUE), "does not fit an Avro double");
+        refused(() -> avro("\"float\"", 1e300), "does not fit an Avro float");
+        refused(() -> avro("\"string\"", "a\ud800"), "surrogate");
+        refused(() -> avro("{\"type\": \"map\", \"values\": \"int\"}", Map.of("\ud800", 1)), "surrogate");
+        assertThat(avro("\"long\"", 7)).isEqualTo(7L);
+        assertThat(avro("\"float\"", 0.1)).isEqualTo(0.1f);
+        assertThat(avro("\"double\"", Float.NaN)).isEqualTo(Double.NaN);
+        assertThat(avro("\"string\"", "🚚?")).hasToString("🚚?");
+    }
+
+    @Test
+    void avroDepthHasAFixedLimit() {
+        Codec<GenericRecord> codec = Codecs.avro(schemaOf(CHAIN));
+        GenericRecord deepest = decode(codec, "02".repeat(199) + "00");
+        assertThat(Codecs.encode(codec, deepest)).hasSize(200);
+        refused(() -> avro(CHAIN, deepest), "more than 200 deep");
+        refused(() -> decode(codec, "02".repeat(200) + "00"), "more than 200 deep");
+        refused(() -> decode(codec, "02".repeat(1_000_000)), "more than 200 deep");
+    }
+
+    @Test
+    void theFirstEditionAcceptsWhatItDid() {
+        assertThat(decode(FirstEdition.make(() -> Codecs.avro(schemaOf(CHAIN))), "02".repeat(300) + "00"))
+                .isNotNull();
+        assertThat(decode(FirstEdition.make(() -> Codecs.avro(schemaOf("\"string\""))), "04e96f")
+                        .get(0))
+                .hasToString("\ufffdo");
+        assertThat(FirstEdition.make(() -> avro("\"int\"", (1L << 40) + 1))).isEqualTo(1);
+        Codec<StringValue> text = FirstEdition.make(() -> Codecs.protobuf(StringValue.getDefaultInstance()));
+        assertThat(Codecs.decode(text, Codecs.encode(text, StringValue.of("\ud800")))
+                        .getValue())
+                .isEqualTo("?");
+    }
+
+    @Test
+    void protobufWritesOnlyWhatItCanReadBack() {
+        Codec<StringValue> text = Codecs.protobuf(StringValue.getDefaultInstance());
+        assertThat(Codecs.decode(text, Codecs.encode(text, StringValue.of("🚚?")))
+                        .getValue())
+                .isEqualTo("🚚?");
+        refused(() -> Codecs.encode(text, StringValue.of("a\ud800")), "surrogate");
+        Codec<Value> codec = Codecs.protobuf(Value.getDefaultInstance());
+        Value value = Value.getDefaultInstance();
+        for (int depth = 0; depth < 50; depth++) {
+            value = listOf(value);
+        }
+        Value deepest = value;
+        assertThat(Codecs.decode(codec, Codecs.encode(codec, deepest))).isEqualTo(deepest);
+        refused(() -> Codecs.encode(codec, listOf(deepest)), "more than 100 deep");
+    }
+
+    @Test
+    void aSchemaRegistrysHeaderIsNamed() {
+        String reason = "schema registry's header (a zero byte and schema id 7)";
+        refused(() -> decode(Codecs.avro(schemaOf("\"string\"")), "00000000070261"), reason);
+        refused(() -> decode(Codecs.protobuf(Timestamp.getDefaultInstance()), "0000000007000805"), reason);
+        refused(() -> decode(Codecs.json(Map.class), "00000000077b7d"), reason);
+    }
+
+    private static Value listOf(Value element) {
+        return Value.newBuilder()
+                .setListValue(ListValue.newBuilder().addValues(element))
+                .build();
+    }
+
+    private static Schema schemaOf(String type) {
+        return new Schema.Parser()
+                .parse("{\"type\": \"record\", \"name\": \"R\", \"fields\": [{\"name\": \"f\", \"type\": %s}]}"
+                        .formatted(type));
+    }
+
+    /// What comes back of a record's only field.
+    private static Object avro(String type, Object field) {
+        GenericRecord record = new GenericData.Record(schemaOf(type));
+        record.put(0, field);
+        Codec<GenericRecord> codec = Codecs.avro(record.getSchema());
+        return Codecs.decode(codec, Codecs.encode(codec, record)).get(0);
+    }
+
+    private static <T> T decode(Codec<T> codec, String hex) {
+        return Codecs.decode(codec, HexFormat.of().parseHex(hex));
+    }
+
+    private static void refused(Runnable attempt, String reason) {
+        assertThatIllegalArgumentException().isThrownBy(attempt::run).withMessageContaining(reason);
+    }
+}

@@ -1,0 +1,18 @@
+package dev.tidewater.api;
+
+import dev.tidewater.api.graph.Edition;
+import java.lang.reflect.Proxy;
+import java.util.function.Supplier;
+
+/// Runs code as if the jar of a job that the first release created had called it.
+final class FirstEdition {
+    private FirstEdition() {}
+
+    static <T> T make(Supplier<T> code) {
+        ClassLoader jar = new ClassLoader(FirstEdition.class.getClassLoader()) {};
+        Edition.FIRST.assignTo(jar);
+        Supplier<T> inJar =
+                Flow.erase(Proxy.newProxyInstance(jar, new Class<?>[] {Supplier.class}, (_, _, _) -> code.get()));
+        return inJar.get();
+    }
+}

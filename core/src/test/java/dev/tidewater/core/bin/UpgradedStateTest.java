@@ -1,0 +1,98 @@
+package dev.tidewater.core.bin;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Aggregate;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.KeyedStream;
+import dev.tidewater.api.State;
+import dev.tidewater.api.ValueState;
+import dev.tidewater.core.bin.OneBin.Event;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/// A new gap or time to live holds for what earlier versions stored.
+class UpgradedStateTest {
+    private static final ValueState<String> LAST = new ValueState<>("last", Codecs.strings());
+
+    /// Answers `?` with the last other value.
+    private static final class Recall implements KeyedFunction<String, String, String> {
+        @Override
+        public List<State> states() {
+            return List.of(LAST);
+        }
+
+        @Override
+        public void onEvent(String value, Context<String, String> context) {
+            if (value.equals("?")) {
+                context.emit(String.valueOf(context.get(LAST)));
+            } else {
+                context.put(LAST, value);
+            }
+        }
+    }
+
+    private static Consumer<KeyedStream<String, String>> living(long lifeMs) {
+        return in -> in.process("p", new Recall(), LAST.expiresAfter(ofMillis(lifeMs)))
+                .sink("out", Codecs.strings());
+    }
+
+    private static Consumer<KeyedStream<String, String>> sessions(long gapMs) {
+        return in -> in.sessions("s", ofMillis(gapMs), Aggregate.count())
+                .map(session -> session.value() + " in " + session.startMs() + "-" + session.endMs())
+                .sink("out", Codecs.strings());
+    }
+
+    @Test
+    void aLongerLifeKeepsStoredValues() {
+        OneBin one = new OneBin(0, 1 << 20, living(100));
+        one.upgrade(2, 50, living(1_000));
+        assertThat(run(one, "10 a x", "1009 a ?", "1010 a ?")).containsExactly("1009 a=x", "1010 a=null");
+    }
+
+    @Test
+    void aShorterLifeEndsStoredValuesForGood() {
+        OneBin one = new OneBin(0, 1 << 20, living(1_000));
+        one.upgrade(2, 50, living(100));
+        one.upgrade(3, 200, living(1_000));
+        assertThat(run(one, "10 a x", "109 a ?", "110 a ?", "300 a ?"))
+                .containsExactly("109 a=x", "110 a=null", "300 a=null");
+    }
+
+    @Test
+    void aLongerGapKeepsSessionsOpen() {
+        OneBin one = new OneBin(0, 1 << 20, sessions(100));
+        one.upgrade(2, 50, sessions(1_000));
+        assertThat(run(one, "10 a x", "20 b x", "500 a x"))
+                .containsExactly("1020 b=1 in 20-1020", "1500 a=2 in 10-1500");
+    }
+
+    @Test
+    void aShorterGapSplitsOpenSessions() {
+        OneBin one = new OneBin(0, 1 << 20, sessions(1_000));
+        one.upgrade(2, 50, sessions(100));
+        assertThat(run(one, "10 a x", "20 b x", "30 c x", "60 b x", "500 a x", "950 a x"))
+                .containsExactly(
+                        "160 b=2 in 20-160",
+                        "500 a=1 in 10-110",
+                        "600 a=1 in 500-600",
+                        "1030 c=1 in 30-130",
+                        "1050 a=1 in 950-1050");
+    }
+
+    /// Applies events, each given as time, key and value, and then all timers, which must leave no state.
+    private static List<String> run(OneBin one, String... events) {
+        for (String event : events) {
+            String[] words = event.split(" ", -1);
+            one.applyInTurn(Event.of(Long.parseLong(words[0]), words[1], words[2]));
+        }
+        one.workOff(10_000);
+        assertThat(one.cells.cells).isEmpty();
+        assertThat(one.outputs.stream().filter(channel -> !channel.isEmpty())).hasSize(1);
+        return one.outputs.stream().flatMap(List::stream).toList();
+    }
+}
