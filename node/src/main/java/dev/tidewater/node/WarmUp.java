@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 
 /// Writes and reads one of each message and ledger record. The first of a kind costs tens of milliseconds of class
 /// loading and introspection, which would otherwise stall an event loop in the middle of the first move.
@@ -28,6 +29,7 @@ public final class WarmUp {
             Map.entry(Float.class, 0.5f),
             Map.entry(boolean.class, true),
             Map.entry(String.class, "text"),
+            Map.entry(UUID.class, new UUID(1, 1)),
             Map.entry(BinSet.class, BinSet.of(1, 2, 4)));
 
     private WarmUp() {}
