@@ -7,10 +7,13 @@ import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.state.CheckpointId;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,6 +22,9 @@ import org.slf4j.LoggerFactory;
 /// Runs the [Ferry] of a bridge's lane while this writer owns the lane's bin, and keeps its progress in the ledger.
 final class Bridge implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Bridge.class);
+
+    /// For how long status tells of records that were removed before they were read.
+    private static final long NOTICE_MS = TimeUnit.DAYS.toMillis(1);
 
     /// Progress that becomes true once the barrier has passed.
     private record Saving(Progress progress, Barrier sent) {}
@@ -114,7 +120,29 @@ final class Bridge implements AutoCloseable {
     }
 
     Stream<WorkerMessage.Problem> problems() {
-        return Stream.ofNullable(gap).map(text -> new WorkerMessage.Problem(lane, ledger.all(), text));
+        Stream.Builder<WorkerMessage.Problem> problems = Stream.builder();
+        if (gap != null) {
+            problems.add(new WorkerMessage.Problem(lane, ledger.all(), gap));
+        }
+        String notice = skipNotice();
+        if (notice != null) {
+            problems.add(new WorkerMessage.Problem(lane, BinSet.EMPTY, notice));
+        }
+        return problems.build();
+    }
+
+    private @Nullable String skipNotice() {
+        Progress progress = ledger.bridged();
+        Skip skip = progress.skip();
+        if (ferry == null || skip == null || host.presentMs() - progress.skippedMs() > NOTICE_MS) {
+            return null;
+        }
+        return "at %s, offsets %d to %d of %s had been removed, perhaps before they were copied; the job went on from the next"
+                .formatted(
+                        Instant.ofEpochMilli(progress.skippedMs()),
+                        skip.from(),
+                        skip.to() - 1,
+                        host.layout().stage(lane.stage()).partition(skip.partition()));
     }
 
     @Override
