@@ -29,7 +29,6 @@ final class FetchedRecords {
 
     private long position;
     private long fetchOffset;
-    private int lastLeaderEpoch = -1;
     private int fetches;
     private long heldBytes;
 
@@ -107,7 +106,6 @@ final class FetchedRecords {
         }
         if (lastOffset >= fetchOffset) {
             fetchOffset = lastOffset + 1;
-            lastLeaderEpoch = view.getInt(at + BatchFormat.LEADER_EPOCH);
         }
     }
 
@@ -199,11 +197,6 @@ final class FetchedRecords {
     /// Where the next fetch starts.
     long fetchOffset() {
         return fetchOffset;
-    }
-
-    /// Of the last batch fetched, or -1. A leader whose log differs from what was read can tell by it.
-    int lastLeaderEpoch() {
-        return lastLeaderEpoch;
     }
 
     /// How many fetches have not been read to their end.

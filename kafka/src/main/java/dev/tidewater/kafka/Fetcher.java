@@ -2,11 +2,14 @@ package dev.tidewater.kafka;
 
 import static dev.tidewater.kafka.LoopTime.MS;
 
+import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Log.Isolation;
+import dev.tidewater.core.log.Sighting;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -41,6 +44,7 @@ final class Fetcher {
     private final BufferSupplier codecBuffers = BufferSupplier.create();
     private final List<KafkaReader> readers = new ArrayList<>();
     private final List<KafkaReader> ready = new ArrayList<>();
+    private List<Sighting> losses = List.of();
     private int gaps;
 
     Fetcher(KafkaConfig config, Network network, Routes routes, OffsetQueries offsets) {
@@ -53,7 +57,22 @@ final class Fetcher {
     }
 
     KafkaReader open(Route route, long offset, Isolation isolation, FetchedRecords.@Nullable MarkerListener markers) {
-        readers.add(new KafkaReader(route, isolation, new FetchedRecords(offset, codecBuffers, markers), this, time));
+        return add(route, isolation, new FetchedRecords(offset, codecBuffers, markers), null, false);
+    }
+
+    /// Opens a reader that goes on only in the log that held `seen`.
+    KafkaReader resume(Route route, long offset, Isolation isolation, @Nullable Landmark seen) {
+        return add(route, isolation, new FetchedRecords(offset, codecBuffers, null), seen, false);
+    }
+
+    /// Opens a reader that keeps no records and fetches few. Neither its waiting nor what it finds concerns the log.
+    KafkaReader probe(Route route, long offset, @Nullable Landmark seen) {
+        return add(route, Isolation.REPLICATED, new FetchedRecords(offset, codecBuffers, (_, _, _) -> {}), seen, true);
+    }
+
+    private KafkaReader add(
+            Route route, Isolation isolation, FetchedRecords records, @Nullable Landmark seen, boolean isProbe) {
+        readers.add(new KafkaReader(route, isolation, records, new Continuity(seen), isProbe, this, time));
         return readers.getLast();
     }
 
@@ -107,6 +126,7 @@ final class Fetcher {
         for (KafkaReader reader : ready) {
             if (Objects.equals(reader.route.leader, first.route.leader)
                     && reader.isolation == first.isolation
+                    && reader.isProbe == first.isProbe
                     && reader.hasCaughtUp() == first.hasCaughtUp()
                     && !covers(group, reader.route)) {
                 group.add(reader);
@@ -194,8 +214,8 @@ final class Fetcher {
         return null;
     }
 
-    RangeCheck checkRange(Route route, long offset, int leaderEpoch) {
-        return new RangeCheck(route, offset, leaderEpoch, routes, offsets, time.nowNs());
+    RangeCheck checkRange(Route route, long offset, Landmark seen, int leaderEpoch) {
+        return new RangeCheck(route, offset, seen, leaderEpoch, routes, offsets, time.nowNs());
     }
 
     void onRetry(Route route, Errors error) {
@@ -205,5 +225,15 @@ final class Fetcher {
 
     void onGap() {
         gaps++;
+    }
+
+    void onLoss(Sighting lost) {
+        if (losses.stream().noneMatch(known -> known.partition().equals(lost.partition()))) {
+            losses = Stream.concat(losses.stream(), Stream.of(lost)).toList();
+        }
+    }
+
+    List<Sighting> losses() {
+        return losses;
     }
 }

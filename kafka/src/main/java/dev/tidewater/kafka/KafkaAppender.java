@@ -240,6 +240,8 @@ final class KafkaAppender implements Appender {
                 if (guard != null) {
                     guard.onAccepted();
                 }
+                long lastOffset = answer.baseOffset() + batches.getFirst().count() - 1;
+                producer.sent.onAcknowledged(route, lastOffset, answer.logAppendTimeMs());
                 acknowledge(answer.baseOffset());
             }
             // The batch is in the log, but the broker no longer knows where.

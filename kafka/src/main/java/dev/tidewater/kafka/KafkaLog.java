@@ -4,6 +4,8 @@ import static dev.tidewater.kafka.LoopTime.MS;
 
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.FenceMemory;
+import dev.tidewater.core.log.Landmark;
+import dev.tidewater.core.log.Landmarks;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.Partition;
@@ -32,6 +34,8 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final ProducerIdentity identity;
     private final OffsetQueries offsets;
     private final Fetcher fetcher;
+    private final KafkaLandmarks landmarks;
+    private final SentWatch sent;
     private final Producer producer;
     private final TransactionMarkers transactionMarkers;
     private final FenceWatch fences;
@@ -45,7 +49,9 @@ public final class KafkaLog implements Log, AutoCloseable {
             identity = new ProducerIdentity(config, network, routes);
             offsets = new OffsetQueries(routes, time);
             fetcher = new Fetcher(config, network, routes, offsets);
-            producer = new Producer(config, network, routes, offsets, fetcher);
+            landmarks = new KafkaLandmarks(routes, fetcher);
+            sent = new SentWatch(landmarks, fetcher::onLoss, time);
+            producer = new Producer(config, network, routes, offsets, fetcher, sent);
         } catch (RuntimeException e) {
             network.close();
             throw e;
@@ -108,6 +114,8 @@ public final class KafkaLog implements Log, AutoCloseable {
             producer.step(identity.producerId());
         }
         fences.step();
+        landmarks.step();
+        sent.step();
         fetcher.step();
         offsets.step();
         transactionMarkers.step();
@@ -152,7 +160,17 @@ public final class KafkaLog implements Log, AutoCloseable {
 
     @Override
     public LogReader read(Partition partition, long offset, Isolation isolation) {
-        return fetcher.open(routes.route(partition), offset, isolation, null);
+        return read(partition, offset, isolation, null);
+    }
+
+    @Override
+    public LogReader read(Partition partition, long offset, Isolation isolation, @Nullable Landmark seen) {
+        return fetcher.resume(routes.route(partition), offset, isolation, seen);
+    }
+
+    @Override
+    public Landmarks landmarks() {
+        return landmarks;
     }
 
     @Override
@@ -192,9 +210,10 @@ public final class KafkaLog implements Log, AutoCloseable {
         return fences.fence(routes.route(partition), producerId);
     }
 
+    /// An appender may have stopped because of a loss. That is settled first, or it would go with this log.
     @Override
     public @Nullable String failure() {
-        return producer.failure() != null ? producer.failure() : identity.failure();
+        return producer.failure() != null && sent.isSure() ? producer.failure() : identity.failure();
     }
 
     @Override

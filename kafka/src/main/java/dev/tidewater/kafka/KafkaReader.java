@@ -2,10 +2,14 @@ package dev.tidewater.kafka;
 
 import static dev.tidewater.kafka.LoopTime.MS;
 
+import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Log.Isolation;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.RewoundException;
+import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.log.TrimmedException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -26,9 +30,13 @@ final class KafkaReader implements LogReader {
     private static final int AHEAD_BYTES = 512 << 10;
     /// Damage on the way passes. Damage that comes back this often is in the log.
     private static final int MAX_DAMAGED_FETCHES = 3;
+    /// Enough for a usual batch. A larger one comes when its partition is the first of a request.
+    private static final int PROBE_BYTES = 16 << 10;
 
     final Route route;
     final Isolation isolation;
+    final Continuity continuity;
+    final boolean isProbe;
     private final Fetcher fetcher;
     private final LoopTime time;
     private final FetchedRecords records;
@@ -42,6 +50,7 @@ final class KafkaReader implements LogReader {
     /// By when an answer should have come, or the greatest long if none is wanted.
     private long answerDueNs = Long.MAX_VALUE;
 
+    private long askedOffset;
     private int askedLeaderEpoch;
     private int damagedFetches;
     private boolean inFlight;
@@ -49,10 +58,19 @@ final class KafkaReader implements LogReader {
     private @Nullable RangeCheck rangeCheck;
     private @Nullable LogGapException gap;
 
-    KafkaReader(Route route, Isolation isolation, FetchedRecords records, Fetcher fetcher, LoopTime time) {
+    KafkaReader(
+            Route route,
+            Isolation isolation,
+            FetchedRecords records,
+            Continuity continuity,
+            boolean isProbe,
+            Fetcher fetcher,
+            LoopTime time) {
         this.route = route;
         this.isolation = isolation;
         this.records = records;
+        this.continuity = continuity;
+        this.isProbe = isProbe;
         this.fetcher = fetcher;
         this.time = time;
     }
@@ -89,6 +107,11 @@ final class KafkaReader implements LogReader {
     }
 
     @Override
+    public @Nullable Landmark landmark() {
+        return continuity.seen();
+    }
+
+    @Override
     public void preview(int limit, Consumer<LogRecord> visitor) {
         try {
             records.preview(limit, visitor);
@@ -116,6 +139,11 @@ final class KafkaReader implements LogReader {
         return gap != null;
     }
 
+    @Nullable
+    LogGapException gap() {
+        return gap;
+    }
+
     long heldBytes() {
         return records.heldBytes();
     }
@@ -125,7 +153,7 @@ final class KafkaReader implements LogReader {
     }
 
     long answerDueNs() {
-        return gap == null ? answerDueNs : Long.MAX_VALUE;
+        return gap == null && !isProbe ? answerDueNs : Long.MAX_VALUE;
     }
 
     /// Whether a fetch would have to wait for new records.
@@ -151,31 +179,42 @@ final class KafkaReader implements LogReader {
         if (answerDueNs == Long.MAX_VALUE) {
             answerDueNs = time.nowNs() + Fetcher.LONGEST_WAIT_NS;
         }
-        if (rangeCheck != null) {
-            if (!rangeCheck.wasStaleLeader()) {
-                LogGapException verdict = rangeCheck.gap();
-                if (verdict != null) {
-                    stop(verdict);
-                }
-                return null;
-            }
-            rangeCheck = null;
+        if (rangeCheck != null && !isCleared(rangeCheck)) {
+            return null;
         }
+        rangeCheck = null;
         if (hasCaughtUp() && !time.reached(gatherUntilNs)) {
             return null;
         }
         return time.reached(notBeforeNs) ? route.target() : null;
     }
 
+    /// Whether an offset that was out of range is no reason to stop.
+    private boolean isCleared(RangeCheck check) {
+        if (check.wasStaleLeader()) {
+            return true;
+        }
+        LogGapException verdict = check.gap();
+        if (verdict instanceof TrimmedException && continuity.isAsking() && !isProbe) {
+            continuity.pass(); // Only the landmark is known to be gone, and the records that follow may not be.
+            return true;
+        }
+        if (verdict != null) {
+            stop(verdict);
+        }
+        return false;
+    }
+
     FetchPartition ask(int maxBytes) {
         inFlight = true;
         askedLeaderEpoch = route.leaderEpoch;
-        return new FetchPartition()
+        FetchPartition fetch = new FetchPartition()
                 .setPartition(route.partition.index())
                 .setCurrentLeaderEpoch(askedLeaderEpoch)
                 .setFetchOffset(records.fetchOffset())
-                .setLastFetchedEpoch(records.lastLeaderEpoch())
-                .setPartitionMaxBytes(maxBytes);
+                .setPartitionMaxBytes(isProbe ? PROBE_BYTES : maxBytes);
+        askedOffset = continuity.adapt(fetch, Contact.ofFetches(route)).fetchOffset();
+        return fetch;
     }
 
     void onLost() {
@@ -192,18 +231,32 @@ final class KafkaReader implements LogReader {
     boolean onAnswer(PartitionData answer) {
         inFlight = false;
         Errors error = Errors.forCode(answer.errorCode());
+        Landmark seen = continuity.seen();
         if (closed || gap != null) {
             return false;
         } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
-            rangeCheck = fetcher.checkRange(route, records.fetchOffset(), askedLeaderEpoch);
+            rangeCheck = fetcher.checkRange(
+                    route, askedOffset, seen == null ? Landmark.reached(askedOffset - 1) : seen, askedLeaderEpoch);
         } else if (error != Errors.NONE) {
             fetcher.onRetry(route, error);
             onLost();
-        } else if (answer.divergingEpoch().epoch() >= 0) {
-            stop("the log has lost records: it was read up to offset %d, but now differs from offset %d on"
-                    .formatted(records.fetchOffset(), answer.divergingEpoch().endOffset()));
+        } else if (seen != null && continuity.isAsking()) {
+            return judge(answer, seen);
         } else {
             return accept(answer);
+        }
+        return false;
+    }
+
+    /// Returns whether the reader may go on.
+    private boolean judge(PartitionData answer, Landmark seen) {
+        if (continuity.showsLoss(answer, seen)) {
+            stop(new RewoundException(new Sighting(route.partition, seen)));
+        } else if (continuity.isAsking()) {
+            restUntil(time.nowNs() + (answer.highWatermark() > seen.offset() ? MS : RETRY_NS));
+        } else {
+            answerDueNs = Long.MAX_VALUE;
+            return true;
         }
         return false;
     }
@@ -221,6 +274,7 @@ final class KafkaReader implements LogReader {
                                 ? new AbortedTransactions(
                                         Objects.requireNonNullElse(answer.abortedTransactions(), List.of()))
                                 : null);
+                continuity.onFetched(batches.buffer());
                 damagedFetches = 0;
             } catch (DamagedBatchException e) {
                 if (++damagedFetches == MAX_DAMAGED_FETCHES) {
@@ -261,5 +315,8 @@ final class KafkaReader implements LogReader {
     private void stop(LogGapException found) {
         gap = found;
         fetcher.onGap();
+        if (found instanceof RewoundException rewound && !isProbe) {
+            fetcher.onLoss(rewound.lost());
+        }
     }
 }

@@ -25,6 +25,8 @@ final class Pool {
     /// Grows while requests time out, so that a slow link still gets a large batch through.
     private long timeoutNs = MIN_TIMEOUT_NS;
 
+    private int changes;
+
     Pool(Network network, Broker broker, int limit) {
         this.network = network;
         this.broker = broker;
@@ -50,6 +52,7 @@ final class Pool {
             onFailure();
         } else {
             connections.add(opened);
+            changes++;
         }
         return opened;
     }
@@ -93,5 +96,11 @@ final class Pool {
 
     void remove(Connection connection) {
         connections.remove(connection);
+        changes++;
+    }
+
+    /// How many connections have been opened or closed.
+    int changes() {
+        return changes;
     }
 }

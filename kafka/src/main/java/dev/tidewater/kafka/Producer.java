@@ -31,6 +31,7 @@ final class Producer {
     final BurstWindow burst = new BurstWindow();
     final BrokerClock brokerClock = new BrokerClock();
     final SinkGuard.Sources sources;
+    final SentWatch sent;
 
     private final Network network;
     private final Routes routes;
@@ -42,7 +43,14 @@ final class Producer {
     private int spareBytes;
     private @Nullable String failure;
 
-    Producer(KafkaConfig config, Network network, Routes routes, OffsetQueries offsets, Fetcher fetcher) {
+    Producer(
+            KafkaConfig config,
+            Network network,
+            Routes routes,
+            OffsetQueries offsets,
+            Fetcher fetcher,
+            SentWatch sent) {
+        this.sent = sent;
         this.sources = new SinkGuard.Sources(routes, offsets, fetcher, network.time);
         this.network = network;
         this.routes = routes;

@@ -2,7 +2,10 @@ package dev.tidewater.kafka;
 
 import static dev.tidewater.kafka.LoopTime.SECOND;
 
+import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.log.RewoundException;
+import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.log.TrimmedException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -17,25 +20,32 @@ final class RangeCheck {
 
     private final Route route;
     private final long offset;
+    private final Landmark seen;
     private final int leaderEpoch;
     private final Routes routes;
     private final long settledNs;
     private final CompletableFuture<Long> start;
-    private final CompletableFuture<Long> end;
 
-    RangeCheck(Route route, long offset, int leaderEpoch, Routes routes, OffsetQueries offsets, long nowNs) {
+    RangeCheck(
+            Route route,
+            long offset,
+            Landmark seen,
+            int leaderEpoch,
+            Routes routes,
+            OffsetQueries offsets,
+            long nowNs) {
         this.route = route;
         this.offset = offset;
+        this.seen = seen;
         this.leaderEpoch = leaderEpoch;
         this.routes = routes;
         this.settledNs = nowNs + ELECTION_NEWS_NS;
         this.start = offsets.start(route);
-        this.end = offsets.end(route);
     }
 
     /// If so, or if the check itself was refused, the fetch is to be tried again.
     boolean wasStaleLeader() {
-        return route.leaderEpoch > leaderEpoch || start.isCompletedExceptionally() || end.isCompletedExceptionally();
+        return route.leaderEpoch != leaderEpoch || start.isCompletedExceptionally();
     }
 
     /// What is missing, or null while that is not certain.
@@ -48,10 +58,8 @@ final class RangeCheck {
                             .formatted(route.partition, offset, start.join() - 1),
                     start.join());
         }
-        if (start.isDone() && end.isDone() && routes.confirmedSince(settledNs)) {
-            return new LogGapException(
-                    "%s: the log has lost records: it ended before offset %d, which had been recorded, and now ends at %d"
-                            .formatted(route.partition, offset, end.join()));
+        if (start.isDone() && routes.confirmedSince(settledNs)) {
+            return new RewoundException(new Sighting(route.partition, seen));
         }
         return null;
     }

@@ -11,8 +11,10 @@ final class Route {
 
     @Nullable
     Broker leader;
-    /// Never decreases, so a broker with old metadata cannot send the client back to a former leader.
+    /// A broker with old metadata cannot lower it, and so send the client back to a former leader. All of them can.
     int leaderEpoch = -1;
+    /// Since when every answer has shown a lower epoch, or 0.
+    long contradictedSinceNs;
     /// Why this is no longer the partition that was recorded. It is final.
     @Nullable
     String gap;

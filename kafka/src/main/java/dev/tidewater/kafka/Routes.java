@@ -30,6 +30,8 @@ final class Routes {
     private static final long USUAL_INTERVAL_NS = 5 * SECOND;
     /// A broker may learn of a new topic late. One that none has shown for this long was deleted.
     private static final long DELETED_AFTER_NS = 10 * SECOND;
+    /// Ample time for news of an election to reach most brokers.
+    private static final long GONE_BACK_AFTER_NS = 3 * SECOND;
 
     private static final class Watched {
         final Map<Integer, Route> routes = new HashMap<>();
@@ -226,7 +228,7 @@ final class Routes {
     private void findLeaders(Watched topic, MetadataResponseTopic described) {
         for (MetadataResponsePartition partition : described.partitions()) {
             Route route = topic.routes.get(partition.partitionIndex());
-            if (route != null && partition.leaderEpoch() >= route.leaderEpoch) {
+            if (route != null && isBelieved(route, partition.leaderEpoch())) {
                 Broker leader = live.get(partition.leaderId());
                 if (route.leader != null && !route.leader.equals(leader)) {
                     route.leader.onLostLeadership(time.nowNs());
@@ -241,6 +243,17 @@ final class Routes {
                 route.gap = "topic " + described.name() + " has only " + topic.identity.partitions() + " partitions";
             }
         }
+    }
+
+    /// Epochs go back when the controllers' disks do. Requests that name the old one would then be refused for ever.
+    private boolean isBelieved(Route route, int leaderEpoch) {
+        if (leaderEpoch < route.leaderEpoch && route.contradictedSinceNs == 0) {
+            route.contradictedSinceNs = time.nowNs();
+        }
+        boolean isBelieved =
+                leaderEpoch >= route.leaderEpoch || confirmedSince(route.contradictedSinceNs + GONE_BACK_AFTER_NS);
+        route.contradictedSinceNs = isBelieved ? 0 : route.contradictedSinceNs;
+        return isBelieved;
     }
 
     private void onMissing(Watched topic, String name) {

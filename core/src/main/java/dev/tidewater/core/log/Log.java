@@ -13,6 +13,15 @@ public interface Log {
     /// Opens a reader at `offset`. Readers of one partition are independent.
     LogReader read(Partition partition, long offset, Isolation isolation);
 
+    /// The same, for a caller that has read the partition before. The reader shows nothing if `seen` has been lost.
+    default LogReader read(Partition partition, long offset, Isolation isolation, @Nullable Landmark seen) {
+        return read(partition, offset, isolation);
+    }
+
+    default Landmarks landmarks() {
+        return Landmarks.NONE;
+    }
+
     /// The one appender for a partition.
     Appender appender(Partition partition);
 

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 public interface LogReader extends AutoCloseable {
     /// The next record, or null if none has been fetched yet. It stays the same until [#advance].
     ///
-    /// @throws LogGapException if the log no longer holds what comes next; a [TrimmedException] if it starts later
+    /// @throws LogGapException if the log no longer holds what comes next; a [TrimmedException] if it starts later,
+    ///     and a [RewoundException] if it has gone back behind the [#landmark]
     @Nullable
     LogRecord peek();
 
@@ -21,6 +22,11 @@ public interface LogReader extends AutoCloseable {
 
     /// Whether a fetch has been answered, and the position has reached the end that the latest answer reported.
     boolean atEnd();
+
+    /// The last batch that it has fetched, which may lie beyond the position, or else the one that it was opened with.
+    default @Nullable Landmark landmark() {
+        return null;
+    }
 
     /// Shows up to `limit` fetched records, starting with the one that [#peek] gives, without passing any.
     /// Call [#peek] again afterwards.

@@ -1,6 +1,7 @@
 package dev.tidewater.core.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -289,8 +290,37 @@ public abstract class LogContract {
         write(log, partition, "a");
         LogReader reader = log.read(partition, 5, Isolation.COMMITTED);
         assertThatThrownBy(() -> next(reader))
-                .isExactlyInstanceOf(LogGapException.class)
+                .isExactlyInstanceOf(RewoundException.class)
                 .hasMessageContaining(partition.toString());
+    }
+
+    @Test
+    void aLandmarkHoldsUntilItIsContradictedAndTrimmingDoesNotLoseIt() {
+        Log log = newLog();
+        Partition partition = newPartition();
+        write(log, partition, "a");
+        LogReader first = log.read(partition, 0, Isolation.COMMITTED);
+        readToEnd(first);
+        Landmark seen = requireNonNull(first.landmark());
+        Landmark other = new Landmark(0, seen.leaderEpoch(), seen.timestampMs(), seen.checksum() + 1, true);
+        write(log, partition, "b");
+
+        assertThat(isLost(log, new Sighting(partition, seen))).isFalse();
+        assertThat(isLost(log, new Sighting(partition, other))).isTrue();
+        assertThat(log.landmarks().losses()).isEmpty();
+        assertThatThrownBy(() -> next(log.read(partition, 1, Isolation.COMMITTED, other)))
+                .isInstanceOf(RewoundException.class);
+        assertThat(log.landmarks().losses()).containsExactly(new Sighting(partition, other));
+
+        trim(partition, 1);
+        assertThat(isLost(log, new Sighting(partition, seen))).isFalse();
+        assertThat(readToEnd(log.read(partition, 1, Isolation.COMMITTED, seen))).containsExactly("b");
+    }
+
+    private boolean isLost(Log log, Sighting sighting) {
+        CompletableFuture<Boolean> isLost = log.landmarks().isLost(sighting);
+        await(isLost::isDone);
+        return isLost.join();
     }
 
     private void write(Log log, Partition partition, String... values) {

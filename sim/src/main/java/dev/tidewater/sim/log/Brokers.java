@@ -8,6 +8,7 @@ import dev.tidewater.sim.world.Actor;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Network;
 import dev.tidewater.sim.world.Scheduler;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,9 @@ public final class Brokers {
     private final Dice dice;
     private final int batchRecords;
     private final Map<Partition, SimPartition> partitions = new LinkedHashMap<>();
-    private long nextProducerId;
+    /// By producer id.
+    private final List<SimLog> clients = new ArrayList<>();
+
     private double staleShare;
     private FenceMemory memory = USUAL_MEMORY;
     private FenceMemory toldMemory = USUAL_MEMORY;
@@ -51,7 +54,16 @@ public final class Brokers {
 
     /// A client for one thread, with a fresh producer id.
     public SimLog connect(Actor actor) {
-        return new SimLog(this, nextProducerId++, actor, network, dice);
+        clients.add(new SimLog(this, clients.size(), actor, network, dice));
+        return clients.getLast();
+    }
+
+    /// Has a partition lose all from an offset on.
+    public void goBack(SimPartition partition, long offset) {
+        partition
+                .goBackTo(offset)
+                .forEach((producer, lost) ->
+                        clients.get(Math.toIntExact(producer)).landmarks.tell(partition, lost));
     }
 
     /// Has this share of the questions about a partition's end answered by a leader that is out of date.

@@ -4,6 +4,8 @@ import static dev.tidewater.sim.world.Scheduler.MS;
 
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.FenceMemory;
+import dev.tidewater.core.log.Landmark;
+import dev.tidewater.core.log.Landmarks;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.Partition;
@@ -15,7 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// One thread's client of the [Brokers]. Answers take effect only between that thread's duty cycles.
@@ -29,6 +31,7 @@ public final class SimLog implements Log {
     final Brokers brokers;
     final Actor actor;
     final Dice dice;
+    final SimLandmarks landmarks = new SimLandmarks(this);
     private final long producerId;
     private final Network network;
     private final Map<Partition, SimAppender> appenders = new LinkedHashMap<>();
@@ -50,9 +53,19 @@ public final class SimLog implements Log {
 
     @Override
     public LogReader read(Partition partition, long offset, Isolation isolation) {
-        SimReader reader = new SimReader(this, brokers.partition(partition), offset, isolation);
+        return read(partition, offset, isolation, null);
+    }
+
+    @Override
+    public LogReader read(Partition partition, long offset, Isolation isolation, @Nullable Landmark seen) {
+        SimReader reader = new SimReader(this, brokers.partition(partition), offset, isolation, seen);
         readers.add(reader);
         return reader;
+    }
+
+    @Override
+    public Landmarks landmarks() {
+        return landmarks;
     }
 
     @Override
@@ -99,12 +112,12 @@ public final class SimLog implements Log {
         return (nowNs() - sinceNs) / MS;
     }
 
-    private CompletableFuture<Long> ask(SimPartition partition, LongSupplier request, CompletableFuture<Long> answer) {
+    <T> CompletableFuture<T> ask(SimPartition partition, Supplier<T> request, CompletableFuture<T> answer) {
         Runnable retry = () -> {
             var _ = ask(partition, request, answer);
         };
         send(partition, retry, () -> {
-            long result = request.getAsLong();
+            T result = request.get();
             reply(partition, retry, () -> answer.complete(result));
         });
         return answer;

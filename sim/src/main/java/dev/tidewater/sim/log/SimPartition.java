@@ -1,8 +1,11 @@
 package dev.tidewater.sim.log;
 
+import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Log.Isolation;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.RewoundException;
+import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.sim.log.Stored.Payload;
 import dev.tidewater.sim.world.Scheduler;
@@ -12,6 +15,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
@@ -26,11 +30,18 @@ public final class SimPartition {
     private final Partition name;
     private final Scheduler scheduler;
     private final LongSupplier fenceMemoryNs;
-    private final List<Stored> records = new ArrayList<>();
+    private final Lineage lineage = new Lineage();
+    /// For each producer, the offset of its last record.
+    private final Map<Long, Long> lastOffsets = new TreeMap<>();
+
+    private final Map<Long, Long> fenceOffsets = new HashMap<>();
     private final Map<Long, Long> nextSequences = new HashMap<>();
     private final Map<Long, Long> fencedAtNs = new HashMap<>();
     private final List<Consumer<Stored>> observers = new ArrayList<>();
     private final BitSet aborted = new BitSet();
+    /// A loss replaces it, so that readers keep what they have fetched.
+    private List<Stored> records = new ArrayList<>();
+
     private List<Runnable> waitingFetches = new ArrayList<>();
     private LongUnaryOperator clock = LongUnaryOperator.identity();
     private long start;
@@ -84,6 +95,7 @@ public final class SimPartition {
 
     /// Uses up offsets, as markers and aborted records do.
     public void skip(int offsets) {
+        lineage.onAppend(end, clock.applyAsLong(scheduler.wallMs()));
         end += offsets;
         answerFetches();
     }
@@ -115,16 +127,53 @@ public final class SimPartition {
         start = Math.max(start, offset);
     }
 
-    /// What a fetch is answered with if its offset is not in the log, or null.
+    /// Loses all from an offset on, fences included. Returns the last record of each producer that has lost any.
+    Map<Long, Landmark> goBackTo(long offset) {
+        scheduler.note(() -> name + " goes back from " + end + " to " + offset);
+        Map<Long, Landmark> lost = new TreeMap<>();
+        lastOffsets.forEach((producer, last) -> {
+            if (last >= offset) {
+                lost.put(producer, lineage.at(last));
+            }
+        });
+        lastOffsets.keySet().removeAll(lost.keySet());
+        fenceOffsets.values().removeIf(marker -> marker >= offset);
+        fencedAtNs.keySet().retainAll(fenceOffsets.keySet());
+        records = new ArrayList<>(records.subList(0, indexOf(offset)));
+        lineage.goBackTo(offset);
+        end = offset;
+        answerFetches();
+        return lost;
+    }
+
+    /// Null outside the log.
     @Nullable
-    LogGapException gapAt(long offset) {
+    Landmark landmarkAt(long offset) {
+        return offset >= start && offset < end ? lineage.at(offset) : null;
+    }
+
+    public boolean hasLost(Landmark seen) {
+        return seen.offset() >= end || (seen.offset() >= start && seen.isContradictedBy(lineage.at(seen.offset())));
+    }
+
+    /// The list that holds its records until its next loss.
+    List<Stored> life() {
+        return records;
+    }
+
+    /// What a fetch is answered with if its offset is not in the log or the reader's landmark is lost, or null.
+    @Nullable
+    LogGapException gapAt(long offset, @Nullable Landmark seen) {
+        if (seen != null && hasLost(seen)) {
+            return new RewoundException(new Sighting(name, seen));
+        }
         if (offset >= start && offset <= end) {
             return null;
         }
-        String text = "%s holds offsets %d to %d, but %d is needed".formatted(name, start, end, offset);
         if (offset > end) {
-            return new LogGapException(text);
+            return new RewoundException(new Sighting(name, Landmark.reached(offset - 1)));
         }
+        String text = "%s holds offsets %d to %d, but %d is needed".formatted(name, start, end, offset);
         readersOvertaken++;
         return new TrimmedException(text, start);
     }
@@ -149,6 +198,7 @@ public final class SimPartition {
             nextSequences.put(producer, sequence + batch.size());
             long timestampMs = clock.applyAsLong(scheduler.wallMs());
             batch.forEach(payload -> add(timestampMs, producer, payload));
+            lastOffsets.put(producer, end - 1);
         }
         return true;
     }
@@ -157,6 +207,7 @@ public final class SimPartition {
     public long fence(long producer) {
         scheduler.note(() -> name + "@" + end + " fences #" + producer);
         fencedAtNs.put(producer, scheduler.nowNs());
+        fenceOffsets.putIfAbsent(producer, end);
         nextSequences.remove(producer);
         skip(1);
         return end - 1;
@@ -179,6 +230,10 @@ public final class SimPartition {
 
     /// The index among [#records] of the first one at or after an offset.
     int indexOf(long offset) {
+        return indexOf(records, offset);
+    }
+
+    static int indexOf(List<Stored> records, long offset) {
         int low = 0;
         for (int high = records.size(); low < high; ) {
             int middle = (low + high) >>> 1;
@@ -197,6 +252,7 @@ public final class SimPartition {
     }
 
     private void add(long timestampMs, long producer, Payload payload) {
+        lineage.onAppend(end, timestampMs);
         Stored record = new Stored(end++, timestampMs, producer, payload);
         records.add(record);
         observers.forEach(observer -> observer.accept(record));

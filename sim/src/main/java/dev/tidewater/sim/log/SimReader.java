@@ -1,9 +1,11 @@
 package dev.tidewater.sim.log;
 
+import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Log.Isolation;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.RewoundException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +16,10 @@ final class SimReader implements LogReader {
 
     private final SimLog log;
     private final SimPartition partition;
-    private final List<Stored> records;
     private final Isolation isolation;
     private final RecordView view = new RecordView();
+    private List<Stored> records;
+    private @Nullable Landmark seen;
     private long position;
     private long fetchedTo;
     private long reportedEnd = NO_ANSWER;
@@ -30,10 +33,11 @@ final class SimReader implements LogReader {
     private boolean closed;
     private @Nullable LogGapException gap;
 
-    SimReader(SimLog log, SimPartition partition, long offset, Isolation isolation) {
+    SimReader(SimLog log, SimPartition partition, long offset, Isolation isolation, @Nullable Landmark seen) {
         this.log = log;
         this.partition = partition;
-        this.records = partition.records();
+        this.records = partition.life();
+        this.seen = seen;
         this.isolation = isolation;
         position = offset;
         fetchedTo = offset;
@@ -61,22 +65,34 @@ final class SimReader implements LogReader {
             return;
         }
         long end = partition.end(isolation);
-        LogGapException found = partition.gapAt(fetchedTo);
+        LogGapException found = partition.gapAt(fetchedTo, seen);
         if (found != null) {
-            log.reply(partition, this::onTimeout, () -> gap = found);
+            log.reply(partition, this::onTimeout, () -> onGap(found));
         } else if (end <= fetchedTo && end == reportedEnd && overdueSinceNs == SimLog.NOT_WAITING) {
             partition.park(this::serve);
         } else {
             long reported = Math.max(Math.min(fetchedTo, end), log.brokers.reportedEnd(partition, end));
-            int beyond = fetchedIndex + log.brokers.batchRecords();
-            long limit = beyond < records.size() ? records.get(beyond).offset() : reported;
-            log.reply(partition, this::onTimeout, () -> onFetched(Math.min(limit, reported), reported));
+            List<Stored> life = partition.life();
+            int beyond = partition.indexOf(fetchedTo) + log.brokers.batchRecords();
+            long to = beyond < life.size() ? Math.min(life.get(beyond).offset(), reported) : reported;
+            Landmark last = to > fetchedTo ? partition.landmarkAt(to - 1) : null;
+            log.reply(partition, this::onTimeout, () -> onFetched(life, to, last, reported));
         }
     }
 
-    private void onFetched(long to, long end) {
+    private void onGap(LogGapException found) {
+        gap = found;
+        if (found instanceof RewoundException rewound) {
+            log.landmarks.onLoss(rewound.lost());
+        }
+    }
+
+    private void onFetched(List<Stored> life, long to, @Nullable Landmark last, long end) {
+        seen = last != null && (seen == null || last.offset() >= seen.offset()) ? last : seen;
+        records = life;
+        next = SimPartition.indexOf(life, position);
         fetchedTo = Math.max(fetchedTo, to);
-        fetchedIndex = partition.indexOf(fetchedTo);
+        fetchedIndex = SimPartition.indexOf(life, fetchedTo);
         reportedEnd = end;
         overdueSinceNs = SimLog.NOT_WAITING;
         fetching = false;
@@ -119,6 +135,11 @@ final class SimReader implements LogReader {
     @Override
     public boolean atEnd() {
         return position >= reportedEnd;
+    }
+
+    @Override
+    public @Nullable Landmark landmark() {
+        return seen;
     }
 
     @Override

@@ -1,0 +1,59 @@
+package dev.tidewater.kafka;
+
+import dev.tidewater.core.log.Landmark;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/// Takes landmarks from the batches of a fetch, without looking at their records.
+final class BatchHeaders {
+    /// Compaction sets this when it first passes a tombstone or a marker, which changes the batch's checksum.
+    private static final int DELETE_HORIZON_BIT = 0x40;
+
+    private BatchHeaders() {}
+
+    /// Where the first batch begins in the log. There has to be a [#first].
+    static long baseOffset(ByteBuffer fetched) {
+        return fetched.getLong(fetched.position());
+    }
+
+    /// Null unless the fetch begins with a batch that is complete and sound.
+    static @Nullable Landmark first(ByteBuffer fetched) {
+        int at = fetched.position();
+        int end = endOf(fetched, at);
+        int base = fetched.arrayOffset();
+        boolean isSound = end > 0
+                && fetched.getInt(at + BatchFormat.CRC) == BatchFormat.checksum(fetched.array(), base + at, base + end);
+        return isSound ? landmark(fetched, at) : null;
+    }
+
+    /// The last complete batch of a fetch whose checksums have been checked, if it has any.
+    static @Nullable Landmark last(ByteBuffer fetched) {
+        int last = -1;
+        for (int at = fetched.position(), end; (end = endOf(fetched, at)) > 0; at = end) {
+            last = at;
+        }
+        return last < 0 ? null : landmark(fetched, last);
+    }
+
+    /// Where the batch ends in the buffer, or -1 if it is cut short.
+    private static int endOf(ByteBuffer fetched, int at) {
+        int left = fetched.limit() - at;
+        if (left < BatchFormat.RECORDS) {
+            return -1;
+        }
+        long size = (long) BatchFormat.LEADER_EPOCH + fetched.getInt(at + BatchFormat.LENGTH);
+        return size < BatchFormat.RECORDS || size > left ? -1 : at + (int) size;
+    }
+
+    /// Compaction keeps a batch's range of offsets and its leader epoch, and may change all else.
+    private static Landmark landmark(ByteBuffer fetched, int at) {
+        int lastDelta = fetched.getInt(at + BatchFormat.LAST_OFFSET_DELTA);
+        return new Landmark(
+                fetched.getLong(at) + lastDelta,
+                fetched.getInt(at + BatchFormat.LEADER_EPOCH),
+                fetched.getLong(at + BatchFormat.MAX_TIME),
+                Integer.toUnsignedLong(fetched.getInt(at + BatchFormat.CRC)),
+                fetched.getInt(at + BatchFormat.COUNT) == lastDelta + 1
+                        && (fetched.getShort(at + BatchFormat.ATTRIBUTES) & DELETE_HORIZON_BIT) == 0);
+    }
+}

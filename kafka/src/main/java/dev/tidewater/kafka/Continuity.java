@@ -1,0 +1,116 @@
+package dev.tidewater.kafka;
+
+import dev.tidewater.core.log.Landmark;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
+
+/// Sees that a reader goes on in the log that it has read so far. At each new [Contact] it has the reader fetch its
+/// last batch again, before any other.
+final class Continuity {
+    /// What the fetch in flight asks.
+    private enum Question {
+        /// The records that follow.
+        NONE,
+        /// The landmark's batch.
+        CONTENT,
+        /// Whether the log reaches beyond the landmark, after the leader has not shown its batch. One that has yet
+        /// to hear from its followers shows too little, but calls an offset out of range only if it is.
+        LENGTH,
+        /// The same, after compaction has removed the batch. The leader's list of epochs is then all that can tell.
+        EPOCH
+    }
+
+    private @Nullable Landmark seen;
+    private @Nullable Landmark first;
+    private @Nullable Contact trusted;
+    private @Nullable Contact asked;
+    private Question question = Question.NONE;
+
+    Continuity(@Nullable Landmark seen) {
+        this.seen = seen;
+    }
+
+    /// The last batch that was fetched, or else the one that the reader was opened with.
+    @Nullable
+    Landmark seen() {
+        return seen;
+    }
+
+    /// The first batch that was fetched by a reader that was opened with none.
+    @Nullable
+    Landmark first() {
+        return first;
+    }
+
+    /// Whether the last fetch was about the landmark, and not for records.
+    boolean isAsking() {
+        return question != Question.NONE;
+    }
+
+    /// Whether it has ever found nothing amiss.
+    boolean hasPassed() {
+        return trusted != null;
+    }
+
+    /// Turns a fetch of records into a question about the landmark, if one is due.
+    FetchPartition adapt(FetchPartition fetch, Contact contact) {
+        boolean isSame = contact.equals(asked);
+        asked = contact;
+        if (seen == null || contact.equals(trusted)) {
+            pass();
+            return fetch;
+        }
+        if (question == Question.NONE || !isSame) {
+            question = Question.CONTENT;
+        }
+        return question == Question.CONTENT
+                ? fetch.setFetchOffset(seen.offset())
+                : fetch.setFetchOffset(seen.offset() + 1).setLastFetchedEpoch(seen.leaderEpoch());
+    }
+
+    /// Takes in an answer to a question that came with no error, and returns whether it shows a loss.
+    boolean showsLoss(PartitionData answer, Landmark landmark) {
+        if (question != Question.CONTENT) {
+            // An epoch may also be missing because compaction left nothing of it. It then ends later.
+            boolean diverges = answer.divergingEpoch().epoch() >= 0
+                    && answer.divergingEpoch().endOffset() <= landmark.offset();
+            if (question == Question.EPOCH) {
+                pass();
+            } else {
+                question = Question.CONTENT;
+            }
+            return diverges;
+        }
+        ByteBuffer fetched = answer.records() instanceof MemoryRecords batches ? batches.buffer() : null;
+        Landmark found = fetched == null ? null : BatchHeaders.first(fetched);
+        if (fetched == null || found == null) {
+            question = answer.highWatermark() > landmark.offset() ? Question.CONTENT : Question.LENGTH;
+        } else if (BatchHeaders.baseOffset(fetched) > landmark.offset()) {
+            question = Question.EPOCH;
+        } else {
+            pass();
+            return landmark.isContradictedBy(found);
+        }
+        return false;
+    }
+
+    /// Ends the questions for this contact.
+    void pass() {
+        question = Question.NONE;
+        trusted = asked;
+    }
+
+    /// Takes in batches that the reader has accepted.
+    void onFetched(ByteBuffer fetched) {
+        if (seen == null) {
+            first = BatchHeaders.first(fetched);
+        }
+        Landmark last = BatchHeaders.last(fetched);
+        if (last != null && (seen == null || last.offset() >= seen.offset())) {
+            seen = last;
+        }
+    }
+}
