@@ -119,7 +119,7 @@ public final class SimPartition {
         aborted.set(from, to);
     }
 
-    boolean isAborted(Stored record) {
+    public boolean isAborted(Stored record) {
         return aborted.get(Math.toIntExact(record.offset()));
     }
 
