@@ -3,6 +3,7 @@ package dev.tidewater.core.bin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Channel;
@@ -41,6 +42,8 @@ public final class BinRunner {
     private final Slice cause = new Slice();
     private final Slice content = new Slice();
     private final Consumer<ByteWriter> eventCause;
+
+    private Rewinds rewinds = Rewinds.NONE;
 
     public BinRunner(Layout layout, LaneId lane, Signer signer) {
         this.lane = lane;
@@ -169,6 +172,11 @@ public final class BinRunner {
         return header == null ? null : Origin.read(header, signer, lane, record.key(), record.value());
     }
 
+    /// Says where the lane's offsets have been used again.
+    public void setRewinds(Rewinds accepted) {
+        rewinds = accepted;
+    }
+
     private LaneId homeOf(LogRecord record) {
         return new LaneId(home.index(), home.laneOf(record.keyHash()));
     }
@@ -186,7 +194,8 @@ public final class BinRunner {
             committer.reject(bin, timeMs, record, rejection);
             return;
         }
-        new Origin(lane, record.offset()).write(scratch, signer, homeOf(record), key, value);
+        new Origin(lane, rewinds.originOffset(lane.index(), record.offset()))
+                .write(scratch, signer, homeOf(record), key, value);
         committer.forward(bin, forwardChannel, timeMs, record, scratch);
     }
 

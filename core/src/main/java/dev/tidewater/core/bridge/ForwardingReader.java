@@ -1,8 +1,10 @@
 package dev.tidewater.core.bridge;
 
+import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// Leaves all but [#peek] to another reader.
 abstract class ForwardingReader implements LogReader {
@@ -25,6 +27,11 @@ abstract class ForwardingReader implements LogReader {
     @Override
     public boolean atEnd() {
         return records.atEnd();
+    }
+
+    @Override
+    public @Nullable Landmark landmark() {
+        return records.landmark();
     }
 
     @Override

@@ -40,7 +40,7 @@ final class Inflow implements AutoCloseable {
     Inflow(Log log, Partition partition, long offset, long timeMs, Consumer<Skip> onSkip) {
         this.log = log;
         this.partition = partition;
-        this.records = new SkippingReader(log, partition, offset, onSkip);
+        this.records = new SkippingReader(log, partition, offset, null, onSkip);
         this.dating = new Dating(timeMs);
     }
 

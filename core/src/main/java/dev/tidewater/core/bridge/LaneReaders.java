@@ -1,5 +1,6 @@
 package dev.tidewater.core.bridge;
 
+import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
@@ -40,15 +41,21 @@ public final class LaneReaders {
     private LaneReaders() {}
 
     public static LogReader open(
-            Log log, Layout layout, Signer signer, LaneId lane, long offset, Consumer<Skip> onSkip) {
+            Log log,
+            Layout layout,
+            Signer signer,
+            LaneId lane,
+            long offset,
+            @Nullable Landmark seen,
+            Consumer<Skip> onSkip) {
         Stage stage = layout.stage(lane.stage());
         Partition partition = stage.partition(lane.index());
         if (stage.kind() == Stage.Kind.BRIDGE) {
             return layout.spec().hasSourceTime()
                     ? new Empty(offset)
-                    : new SkippingReader(log, partition, offset, onSkip);
+                    : new SkippingReader(log, partition, offset, seen, onSkip);
         }
-        LogReader records = log.read(partition, offset, Log.Isolation.COMMITTED);
+        LogReader records = log.read(partition, offset, Log.Isolation.COMMITTED, seen);
         return layout.hasSourceTime(stage) ? new SourceTimeReader(records, signer, lane) : records;
     }
 }

@@ -23,6 +23,13 @@ public record Progress(
         return new Progress(Map.of(), 0, 0, skip, presentMs);
     }
 
+    /// The same after a partition has gone back to an offset.
+    public Progress noFurtherThan(int partition, long offset) {
+        Map<Integer, Long> left = new TreeMap<>(offsets);
+        left.computeIfPresent(partition, (_, reached) -> Math.min(reached, offset));
+        return new Progress(left, timeMs, heardMs, skip, skippedMs);
+    }
+
     public Progress plus(Progress other) {
         Map<Integer, Long> furthest = new TreeMap<>(offsets);
         other.offsets.forEach((partition, offset) -> furthest.merge(partition, offset, Math::max));

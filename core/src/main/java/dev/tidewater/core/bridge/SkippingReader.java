@@ -1,5 +1,6 @@
 package dev.tidewater.core.bridge;
 
+import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
@@ -13,8 +14,8 @@ final class SkippingReader extends ForwardingReader {
     private final Partition partition;
     private final Consumer<Skip> onSkip;
 
-    SkippingReader(Log log, Partition partition, long offset, Consumer<Skip> onSkip) {
-        super(log.read(partition, offset, Log.Isolation.COMMITTED));
+    SkippingReader(Log log, Partition partition, long offset, @Nullable Landmark seen, Consumer<Skip> onSkip) {
+        super(log.read(partition, offset, Log.Isolation.COMMITTED, seen));
         this.log = log;
         this.partition = partition;
         this.onSkip = onSkip;

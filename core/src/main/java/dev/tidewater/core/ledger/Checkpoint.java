@@ -1,8 +1,10 @@
 package dev.tidewater.core.ledger;
 
+import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.state.CheckpointId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// A published checkpoint. All output caused by the lane's records before `offset` is acknowledged.
 ///
@@ -10,5 +12,20 @@ import java.util.List;
 /// @param timeMs the lane's time at that offset
 /// @param sinkOffsets for each of the lane's sinks, an offset no later than its bins' next output
 /// @param versions the upgrade in force at that time and those that are to follow it, with this lane's times
+/// @param landmark the last batch of the lane that had been fetched, or null if that is not known
 public record Checkpoint(
-        CheckpointId id, long offset, long timeMs, List<Long> sinkOffsets, List<JobVersion> versions) {}
+        CheckpointId id,
+        long offset,
+        long timeMs,
+        List<Long> sinkOffsets,
+        List<JobVersion> versions,
+        @Nullable Landmark landmark) {
+    public Checkpoint(CheckpointId id, long offset, long timeMs, List<Long> sinkOffsets, List<JobVersion> versions) {
+        this(id, offset, timeMs, sinkOffsets, versions, null);
+    }
+
+    /// The same state, at other places in logs that have gone back.
+    public Checkpoint with(long newOffset, List<Long> newSinkOffsets, @Nullable Landmark newLandmark) {
+        return new Checkpoint(id, newOffset, timeMs, newSinkOffsets, versions, newLandmark);
+    }
+}

@@ -51,6 +51,7 @@ public final class LaneLedger {
     ///
     /// @param transfers null in a summary that was stored without them
     /// @param rejections likewise
+    /// @param rewinds null unless a loss of input has been accepted
     /// @param bridged null unless a bridge has recorded any progress
     public record Snapshot(
             int format,
@@ -65,12 +66,15 @@ public final class LaneLedger {
             Map<Long, Long> published,
             @Nullable List<Transfers.Group> transfers,
             Rejections.@Nullable Stored rejections,
+            @Nullable Rewinds rewinds,
             @Nullable Progress bridged) {}
 
     private final Checkpoint origin;
     private final Statuses statuses;
     /// Each bin's latest released or scanned cut.
     private final Cuts cuts;
+
+    private final Cut firstCut;
 
     private final Transfers transfers;
     private final Rejections rejections = new Rejections();
@@ -83,6 +87,7 @@ public final class LaneLedger {
     private List<Long> fenceOffsets;
     private int format;
     private Progress bridged = Progress.NONE;
+    private Rewinds rewinds = Rewinds.NONE;
     private long term;
     private int generation;
 
@@ -96,8 +101,8 @@ public final class LaneLedger {
                 CheckpointId.ORIGIN, spec.startOffset(stage.partition(lane.index())), 0, fenceOffsets, List.of());
         statuses = new Statuses(stage.binsPerLane(), new BinStatus(List.of(), 0, Map.of(), origin, origin));
         int channels = stage.channels().size();
-        Cut start = new Cut(0, Collections.nCopies(channels, 0L), Collections.nCopies(channels, 0));
-        cuts = new Cuts(statuses.size(), start);
+        firstCut = new Cut(0, Collections.nCopies(channels, 0L), Collections.nCopies(channels, 0));
+        cuts = new Cuts(statuses.size(), firstCut);
         transfers = new Transfers(statuses.size());
     }
 
@@ -143,6 +148,7 @@ public final class LaneLedger {
                 yield Verdict.NOTED;
             }
             case LedgerRecord.Rejected(int by, Rejection rejection) -> onRejected(by, rejection);
+            case LedgerRecord.Resumed resumed -> resumed.term() == term ? onResumed(resumed) : Verdict.IGNORED;
             case Summary _ -> Verdict.NOTED;
         };
     }
@@ -247,6 +253,25 @@ public final class LaneLedger {
         return Verdict.NOTED;
     }
 
+    /// No cut holds any longer, so the next owners find their starts in the sinks.
+    private Verdict onResumed(LedgerRecord.Resumed resumed) {
+        Footing footing = resumed.footing();
+        generation = Math.max(generation, footing.generation());
+        footing.starts()
+                .forEach(start -> statuses.set(new Group(
+                        start.bins(),
+                        new BinStatus(List.of(), generation, Map.of(), start.current(), start.previous()))));
+        unscanned = all();
+        all().stream().forEach(bin -> cuts.set(bin, firstCut));
+        evicted.addAll(footing.writers());
+        fenceOffsets = resumed.fenceOffsets();
+        rewinds = footing.rewinds();
+        bridged = footing.bridged();
+        rejections.load(footing.rejections());
+        format = Math.max(format, resumed.format());
+        return Verdict.of(all());
+    }
+
     /// The head tenure, if it is of this generation and its writer still has rights.
     private @Nullable Tenure liveHead(BinStatus status, int wanted) {
         Tenure head = status.head();
@@ -347,6 +372,28 @@ public final class LaneLedger {
         return new Retained(live, Map.copyOf(published), Set.copyOf(evicted));
     }
 
+    public Rewinds rewinds() {
+        return rewinds;
+    }
+
+    public Footing footing() {
+        Map<List<Checkpoint>, BinSet> bins = new LinkedHashMap<>();
+        Set<Long> writers = new TreeSet<>(evicted);
+        writers.addAll(published.keySet());
+        for (Group group : groups()) {
+            BinStatus status = group.status();
+            bins.merge(List.of(status.current(), status.previous()), group.bins(), BinSet::union);
+            writers.addAll(status.pins().keySet());
+        }
+        List<Footing.Start> starts = bins.entrySet().stream()
+                .map(start -> new Footing.Start(
+                        start.getValue(),
+                        start.getKey().getFirst(),
+                        start.getKey().getLast()))
+                .toList();
+        return new Footing(generation, starts, List.copyOf(writers), rewinds, bridged, rejections.store());
+    }
+
     public Snapshot snapshot() {
         Map<Integer, Cut> byBin = new TreeMap<>();
         IntStream.range(0, statuses.size()).forEach(bin -> byBin.put(bin, cuts.get(bin)));
@@ -363,6 +410,7 @@ public final class LaneLedger {
                 new TreeMap<>(published),
                 transfers.groups(),
                 rejections.store(),
+                rewinds.equals(Rewinds.NONE) ? null : rewinds,
                 bridged.equals(Progress.NONE) ? null : bridged);
     }
 
@@ -384,6 +432,7 @@ public final class LaneLedger {
         if (snapshot.rejections() != null) {
             rejections.load(snapshot.rejections());
         }
+        rewinds = Objects.requireNonNullElse(snapshot.rewinds(), Rewinds.NONE);
         bridged = Objects.requireNonNullElse(snapshot.bridged(), Progress.NONE);
     }
 }

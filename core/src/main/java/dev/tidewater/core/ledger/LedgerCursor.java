@@ -1,5 +1,6 @@
 package dev.tidewater.core.ledger;
 
+import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
@@ -35,6 +36,8 @@ public final class LedgerCursor<R> {
     private @Nullable CompletableFuture<Long> endAtStart;
 
     private @Nullable LogReader reader;
+    /// What the last reader had fetched, for the next to look for.
+    private @Nullable Landmark seen;
     /// How far before the end to look for a summary, or 0 once the starting point is known.
     private long lookBack = FIRST_LOOK_BACK;
     /// The records before this offset are known to have been trimmed.
@@ -55,6 +58,11 @@ public final class LedgerCursor<R> {
     /// The offset of the first record that has been neither returned nor jumped over.
     public long position() {
         return position;
+    }
+
+    /// A batch at or beyond all that it has returned.
+    public @Nullable Landmark landmark() {
+        return reader == null ? seen : reader.landmark();
     }
 
     /// Whether it has read all that the ledger held when it was opened, or when its last pause ended.
@@ -163,13 +171,14 @@ public final class LedgerCursor<R> {
 
     private LogReader open(long offset) {
         if (reader == null) {
-            reader = log.read(partition, offset, Log.Isolation.REPLICATED);
+            reader = log.read(partition, offset, Log.Isolation.REPLICATED, seen);
         }
         return reader;
     }
 
     private void closeReader() {
         if (reader != null) {
+            seen = reader.landmark();
             reader.close();
             reader = null;
         }

@@ -1,5 +1,6 @@
 package dev.tidewater.core.ledger;
 
+import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -29,6 +30,11 @@ public final class LedgerReader {
     /// The offset of the first record that has not been applied.
     public long position() {
         return cursor.position();
+    }
+
+    /// A batch at or beyond all that has been applied.
+    public @Nullable Landmark landmark() {
+        return cursor.landmark();
     }
 
     /// Whether it has read all that the ledger held when it was opened, or when its last pause ended.

@@ -2,6 +2,7 @@ package dev.tidewater.core.ledger;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidewater.core.bridge.Progress;
+import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Writer;
@@ -72,6 +73,21 @@ public sealed interface LedgerRecord {
 
     /// How far a bridge has copied. It is true whoever writes it. The first format has no such record.
     record Bridged(Progress progress) implements LedgerRecord {}
+
+    /// An operator has accepted the losses that halted the lane, and its writers have been fenced. It goes on from
+    /// `footing`, whatever earlier records say.
+    ///
+    /// @param fenceOffsets for each sink, an offset beyond all that has been sent
+    /// @param losses those of the lane's own partitions, for the record
+    record Resumed(long term, Footing footing, List<Long> fenceOffsets, List<Sighting> losses)
+            implements LedgerRecord, Versioned {
+        public static final int FORMAT = 2;
+
+        @Override
+        public int format() {
+            return FORMAT;
+        }
+    }
 
     /// What the records before `foldsTo` add up to. It is true whoever writes it, and changes nothing.
     record Summary(long foldsTo, LaneLedger.Snapshot snapshot)

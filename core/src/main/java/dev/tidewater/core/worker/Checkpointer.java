@@ -240,7 +240,8 @@ final class Checkpointer {
                         part.getKey().base()))
                 .toList();
         CheckpointId id = new CheckpointId(host.writer().id(), ++sequence);
-        Checkpoint checkpoint = new Checkpoint(id, cursor.position(), cursor.frontierMs(), sinkEnds, cursor.versions());
+        Checkpoint checkpoint = new Checkpoint(
+                id, cursor.position(), cursor.frontierMs(), sinkEnds, cursor.versions(), cursor.landmark());
         return new Storing(
                 new LedgerRecord.Published(checkpoint, parts),
                 copies,

@@ -7,6 +7,7 @@ import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bridge.LaneReaders;
 import dev.tidewater.core.bridge.Skip;
 import dev.tidewater.core.ledger.Checkpoint;
+import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
@@ -55,6 +56,7 @@ final class Cursor implements AutoCloseable {
     private final Courier courier;
     private final TimerSorter timerSorter;
     private final Scout scout;
+    private final @Nullable Landmark startLandmark;
 
     private @Nullable LogReader reader;
     private long position;
@@ -90,6 +92,7 @@ final class Cursor implements AutoCloseable {
                 allowance,
                 host.state().prefetcher());
         this.position = start.offset();
+        this.startLandmark = start.landmark();
     }
 
     /// Applies records before `limit`, for up to `items` of them and their timers. Returns whether it got anywhere.
@@ -135,7 +138,8 @@ final class Cursor implements AutoCloseable {
     }
 
     private LogReader open(long offset) {
-        return LaneReaders.open(host.log(), host.layout(), host.signer(), lane, offset, found -> skip = found);
+        return LaneReaders.open(
+                host.log(), host.layout(), host.signer(), lane, offset, landmark(), found -> skip = found);
     }
 
     /// Only a cold cell stops a cursor in the middle of a record with work to spare. Once it is level, detours suffice.
@@ -341,6 +345,12 @@ final class Cursor implements AutoCloseable {
 
     boolean isAtEnd() {
         return reader != null && reader.atEnd();
+    }
+
+    /// A batch at or beyond all that its bins reflect.
+    @Nullable
+    Landmark landmark() {
+        return reader == null ? startLandmark : reader.landmark();
     }
 
     /// The versions that a checkpoint taken here has to record.

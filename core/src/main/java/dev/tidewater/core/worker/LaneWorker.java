@@ -66,6 +66,7 @@ final class LaneWorker implements AutoCloseable {
     }
 
     private Cursor newCursor(Checkpoint start) {
+        runner.setRewinds(ledger.rewinds());
         Cursor cursor = new Cursor(host, id, runner, tenures, start);
         cursors.add(cursor);
         return cursor;

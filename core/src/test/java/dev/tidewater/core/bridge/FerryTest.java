@@ -261,7 +261,7 @@ class FerryTest {
     /// The home lane's records, each with the lane's time there.
     private List<Copy> lane() {
         List<Copy> all = new ArrayList<>();
-        try (LogReader reader = LaneReaders.open(log, layout, signer, HOME, 0, skips::add)) {
+        try (LogReader reader = LaneReaders.open(log, layout, signer, HOME, 0, null, skips::add)) {
             long timeMs = 0;
             for (LogRecord record; (record = reader.peek()) != null; reader.advance()) {
                 timeMs = Math.max(timeMs, record.timestampMs());

@@ -1,0 +1,47 @@
+package dev.tidewater.core.ledger;
+
+import dev.tidewater.core.bridge.Progress;
+import dev.tidewater.core.model.BinSet;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/// What a lane needs of its ledger in order to go on with new owners.
+///
+/// @param generation the highest that has been assigned
+/// @param writers all that have had a part in the lane. Kafka may give out their ids again after a loss, and files in
+///     the store are named by them.
+public record Footing(
+        int generation,
+        List<Start> starts,
+        List<Long> writers,
+        Rewinds rewinds,
+        Progress bridged,
+        Rejections.Stored rejections) {
+    /// Bins with the same checkpoints.
+    public record Start(BinSet bins, Checkpoint current, Checkpoint previous) {}
+
+    public Stream<Checkpoint> checkpoints() {
+        return starts.stream()
+                .flatMap(start -> Stream.of(start.current(), start.previous()))
+                .distinct();
+    }
+
+    public Footing withCheckpoints(UnaryOperator<Checkpoint> change) {
+        List<Start> changed = starts.stream()
+                .map(old -> new Start(old.bins(), change.apply(old.current()), change.apply(old.previous())))
+                .toList();
+        return new Footing(generation, changed, writers, rewinds, bridged, rejections);
+    }
+
+    /// The same after one of the partitions that the lane reads has gone back to an offset.
+    public Footing rewound(int partition, long offset) {
+        return new Footing(
+                generation,
+                starts,
+                writers,
+                rewinds.plus(partition, offset),
+                bridged.noFurtherThan(partition, offset),
+                rejections);
+    }
+}

@@ -1,0 +1,33 @@
+package dev.tidewater.core.ledger;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/// The accepted losses of a lane's input, oldest first.
+///
+/// A bin drops a forwarded copy unless its origin's offset is higher than any before. So the offsets that a partition
+/// uses again are raised above all earlier ones, and those of the records that survived stay as they were.
+public record Rewinds(List<Rewind> all) {
+    public static final Rewinds NONE = new Rewinds(List.of());
+
+    private static final int OFFSET_BITS = 48;
+
+    /// One of the input's partitions went back to an offset.
+    public record Rewind(int partition, long offset) {}
+
+    Rewinds plus(int partition, long offset) {
+        return new Rewinds(Stream.concat(all.stream(), Stream.of(new Rewind(partition, offset)))
+                .toList());
+    }
+
+    /// The offset that a copy of a record gives as its origin's.
+    public long originOffset(int partition, long offset) {
+        for (int count = all.size(); count > 0; count--) {
+            Rewind rewind = all.get(count - 1);
+            if (rewind.partition() == partition && rewind.offset() <= offset) {
+                return offset + ((long) count << OFFSET_BITS);
+            }
+        }
+        return offset;
+    }
+}
