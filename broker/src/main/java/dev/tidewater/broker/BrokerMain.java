@@ -1,22 +1,71 @@
 package dev.tidewater.broker;
 
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
 import kafka.Kafka;
-import kafka.tools.StorageTool;
+import org.apache.kafka.common.utils.Utils;
 
-/// Formats a broker's directory if it is new, then runs the broker. Doing both here saves starting a second JVM.
+/// Runs a broker: first its [Admission], and then Kafka in the same JVM.
 public final class BrokerMain {
-    private static final String CLUSTER_ID = "dGlkZXdhdGVyLWxvY2FsMA";
+    private static final String CONTROLLER = "CONTROLLER://";
 
     private BrokerMain() {}
 
     /// The one argument is the properties file.
-    public static void main(String[] args) {
+    public static void main(String[] args) throws IOException, InterruptedException {
         Parent.watch();
-        String[] format = {"format", "--ignore-formatted", "--cluster-id", CLUSTER_ID, "--config", args[0]};
-        int status = StorageTool.execute(format, System.out);
-        if (status != 0) {
-            System.exit(status);
+        Path file = Path.of(args[0]);
+        Properties settings = Utils.loadProps(args[0]);
+        Members members = Members.of(settings);
+        Disk disk = Disk.of(settings);
+        List<String> listeners = list(settings.getProperty("listeners"));
+        InetSocketAddress own = members.doors().get(members.self());
+        Door door = new Door(controller(listeners).map(BrokerMain::bindable).orElse(Wire.resolved(own)), disk);
+        Path waiting = file.resolveSibling(LocalBroker.WAITING_FILE);
+        Files.deleteIfExists(waiting);
+        Notice notice = new Notice(waiting);
+        try (FileChannel _ = disk.lock()) {
+            new Admission(members, disk, file).await(notice);
         }
-        Kafka.main(args);
+        door.admit();
+        if (members.ids().size() > 1) {
+            new Steward(members, disk, notice).start();
+        }
+        List<String> words = new ArrayList<>(List.of(args));
+        if (controller(listeners).isPresent()) {
+            List<String> advertised = list(settings.getProperty("advertised.listeners", String.join(",", listeners)));
+            words.add("--override=listeners=" + withController(listeners, door.controller()));
+            words.add("--override=advertised.listeners=" + withController(advertised, own));
+        }
+        Kafka.main(words.toArray(String[]::new));
+    }
+
+    private static List<String> list(String text) {
+        return List.of(text.strip().split("\\s*,\\s*"));
+    }
+
+    private static Optional<String> controller(List<String> listeners) {
+        return listeners.stream().filter(each -> each.startsWith(CONTROLLER)).findFirst();
+    }
+
+    /// A listener without a host is on every interface.
+    private static InetSocketAddress bindable(String listener) {
+        String host = Utils.getHost(listener);
+        int port = Utils.getPort(listener);
+        return host == null || host.isEmpty() ? new InetSocketAddress(port) : new InetSocketAddress(host, port);
+    }
+
+    private static String withController(List<String> listeners, InetSocketAddress address) {
+        List<String> all = new ArrayList<>(listeners);
+        all.removeIf(each -> each.startsWith(CONTROLLER));
+        all.add(CONTROLLER + Utils.formatAddress(address.getHostString(), address.getPort()));
+        return String.join(",", all);
     }
 }

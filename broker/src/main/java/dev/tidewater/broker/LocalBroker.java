@@ -25,6 +25,14 @@ public record LocalBroker(int id, List<Endpoint> cluster, Path dir, int cores, M
     /// Names the folder of Kafka's server jars. By default it is found in the build tree that holds this class.
     public static final String LIBS_PROPERTY = "tidewater.broker.libs";
 
+    /// In a broker's directory while it waits for others, with the reason.
+    public static final String WAITING_FILE = "waiting";
+
+    /// Properties that Kafka ignores: every broker's `HOST:PORT` for clients, and for its [Door].
+    static final String BROKERS = "tidewater.brokers";
+
+    static final String DOORS = "tidewater.doors";
+
     private static final int MAX_CONTROLLERS = 3;
     private static final int MANY_CORES = 8;
 
@@ -89,6 +97,12 @@ public record LocalBroker(int id, List<Endpoint> cluster, Path dir, int cores, M
                 IntStream.range(0, controllers)
                         .mapToObj(i -> i + "@" + cluster.get(i).host() + ":"
                                 + cluster.get(i).controllerPort())
+                        .collect(joining(",")));
+        settings.put(BROKERS, bootstrap(cluster));
+        settings.put(
+                DOORS,
+                cluster.stream()
+                        .map(broker -> broker.host() + ":" + broker.controllerPort())
                         .collect(joining(",")));
         settings.put("log.dirs", dir.resolve("data").toAbsolutePath());
     }

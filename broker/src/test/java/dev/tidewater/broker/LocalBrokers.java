@@ -22,7 +22,7 @@ public final class LocalBrokers implements AutoCloseable {
 
     private static final int BLOCKS = 50;
     private static final int BLOCK_PORTS = 20;
-    private static final int CONTROLLER_PORTS = 3;
+    private static final int MOST_BROKERS = (BLOCK_PORTS - 1) / 2;
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
     /// Holding the first port of a block tells other clusters that the block is taken.
@@ -34,7 +34,7 @@ public final class LocalBrokers implements AutoCloseable {
 
     private LocalBrokers(Path dir, int count, Map<String, String> overrides) {
         int base = reservation.getLocalPort() + 1;
-        List<LocalBroker.Endpoint> cluster = LocalBroker.endpoints("127.0.0.1", count, base + CONTROLLER_PORTS, base);
+        List<LocalBroker.Endpoint> cluster = LocalBroker.endpoints("127.0.0.1", count, base + count, base);
         brokers = IntStream.range(0, count)
                 .mapToObj(id -> new LocalBroker(id, cluster, dir.resolve("broker-" + id), 2, overrides))
                 .toList();
@@ -46,8 +46,8 @@ public final class LocalBrokers implements AutoCloseable {
     }
 
     public static LocalBrokers start(Path dir, int count, Map<String, String> overrides) {
-        if (count < 1 || count >= BLOCK_PORTS - CONTROLLER_PORTS) {
-            throw new IllegalArgumentException(count + " brokers: need 1 to " + (BLOCK_PORTS - CONTROLLER_PORTS - 1));
+        if (count < 1 || count > MOST_BROKERS) {
+            throw new IllegalArgumentException(count + " brokers: need 1 to " + MOST_BROKERS);
         }
         LocalBrokers cluster = new LocalBrokers(dir, count, overrides);
         Runtime.getRuntime().addShutdownHook(cluster.exitHook);
@@ -70,21 +70,33 @@ public final class LocalBrokers implements AutoCloseable {
 
     /// Starts every broker that is not running, and waits until all accept connections.
     public void startStopped() {
+        brokers.stream()
+                .map(LocalBroker::id)
+                .filter(id -> !processes.containsKey(id))
+                .forEach(this::launch);
+        brokers.forEach(broker -> awaitListening(broker.id()));
+    }
+
+    /// Starts one broker, and does not wait for it.
+    public void launch(int id) {
         try {
-            for (LocalBroker broker : brokers) {
-                if (!processes.containsKey(broker.id())) {
-                    ProcessBuilder builder = new ProcessBuilder(broker.prepare())
-                            .redirectErrorStream(true)
-                            .redirectOutput(
-                                    ProcessBuilder.Redirect.appendTo(log(broker).toFile()));
-                    processes.put(broker.id(), builder.start());
-                }
-            }
-            for (LocalBroker broker : brokers) {
-                awaitListening(broker);
-            }
+            ProcessBuilder builder = new ProcessBuilder(broker(id).prepare())
+                    .redirectErrorStream(true)
+                    .redirectOutput(
+                            ProcessBuilder.Redirect.appendTo(log(broker(id)).toFile()));
+            processes.put(id, builder.start());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    public boolean isListening(int id) {
+        LocalBroker.Endpoint endpoint = broker(id).cluster().get(id);
+        try {
+            new Socket(endpoint.host(), endpoint.port()).close();
+            return true;
+        } catch (IOException refused) {
+            return false;
         }
     }
 
@@ -137,20 +149,21 @@ public final class LocalBrokers implements AutoCloseable {
         }
     }
 
-    private void awaitListening(LocalBroker broker) throws IOException {
-        LocalBroker.Endpoint endpoint = broker.cluster().get(broker.id());
+    private void awaitListening(int id) {
         long deadlineNs = System.nanoTime() + START_TIMEOUT.toNanos();
-        while (true) {
-            try {
-                new Socket(endpoint.host(), endpoint.port()).close();
-                return;
-            } catch (IOException e) {
-                if (!process(broker.id()).isAlive() || System.nanoTime() - deadlineNs > 0) {
-                    throw new IOException(
-                            "broker " + broker.id() + " did not start:\n" + Files.readString(log(broker)), e);
-                }
-                LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+        while (!isListening(id)) {
+            if (!process(id).isAlive() || System.nanoTime() - deadlineNs > 0) {
+                throw new IllegalStateException("broker " + id + " did not start:\n" + said(id));
             }
+            LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+        }
+    }
+
+    private String said(int id) {
+        try {
+            return Files.readString(log(broker(id)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -92,6 +92,9 @@ public final class LocalCluster {
         process.demandAlive();
         progress.accept("%s is %s, as process %d."
                 .formatted(node, joined ? "running" : "still starting, or waiting for other nodes", process.pid()));
+        if (!joined) {
+            processes.reasonToWait(node).ifPresent(progress);
+        }
     }
 
     /// The same, without the wait.

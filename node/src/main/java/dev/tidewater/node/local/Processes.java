@@ -2,6 +2,7 @@ package dev.tidewater.node.local;
 
 import static dev.tidewater.node.config.ConfigFile.ALL;
 
+import dev.tidewater.broker.LocalBroker;
 import dev.tidewater.broker.Parent;
 import dev.tidewater.node.DataLock;
 import dev.tidewater.node.Launch;
@@ -12,7 +13,10 @@ import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.ConfigFile;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -69,6 +73,19 @@ final class Processes {
                 : Files.exists(directory.data(node).resolve(NodeMain.READY_FILE));
     }
 
+    /// Why a broker that runs has not joined, if it says.
+    Optional<String> reasonToWait(String node) {
+        try {
+            return Optional.of(Files.readString(directory.data(node).resolve(LocalBroker.WAITING_FILE))
+                            .strip())
+                    .filter(reason -> !reason.isEmpty());
+        } catch (NoSuchFileException notWaiting) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     synchronized NodeProcess start(ConfigFile file, String node) {
         if (closed) {
             throw new UserError("The cluster is being stopped.");
@@ -85,6 +102,7 @@ final class Processes {
         List<String> flags = detached ? List.of() : List.of(Parent.flag());
         List<String> command = new Launch(role, node, file.path(), Map.of()).command(flags);
         Directory.delete(directory.data(node).resolve(NodeMain.READY_FILE));
+        Directory.delete(directory.data(node).resolve(LocalBroker.WAITING_FILE));
         NodeProcess process = NodeProcess.start(directory.data(node), command, launcher.apply(node));
         list(
                 file.config(ALL),

@@ -26,6 +26,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,6 +44,7 @@ final class Startup {
     private final Processes processes;
     private final Consumer<String> progress;
     private final Map<String, NodeProcess> started = new ConcurrentHashMap<>();
+    private final Set<String> told = ConcurrentHashMap.newKeySet();
     /// Whether the directory holds nothing yet that anyone could miss.
     private volatile boolean disposable;
     private volatile String waitingFor = "Kafka";
@@ -62,7 +64,10 @@ final class Startup {
         Runtime.getRuntime().addShutdownHook(onInterrupt);
         try {
             start(file, Role.BROKER);
-            watching(() -> Waits.until(Waits.FOREVER, POLL, () -> areReady(file)));
+            watching(() -> Waits.until(Waits.FOREVER, POLL, () -> {
+                tellReasonsToWait();
+                return areReady(file);
+            }));
             Config asked = file.config(ALL).with(wanted.settings());
             watching(() -> JobCreation.ensure(asked, progress));
             if (disposable && LocalConfig.nodes(file, Role.BROKER).isEmpty()) {
@@ -189,6 +194,16 @@ final class Startup {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         } finally {
             thread.shutdownNow();
+        }
+    }
+
+    private void tellReasonsToWait() {
+        for (String node : started.keySet()) {
+            processes
+                    .reasonToWait(node)
+                    .map(reason -> node + " waits. " + reason)
+                    .filter(told::add)
+                    .ifPresent(progress);
         }
     }
 

@@ -1,0 +1,144 @@
+package dev.tidewater.broker;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.storage.internals.checkpoint.CleanShutdownFileHandler;
+import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpointFile;
+import org.apache.kafka.storage.internals.checkpoint.PartitionMetadataFile;
+import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
+
+/// A broker's own folders.
+record Disk(List<Path> logDirs, Path metadataDir) {
+    private static final String IDENTITY = "meta.properties";
+    private static final String TRUST = "tidewater-caught-up";
+
+    static Disk of(Properties settings) {
+        List<Path> dirs = Stream.of(settings.getProperty("log.dirs").split(","))
+                .map(dir -> Path.of(dir.strip()))
+                .toList();
+        return new Disk(
+                dirs,
+                Path.of(settings.getProperty("metadata.log.dir", dirs.getFirst().toString())));
+    }
+
+    /// Takes the lock that Kafka takes, until the result is closed.
+    FileChannel lock() throws IOException {
+        Path file = Files.createDirectories(logDirs.getFirst()).resolve(".lock");
+        FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        channel.lock();
+        return channel;
+    }
+
+    @Nullable
+    String clusterId() throws IOException {
+        Path file = metadataDir.resolve(IDENTITY);
+        return Files.exists(file) ? Utils.loadProps(file.toString()).getProperty("cluster.id") : null;
+    }
+
+    Report report(boolean running) throws IOException {
+        return new Report(clusterId(), running, isTrusted(), metadata().end());
+    }
+
+    MetadataLog metadata() {
+        return new MetadataLog(new LogFiles(metadataDir.resolve(Topic.CLUSTER_METADATA_TOPIC_PARTITION.toString())));
+    }
+
+    /// Whether the broker had caught up on these very files. A copy of them is not trusted, whatever its age, since
+    /// no copy can keep a file's time of change. A snapshot of the whole device can, so this alone proves nothing.
+    boolean isTrusted() throws IOException {
+        Path file = metadataDir.resolve(TRUST);
+        return Files.exists(file)
+                && clusterId() != null
+                && Files.readString(file).equals(fingerprint());
+    }
+
+    void trust() throws IOException {
+        Files.writeString(
+                metadataDir.resolve(TRUST),
+                fingerprint(),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.SYNC);
+        Utils.flushDir(metadataDir);
+    }
+
+    void distrust() throws IOException {
+        delete(metadataDir.resolve(TRUST));
+    }
+
+    private String fingerprint() throws IOException {
+        return new TreeMap<>(Files.readAttributes(metadataDir.resolve(IDENTITY), "unix:ino,ctime")) + "\n";
+    }
+
+    /// Without the marker, Kafka checks the logs' ends and does not count on this broker to have what it once had.
+    void forgetCleanShutdown() throws IOException {
+        for (Path dir : logDirs) {
+            delete(dir.resolve(CleanShutdownFileHandler.CLEAN_SHUTDOWN_FILE_NAME));
+        }
+    }
+
+    private static void delete(Path file) throws IOException {
+        if (Files.deleteIfExists(file)) {
+            Utils.flushDir(file.getParent());
+        }
+    }
+
+    /// Where the partition is, or else where it is to go. What is there may be an earlier topic of the same name.
+    Path folder(Partition partition) {
+        String name = UnifiedLog.logDirName(partition.name());
+        return logDirs.stream()
+                .map(dir -> dir.resolve(name))
+                .filter(Files::exists)
+                .findFirst()
+                .orElse(logDirs.get(Math.floorMod(name.hashCode(), logDirs.size()))
+                        .resolve(name));
+    }
+
+    boolean holds(Partition partition) {
+        File folder = folder(partition).toFile();
+        var id = new PartitionMetadataFile(PartitionMetadataFile.newFile(folder), new LogDirFailureChannel(1));
+        return folder.exists()
+                && (!id.exists() || id.read().topicId().toString().equals(partition.topicId()));
+    }
+
+    List<LogEnd> ends(List<Partition> partitions) throws IOException {
+        Map<TopicPartition, Long> synced = recoveryPoints();
+        List<LogEnd> ends = new ArrayList<>();
+        for (Partition partition : partitions) {
+            LogFiles files = new LogFiles(folder(partition));
+            ends.add(
+                    holds(partition)
+                            ? files.withEpochsLed(files.end(synced.getOrDefault(partition.name(), 0L)))
+                            : LogEnd.NOTHING);
+        }
+        return ends;
+    }
+
+    /// For each log, an offset before which all of it is on disk.
+    Map<TopicPartition, Long> recoveryPoints() throws IOException {
+        Map<TopicPartition, Long> all = new HashMap<>();
+        for (Path dir : logDirs) {
+            File file = dir.resolve("recovery-point-offset-checkpoint").toFile();
+            if (file.exists()) {
+                all.putAll(new OffsetCheckpointFile(file, new LogDirFailureChannel(1)).read());
+            }
+        }
+        return all;
+    }
+}

@@ -1,0 +1,123 @@
+package dev.tidewater.broker;
+
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.utils.Utils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Listens on a broker's quorum port. It answers other brokers' [Question]s about the disk, before Kafka runs and
+/// while it does. Every other connection is passed on to Kafka's controller, so a cluster needs no further port.
+final class Door implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(Door.class);
+    private static final Duration IDLE = Duration.ofMinutes(15);
+
+    private final Disk disk;
+    private final ServerSocket listener = new ServerSocket();
+    /// Bound but not listening, which keeps the port for Kafka and still lets Kafka bind it.
+    private final Socket inner = new Socket();
+
+    private volatile boolean admitted;
+
+    Door(InetSocketAddress address, Disk disk) throws IOException {
+        this.disk = disk;
+        inner.setReuseAddress(true);
+        inner.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        listener.bind(address);
+        start(this::accept);
+    }
+
+    InetSocketAddress address() {
+        return (InetSocketAddress) listener.getLocalSocketAddress();
+    }
+
+    /// Where Kafka's controller is to listen.
+    InetSocketAddress controller() {
+        return (InetSocketAddress) inner.getLocalSocketAddress();
+    }
+
+    void admit() {
+        admitted = true;
+    }
+
+    /// Threads of the platform, so that reading a log cannot hold up the controllers' traffic.
+    private static void start(Runnable task) {
+        Thread.ofPlatform().daemon().name("tidewater-door").start(task);
+    }
+
+    private void accept() {
+        while (!listener.isClosed()) {
+            try {
+                Wire wire = new Wire(listener.accept());
+                start(() -> serve(wire));
+            } catch (IOException e) {
+                LOG.debug("Cannot accept a connection", e);
+                LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+            }
+        }
+    }
+
+    private void serve(Wire wire) {
+        try (wire) {
+            wire.socket().setTcpNoDelay(true);
+            wire.socket().setSoTimeout((int) IDLE.toMillis());
+            int first = wire.receiveInt();
+            if (first == Question.GREETING) {
+                answer(wire.receiveJson(Question.class), wire);
+            } else if (admitted) {
+                passOn(first, wire);
+            }
+        } catch (IOException e) {
+            LOG.debug("A connection ended", e);
+        } catch (KafkaException e) {
+            LOG.warn("Cannot tell another broker what this disk holds", e);
+        }
+    }
+
+    private void answer(Question question, Wire wire) throws IOException {
+        switch (question.kind()) {
+            case REPORT -> wire.sendJson(disk.report(admitted));
+            case PARTITIONS -> wire.sendJson(disk.metadata().partitions());
+            case ENDS -> wire.sendJson(disk.ends(question.partitions()));
+            case BATCHES -> {
+                LogFiles files = new LogFiles(disk.folder(question.partitions().getFirst()));
+                wire.sendJson(files.start());
+                OutputStream out = new BufferedOutputStream(wire.out(), 1 << 16);
+                files.read(question.offset(), one -> out.write(Utils.toArray(one.buffer())));
+                out.flush();
+            }
+        }
+    }
+
+    private void passOn(int first, Wire outside) throws IOException {
+        try (Wire kafka = Wire.to(controller(), Duration.ZERO)) {
+            kafka.sendInt(first);
+            start(() -> pump(kafka, outside));
+            pump(outside, kafka);
+        }
+    }
+
+    private static void pump(Wire from, Wire to) {
+        try (from;
+                to) {
+            from.socket().getInputStream().transferTo(to.out());
+        } catch (IOException e) {
+            LOG.debug("A connection to the controller ended", e);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+        inner.close();
+    }
+}

@@ -1,0 +1,97 @@
+package dev.tidewater.broker;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.message.DescribeQuorumResponseData.ReplicaState;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DescribeQuorumRequest;
+import org.apache.kafka.common.requests.DescribeQuorumResponse;
+import org.apache.kafka.common.requests.ElectLeadersRequest;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.utils.Utils;
+
+/// Requests to one named Kafka process. Kafka's admin client will not do, since it chooses whom to ask.
+final class KafkaCalls {
+    private KafkaCalls() {}
+
+    /// The metadata log, as a controller that takes itself for the leader sees it.
+    record Quorum(int leader, int epoch, long committed, long end) {}
+
+    /// @param inSync includes the leader
+    record PartitionState(Partition partition, boolean led, List<Integer> inSync) {}
+
+    /// @param live the brokers that the controller has not fenced
+    record View(String clusterId, Set<Integer> live, List<PartitionState> partitions) {
+        List<PartitionState> on(int broker) {
+            return partitions.stream()
+                    .filter(state -> state.partition.replicas().contains(broker))
+                    .toList();
+        }
+    }
+
+    /// Empty if the controller does not lead.
+    static Optional<Quorum> quorum(InetSocketAddress controller) throws IOException {
+        var request = new DescribeQuorumRequest.Builder(
+                DescribeQuorumRequest.singletonRequest(Topic.CLUSTER_METADATA_TOPIC_PARTITION));
+        return ((DescribeQuorumResponse) call(controller, request.build()))
+                .data().topics().stream()
+                        .flatMap(topic -> topic.partitions().stream())
+                        .filter(log -> log.errorCode() == Errors.NONE.code())
+                        .map(log -> new Quorum(
+                                log.leaderId(),
+                                log.leaderEpoch(),
+                                log.highWatermark(),
+                                log.currentVoters().stream()
+                                        .mapToLong(ReplicaState::logEndOffset)
+                                        .max()
+                                        .orElseThrow()))
+                        .findFirst();
+    }
+
+    static View view(InetSocketAddress broker) throws IOException {
+        var metadata = (MetadataResponse)
+                call(broker, MetadataRequest.Builder.allTopics().build());
+        return new View(
+                metadata.clusterId(),
+                metadata.brokers().stream().map(Node::id).collect(Collectors.toSet()),
+                metadata.data().topics().stream()
+                        .flatMap(topic -> topic.partitions().stream()
+                                .map(each -> new PartitionState(
+                                        new Partition(
+                                                topic.name(),
+                                                topic.topicId().toString(),
+                                                each.partitionIndex(),
+                                                each.replicaNodes()),
+                                        each.leaderId() != MetadataResponse.NO_LEADER_ID,
+                                        each.isrNodes())))
+                        .toList());
+    }
+
+    /// What came of it shows in a later [#view].
+    static void elect(InetSocketAddress controller, ElectionType type, List<Partition> partitions) throws IOException {
+        if (!partitions.isEmpty()) {
+            var names = partitions.stream().map(Partition::name).toList();
+            call(controller, new ElectLeadersRequest.Builder(type, names, (int) Wire.PROMPTLY.toMillis()).build());
+        }
+    }
+
+    private static AbstractResponse call(InetSocketAddress address, AbstractRequest request) throws IOException {
+        RequestHeader header = new RequestHeader(request.apiKey(), request.version(), "tidewater-broker", 0);
+        try (Wire wire = Wire.to(address, Wire.PROMPTLY)) {
+            wire.send(Utils.toArray(request.serializeWithHeader(header)));
+            return AbstractResponse.parseResponse(ByteBuffer.wrap(wire.receive()), header);
+        }
+    }
+}

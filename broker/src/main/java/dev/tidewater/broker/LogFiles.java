@@ -1,0 +1,128 @@
+package dev.tidewater.broker;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.storage.internals.checkpoint.LeaderEpochCheckpointFile;
+import org.apache.kafka.storage.internals.log.EpochEntry;
+import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
+import org.apache.kafka.storage.internals.log.LogFileUtils;
+
+/// Reads one log's folder without changing it, whether or not Kafka has it open. The folder need not exist.
+record LogFiles(Path dir) {
+    private static final int INDEX_ENTRY_BYTES = 8;
+
+    interface Visitor {
+        void accept(MemoryRecords oneBatch) throws IOException;
+    }
+
+    /// In order of their names, which begin with an offset.
+    List<Path> files(String suffix) throws IOException {
+        if (!Files.isDirectory(dir)) {
+            return List.of();
+        }
+        try (Stream<Path> all = Files.list(dir)) {
+            return all.filter(file -> file.toString().endsWith(suffix)).sorted().toList();
+        }
+    }
+
+    long start() throws IOException {
+        List<Path> segments = files(LogFileUtils.LOG_FILE_SUFFIX);
+        return segments.isEmpty() ? 0 : base(segments.getFirst());
+    }
+
+    /// @param synced an offset before which nothing can be torn
+    LogEnd end(long synced) throws IOException {
+        AtomicReference<LogEnd> last = new AtomicReference<>(LogEnd.withoutBatches(start()));
+        scan(synced, one -> {
+            RecordBatch batch = one.firstBatch();
+            int epoch = batch.partitionLeaderEpoch();
+            last.set(new LogEnd(batch.nextOffset(), epoch, epoch, batch.maxTimestamp()));
+        });
+        return last.get();
+    }
+
+    /// A leader that was never written to has still committed all that it held, and may have told producers so.
+    LogEnd withEpochsLed(LogEnd end) throws IOException {
+        var file = LeaderEpochCheckpointFile.newFile(dir.toFile());
+        int epoch = end.epoch();
+        if (file.exists()) {
+            for (EpochEntry entry : new LeaderEpochCheckpointFile(file, new LogDirFailureChannel(1)).read()) {
+                epoch = entry.startOffset() <= end.offset() ? Math.max(epoch, entry.epoch()) : epoch;
+            }
+        }
+        return new LogEnd(end.offset(), end.batchEpoch(), epoch, end.timeMs());
+    }
+
+    /// Visits the whole batches, from the one that holds `offset` or the first after it.
+    void read(long offset, Visitor visitor) throws IOException {
+        scan(offset, one -> {
+            if (one.firstBatch().lastOffset() >= offset) {
+                visitor.accept(one);
+            }
+        });
+    }
+
+    /// Begins a little before `offset`, or a little before the end if that comes first.
+    private void scan(long offset, Visitor visitor) throws IOException {
+        List<Path> segments = files(LogFileUtils.LOG_FILE_SUFFIX);
+        int first = 0;
+        for (int i = 0; i < segments.size(); i++) {
+            first = base(segments.get(i)) < offset && Files.size(segments.get(i)) > 0 ? i : first;
+        }
+        for (Path segment : segments.subList(first, segments.size())) {
+            long size = Files.size(segment);
+            long position = indexed(segment, offset, size);
+            try (Batches batches = open(segment, position)) {
+                for (MemoryRecords one = batches.next(); one != null; one = batches.next()) {
+                    visitor.accept(one);
+                    position += one.sizeInBytes();
+                }
+            }
+            if (position < size) {
+                return;
+            }
+        }
+    }
+
+    /// A place in the segment before `offset`. The index may be left from before a crash, so it is only a hint.
+    private long indexed(Path segment, long offset, long size) throws IOException {
+        long base = base(segment);
+        Path index = LogFileUtils.offsetIndexFile(dir.toFile(), base).toPath();
+        if (base >= offset || !Files.exists(index)) {
+            return 0;
+        }
+        long position = 0;
+        try (InputStream in = new BufferedInputStream(Files.newInputStream(index))) {
+            ByteBuffer entry = ByteBuffer.allocate(INDEX_ENTRY_BYTES);
+            while (in.readNBytes(entry.array(), 0, INDEX_ENTRY_BYTES) == INDEX_ENTRY_BYTES
+                    && base + entry.getInt(0) < offset
+                    && entry.getInt(Integer.BYTES) > position
+                    && entry.getInt(Integer.BYTES) < size) {
+                position = entry.getInt(Integer.BYTES);
+            }
+        }
+        try (Batches batches = open(segment, position)) {
+            MemoryRecords one = batches.next();
+            return one != null && one.firstBatch().baseOffset() <= offset ? position : 0;
+        }
+    }
+
+    static Batches open(Path file, long position) throws IOException {
+        return new Batches(Channels.newInputStream(FileChannel.open(file).position(position)));
+    }
+
+    private static long base(Path segment) {
+        return LogFileUtils.offsetFromFile(segment.toFile());
+    }
+}

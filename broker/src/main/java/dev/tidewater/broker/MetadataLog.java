@@ -1,0 +1,84 @@
+package dev.tidewater.broker;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.metadata.PartitionChangeRecord;
+import org.apache.kafka.common.metadata.PartitionRecord;
+import org.apache.kafka.common.metadata.RemoveTopicRecord;
+import org.apache.kafka.common.metadata.TopicRecord;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.metadata.MetadataRecordSerde;
+import org.apache.kafka.snapshot.SnapshotPath;
+import org.apache.kafka.snapshot.Snapshots;
+
+/// One broker's copy of Kafka's metadata: a snapshot, if there is one yet, and the log after it.
+record MetadataLog(LogFiles files) {
+    private record TopicReplicas(String name, Map<Integer, List<Integer>> byNumber) {}
+
+    LogEnd end() throws IOException {
+        // Kafka syncs this log before it acknowledges, so only its very end can be torn.
+        LogEnd end = files.end(Long.MAX_VALUE);
+        return snapshot()
+                .map(SnapshotPath::snapshotId)
+                .map(id -> new LogEnd(id.offset(), id.epoch(), id.epoch(), 0))
+                .filter(snapshot -> snapshot.offset() > 0)
+                .filter(snapshot -> end.batchEpoch() == LogEnd.NO_EPOCH || snapshot.isAheadOf(end))
+                .orElse(end);
+    }
+
+    List<Partition> partitions() throws IOException {
+        Map<Uuid, TopicReplicas> topics = new HashMap<>();
+        long from = 0;
+        Optional<SnapshotPath> snapshot = snapshot();
+        if (snapshot.isPresent()) {
+            from = snapshot.get().snapshotId().offset();
+            try (Batches batches = LogFiles.open(snapshot.get().path(), 0)) {
+                for (MemoryRecords one = batches.next(); one != null; one = batches.next()) {
+                    apply(one, topics);
+                }
+            }
+        }
+        files.read(from, one -> apply(one, topics));
+        List<Partition> all = new ArrayList<>();
+        topics.forEach((id, topic) -> topic.byNumber.forEach(
+                (number, replicas) -> all.add(new Partition(topic.name, id.toString(), number, replicas))));
+        return all;
+    }
+
+    private static void apply(MemoryRecords one, Map<Uuid, TopicReplicas> topics) {
+        if (one.firstBatch().isControlBatch()) {
+            return;
+        }
+        for (Record each : one.records()) {
+            switch (MetadataRecordSerde.INSTANCE
+                    .read(new ByteBufferAccessor(each.value()), each.valueSize())
+                    .message()) {
+                case TopicRecord made -> topics.put(made.topicId(), new TopicReplicas(made.name(), new TreeMap<>()));
+                case RemoveTopicRecord removed -> topics.remove(removed.topicId());
+                case PartitionRecord made -> place(topics, made.topicId(), made.partitionId(), made.replicas());
+                case PartitionChangeRecord change
+                when change.replicas() != null ->
+                    place(topics, change.topicId(), change.partitionId(), change.replicas());
+                default -> {}
+            }
+        }
+    }
+
+    private static void place(Map<Uuid, TopicReplicas> topics, Uuid id, int number, List<Integer> replicas) {
+        Optional.ofNullable(topics.get(id)).ifPresent(topic -> topic.byNumber.put(number, replicas));
+    }
+
+    private Optional<SnapshotPath> snapshot() throws IOException {
+        List<Path> all = files.files(".checkpoint");
+        return all.isEmpty() ? Optional.empty() : Snapshots.parse(all.getLast());
+    }
+}

@@ -1,0 +1,182 @@
+package dev.tidewater.broker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.storage.internals.log.LogFileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Broker 0 catches up from disks that the test writes, through real doors and without Kafka running.
+class CatchUpTest {
+    private static final Partition PARTITION =
+            new Partition("events", Uuid.randomUuid().toString(), 0, List.of(0, 1, 2));
+    private static final Report TRUSTED = new Report("ours", false, true, LogEnd.NOTHING);
+    private static final Report UNTRUSTED = new Report("ours", false, false, LogEnd.NOTHING);
+
+    private final List<Disk> disks = new ArrayList<>();
+    private final List<Door> doors = new ArrayList<>();
+
+    @BeforeEach
+    void open(@TempDir Path dir) throws IOException {
+        for (int id = 0; id < 3; id++) {
+            Path data = Files.createDirectories(dir.resolve("broker-" + id));
+            disks.add(new Disk(List.of(data), data));
+            doors.add(new Door(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), disks.getLast()));
+        }
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        for (Door door : doors) {
+            door.close();
+        }
+    }
+
+    @Test
+    void anEmptyDiskGetsTheLongestLog() throws Exception {
+        segment(1, 0, "1a");
+        segment(2, 0, "1a", "1b");
+        segment(2, 2, "2c");
+        assertThat(catchUp()).isTrue();
+        assertThat(own()).containsExactly("0=1a", "1=1b", "2=2c");
+        assertThat(catchUp()).isFalse();
+    }
+
+    @Test
+    void aLaterEpochReplacesALongerTailThatWasNeverAcknowledged() throws Exception {
+        segment(0, 0, "1a", "1x", "2y", "2z");
+        segment(1, 0, "1a", "3b", "3c");
+        catchUp();
+        assertThat(own()).containsExactly("0=1a", "1=3b", "2=3c");
+    }
+
+    @Test
+    void aCopyThatLedWithoutBeingWrittenToIsKept() throws Exception {
+        segment(0, 0, "1a", "1b");
+        Files.writeString(folder(0).resolve("leader-epoch-checkpoint"), "0\n2\n1 0\n3 2\n");
+        segment(1, 0, "1a", "2x");
+        assertThat(catchUp()).isFalse();
+        assertThat(own()).containsExactly("0=1a", "1=1b");
+    }
+
+    @Test
+    void anOldDiskSkipsWhatTheOthersHaveTrimmed() throws Exception {
+        segment(0, 0, "1a");
+        segment(1, 50, "1b", "1c");
+        catchUp();
+        assertThat(own()).containsExactly("50=1b", "51=1c");
+    }
+
+    @Test
+    void aLogTrimmedToNothingIsStillAheadOfAnOldDisk() throws Exception {
+        segment(0, 0, "1a");
+        segment(1, 50);
+        catchUp();
+        assertThat(disks.getFirst().ends(List.of(PARTITION))).containsExactly(LogEnd.withoutBatches(50));
+    }
+
+    @Test
+    void tornEndsDoNotCountAndACopyIsNoCleanShutdown() throws Exception {
+        Path marker = Files.createFile(disks.getFirst().metadataDir().resolve(".kafka_cleanshutdown"));
+        Files.write(segment(0, 0, "1a"), new byte[100], APPEND);
+        Path torn = segment(1, 0, "1a", "1b", "1c");
+        byte[] bytes = Files.readAllBytes(torn);
+        bytes[bytes.length - 2] ^= 1;
+        Files.write(torn, bytes);
+        catchUp();
+        assertThat(own()).containsExactly("0=1a", "1=1b");
+        assertThat(marker).doesNotExist();
+    }
+
+    @Test
+    void anEarlierTopicOfTheSameNameIsNeitherCopiedNorKept() throws Exception {
+        for (int id : List.of(0, 2)) {
+            segment(id, 0, "7x", "7y");
+            Files.writeString(folder(id).resolve("partition.metadata"), "version: 0\ntopic_id: " + Uuid.randomUuid());
+        }
+        segment(1, 0, "1a");
+        catchUp();
+        assertThat(own()).containsExactly("0=1a");
+    }
+
+    @Test
+    void oneReplicaMayBeAbsentOnlyIfBothOthersAreTrusted() throws Exception {
+        segment(1, 0, "1a");
+        assertThatThrownBy(() -> catchUp(Map.of(0, UNTRUSTED, 1, TRUSTED)))
+                .hasMessageContaining("[2] do not answer")
+                .hasMessageContaining("events-0 has no leader");
+        assertThatThrownBy(() -> catchUp(Map.of(0, TRUSTED))).hasMessageContaining("[1, 2] do not answer");
+        assertThat(catchUp(Map.of(0, TRUSTED, 1, TRUSTED))).isTrue();
+    }
+
+    @Test
+    void aCopyOfATrustedDiskIsNotTrusted() throws Exception {
+        Disk disk = disks.getFirst();
+        Files.writeString(disk.metadataDir().resolve("meta.properties"), "cluster.id=ours\n");
+        assertThat(disk.isTrusted()).isFalse();
+        disk.trust();
+        assertThat(disk.isTrusted()).isTrue();
+        Disk copy = disks.getLast();
+        for (Path file : new LogFiles(disk.metadataDir()).files("")) {
+            Files.copy(file, copy.metadataDir().resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
+        }
+        assertThat(copy.clusterId()).isEqualTo("ours");
+        assertThat(copy.isTrusted()).isFalse();
+    }
+
+    private boolean catchUp() throws Exception {
+        return catchUp(Map.of(0, UNTRUSTED, 1, UNTRUSTED, 2, UNTRUSTED));
+    }
+
+    private boolean catchUp(Map<Integer, Report> reports) throws Exception {
+        List<InetSocketAddress> all = doors.stream().map(Door::address).toList();
+        return CatchUp.run(new Members(0, 3, all, all), disks.getFirst(), List.of(PARTITION), reports);
+    }
+
+    private Path folder(int broker) {
+        return disks.get(broker).folder(PARTITION);
+    }
+
+    /// Each value is a batch, and begins with its epoch.
+    private Path segment(int broker, long base, String... values) throws IOException {
+        Path file = LogFileUtils.logFile(Files.createDirectories(folder(broker)).toFile(), base)
+                .toPath();
+        Files.createFile(file);
+        for (int i = 0; i < values.length; i++) {
+            MemoryRecords batch = MemoryRecords.withRecords(
+                    base + i,
+                    Compression.NONE,
+                    values[i].charAt(0) - '0',
+                    new SimpleRecord(System.currentTimeMillis(), values[i].getBytes(UTF_8)));
+            Files.write(file, Utils.toArray(batch.buffer()), CREATE, APPEND);
+        }
+        return file;
+    }
+
+    private List<String> own() throws IOException {
+        List<String> all = new ArrayList<>();
+        new LogFiles(folder(0))
+                .read(0, one -> one.records().forEach(each -> all.add(each.offset() + "=" + Utils.utf8(each.value()))));
+        return all;
+    }
+}

@@ -1,0 +1,121 @@
+package dev.tidewater.broker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class ColdStartTest {
+    private static final Report EMPTY = new Report(null, false, false, LogEnd.NOTHING);
+
+    /// A broker that stopped so many seconds into its cluster's life.
+    private static Report stoppedAt(int second) {
+        return new Report("ours", false, true, new LogEnd(2L * second, 1, 1, second * 1_000L));
+    }
+
+    private static Report running(Report report) {
+        return new Report(report.clusterId(), true, report.trusted(), report.metadata());
+    }
+
+    private static Report copy(Report report) {
+        return new Report(report.clusterId(), false, false, report.metadata());
+    }
+
+    private static ColdStart.Go decide(int self, Map<Integer, Report> heard) throws NotYet {
+        return ColdStart.decide(self, 3, new TreeMap<>(heard));
+    }
+
+    private static List<Integer> starters(Map<Integer, Report> heard) {
+        return new TreeMap<>(heard)
+                .entrySet().stream()
+                        .filter(each -> !each.getValue().running() && mayStart(each.getKey(), heard))
+                        .map(Map.Entry::getKey)
+                        .toList();
+    }
+
+    private static boolean mayStart(int self, Map<Integer, Report> heard) {
+        try {
+            decide(self, heard);
+            return true;
+        } catch (NotYet e) {
+            return false;
+        }
+    }
+
+    @Test
+    void whateverTheDisksTwoComeToRunAndNoTwoOfThemAreBehind() {
+        List<Report> disks = List.of(EMPTY, stoppedAt(10), stoppedAt(99), stoppedAt(100));
+        List<Report> states = new ArrayList<>(disks);
+        disks.stream().skip(1).map(ColdStartTest::running).forEach(states::add);
+        for (Report a : states) {
+            for (Report b : states) {
+                for (Report c : states) {
+                    check(Map.of(0, a, 1, b, 2, c));
+                }
+            }
+        }
+    }
+
+    private static void check(Map<Integer, Report> heard) {
+        long longest = heard.values().stream()
+                .mapToLong(report -> report.metadata().offset())
+                .max()
+                .orElseThrow();
+        List<Integer> starters = starters(heard);
+        List<Report> before = heard.values().stream().filter(Report::running).toList();
+        List<Report> after = new ArrayList<>(before);
+        starters.forEach(id -> after.add(heard.get(id)));
+        if (longest == 0) {
+            assertThat(starters).containsExactly(0);
+        } else if (before.size() < 2) {
+            assertThat(after).as("%s", heard).hasSizeGreaterThanOrEqualTo(2);
+            assertThat(after)
+                    .as("%s", heard)
+                    .filteredOn(report -> report.metadata().offset() < longest)
+                    .hasSizeLessThanOrEqualTo(1);
+        } else {
+            assertThat(starters).as("%s", heard).isEmpty();
+        }
+    }
+
+    @Test
+    void anEmptyDiskTakesTheClustersId() throws NotYet {
+        assertThat(decide(0, Map.of(0, EMPTY, 1, EMPTY, 2, stoppedAt(9))).clusterId())
+                .contains("ours");
+    }
+
+    @Test
+    void aBrokerAloneWaits() {
+        assertThatThrownBy(() -> decide(1, Map.of(1, stoppedAt(9)))).hasMessageContaining("[0, 2] do not answer");
+        assertThat(starters(Map.of(0, EMPTY, 1, EMPTY))).isEmpty();
+    }
+
+    @Test
+    void twoGoOnOnlyIfTheyStoppedTogetherOnTheirOwnDisks() {
+        assertThat(starters(Map.of(0, stoppedAt(99), 2, stoppedAt(100)))).containsExactly(0, 2);
+        assertThat(starters(Map.of(0, stoppedAt(99), 2, running(stoppedAt(100)))))
+                .containsExactly(0);
+        assertThat(starters(Map.of(0, stoppedAt(80), 2, stoppedAt(100)))).isEmpty();
+        assertThat(starters(Map.of(0, copy(stoppedAt(100)), 2, stoppedAt(100)))).isEmpty();
+        assertThat(starters(Map.of(0, EMPTY, 2, running(stoppedAt(100))))).isEmpty();
+    }
+
+    @Test
+    void anotherClustersDiskNeitherCountsNorHoldsUpTheOthers() {
+        Report stranger = new Report("theirs", false, true, stoppedAt(500).metadata());
+        Map<Integer, Report> heard = Map.of(0, stranger, 1, stoppedAt(9), 2, stoppedAt(9));
+        assertThat(starters(heard)).containsExactly(1, 2);
+        assertThatThrownBy(() -> decide(0, heard)).hasMessageContaining("different clusters");
+        assertThat(starters(Map.of(0, stranger, 1, EMPTY, 2, stoppedAt(9)))).isEmpty();
+    }
+
+    @Test
+    void controllersWithEmptyDisksWaitIfAFourthBrokerRemembersMore() {
+        assertThat(starters(Map.of(0, EMPTY, 1, EMPTY, 2, EMPTY, 3, stoppedAt(60))))
+                .isEmpty();
+    }
+}

@@ -1,0 +1,152 @@
+package dev.tidewater.broker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Real brokers lose disks, and Kafka's own clients look for what was acknowledged.
+class LostDiskTest {
+    private static final String TOPIC = "events";
+    private static final TopicPartition PARTITION = new TopicPartition(TOPIC, 0);
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path dir;
+
+    private final List<String> acknowledged = new ArrayList<>();
+    private LocalBrokers brokers;
+
+    @BeforeEach
+    void start() throws Exception {
+        brokers = LocalBrokers.start(dir, 3);
+        try (Admin admin = Admin.create(client())) {
+            await(() -> admin.describeCluster().nodes().get().size() == 3);
+            NewTopic topic = new NewTopic(TOPIC, Map.of(0, List.of(0, 1, 2))).configs(Map.of("flush.messages", "1"));
+            admin.createTopics(List.of(topic)).all().get();
+        }
+    }
+
+    @AfterEach
+    void stop() {
+        brokers.close();
+    }
+
+    @Test
+    void theOnlyGoodCopyOutlastsAStaleBrokerAndAnEmptyOrOldDisk() throws Exception {
+        write();
+        brokers.pause(2);
+        write();
+        brokers.kill(1);
+        Files.move(data(1), dir.resolve("old"));
+        brokers.pause(0);
+        brokers.resume(2);
+        brokers.launch(1);
+        assertThat(reasonToWait(1)).contains("[0] do not answer", "the disk of broker 1 is empty");
+        brokers.resume(0);
+        brokers.startStopped();
+        write();
+        assertThat(read()).isEqualTo(acknowledged);
+
+        // Broker 0 has led throughout, so Kafka would elect it, and now it is the one that has lost everything.
+        await(() -> size(2) == size(0));
+        IntStream.range(0, 3).forEach(brokers::kill);
+        Utils.delete(data(0).toFile());
+        Utils.delete(data(1).toFile());
+        Files.move(dir.resolve("old"), data(1));
+        brokers.launch(0);
+        brokers.launch(1);
+        assertThat(reasonToWait(1)).contains("[2] do not answer");
+        brokers.startStopped();
+        write();
+        assertThat(read()).isEqualTo(acknowledged);
+    }
+
+    private String reasonToWait(int id) throws Exception {
+        Path file = brokers.broker(id).dir().resolve("waiting");
+        await(() -> brokers.isListening(id)
+                || (Files.exists(file) && Files.readString(file).contains("do not answer")));
+        assertThat(brokers.isListening(id)).as("broker %d answers clients", id).isFalse();
+        return Files.readString(file);
+    }
+
+    private void write() throws InterruptedException, ExecutionException {
+        List<String> values = IntStream.range(acknowledged.size(), acknowledged.size() + 500)
+                .mapToObj(Integer::toString)
+                .toList();
+        try (var producer = new KafkaProducer<>(client(), new StringSerializer(), new StringSerializer())) {
+            for (Future<?> sent : values.stream()
+                    .map(value -> producer.send(new ProducerRecord<>(TOPIC, value)))
+                    .toList()) {
+                sent.get();
+            }
+        }
+        acknowledged.addAll(values);
+    }
+
+    private List<String> read() throws Exception {
+        List<String> values = new ArrayList<>();
+        try (var consumer = new KafkaConsumer<>(client(), new StringDeserializer(), new StringDeserializer())) {
+            consumer.assign(List.of(PARTITION));
+            consumer.seekToBeginning(List.of(PARTITION));
+            await(() -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(each -> values.add(each.value()));
+                return values.contains(acknowledged.getLast());
+            });
+        }
+        return values;
+    }
+
+    /// A paused broker accepts connections, so clients must soon try another.
+    private Map<String, Object> client() {
+        return Map.of(
+                "bootstrap.servers", brokers.bootstrap(),
+                "request.timeout.ms", 5_000,
+                "socket.connection.setup.timeout.ms", 500,
+                "metadata.max.age.ms", 500);
+    }
+
+    private Path data(int id) {
+        return brokers.broker(id).dir().resolve("data");
+    }
+
+    private long size(int id) throws IOException {
+        try (Stream<Path> files = Files.list(data(id).resolve(PARTITION.toString()))) {
+            return files.filter(file -> file.toString().endsWith(".log"))
+                    .mapToLong(file -> file.toFile().length())
+                    .sum();
+        }
+    }
+
+    private static void await(Callable<Boolean> condition) throws Exception {
+        long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
+        while (!condition.call()) {
+            assertThat(System.nanoTime() - deadlineNs).as("out of patience").isNegative();
+            Thread.sleep(50);
+        }
+    }
+}
