@@ -14,7 +14,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.apache.kafka.common.utils.Utils;
 
-/// Damages the workers' caches. But for filling, a worker must be down meanwhile.
+/// Damages the workers' caches and the brokers' data. But for filling, a node must be down meanwhile.
 final class Disks implements AutoCloseable {
     private static final String TMPFS_SIZE = "512m";
 
@@ -63,6 +63,28 @@ final class Disks implements AutoCloseable {
             Files.move(newer, older);
         });
         return swaps;
+    }
+
+    void emptyBroker(String broker) {
+        Unchecked.run(() -> Utils.delete(brokerData(broker).toFile()));
+    }
+
+    void backUpBroker(String broker) {
+        Unchecked.run(() -> Utils.delete(backup(broker).toFile()));
+        copy(brokerData(broker), backup(broker));
+    }
+
+    void restoreBroker(String broker) {
+        emptyBroker(broker);
+        Unchecked.run(() -> Files.move(backup(broker), brokerData(broker)));
+    }
+
+    private Path brokerData(String broker) {
+        return dir.resolve(broker).resolve("data");
+    }
+
+    private Path backup(String broker) {
+        return dir.resolve(broker).resolve("older-data");
     }
 
     /// Flips a bit in some files, and cuts others short.

@@ -31,6 +31,10 @@ enum Fault {
     COORDINATOR_FROM_WORKERS(Scope.COORDINATORS, 3),
     KILL_BROKER(Scope.BROKER, 3),
     PAUSE_BROKER(Scope.BROKER, 3),
+    BROKER_EMPTY_DISK(Scope.BROKER, 1),
+    BROKER_OLD_DISK(Scope.BROKER, 1),
+    BROKER_DISK_IN_BLACKOUT(Scope.BROKER, 1),
+    BROKER_DISK_BESIDE_STALE(Scope.BROKER, 1),
     KILL_EVERYTHING(Scope.EVERYTHING, 1);
 
     /// What a fault has to itself while it lasts.
@@ -40,7 +44,7 @@ enum Fault {
         MOST_WORKERS,
         /// All of them, since which one leads is not known beforehand.
         COORDINATORS,
-        /// One broker, and no other fails meanwhile.
+        /// All brokers, though most faults strike only one.
         BROKER,
         STORE,
         EVERYTHING

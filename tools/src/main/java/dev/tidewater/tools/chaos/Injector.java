@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 
@@ -78,6 +79,10 @@ final class Injector {
             case CORRUPT_DISK -> () -> crashAnd(() -> rig.disks().corrupt(node, random) > 0);
             case CORRUPT_CHECKPOINT -> () -> crashAnd(() -> StoreRot.strike(rig, node, random));
             case FULL_DISK -> this::fillDisk;
+            case BROKER_EMPTY_DISK -> () -> brokerDisk(disks -> disks.whileOthersRun(false));
+            case BROKER_OLD_DISK -> () -> brokerDisk(disks -> disks.whileOthersRun(true));
+            case BROKER_DISK_IN_BLACKOUT -> () -> brokerDisk(BrokerDisks::inBlackout);
+            case BROKER_DISK_BESIDE_STALE -> () -> brokerDisk(BrokerDisks::besideStaleBroker);
             case KILL_EVERYTHING -> this::blackout;
         };
         fault.run();
@@ -94,6 +99,13 @@ final class Injector {
         local.kill(node);
         attempt(damage);
         crash(node);
+    }
+
+    private void brokerDisk(Predicate<BrokerDisks> strike) {
+        if (!strike.test(new BrokerDisks(rig, incident, random))) {
+            landed = Fault.KILL_BROKER;
+            crash(node);
+        }
     }
 
     private void midMove(boolean atSource, boolean inHandoff) {
