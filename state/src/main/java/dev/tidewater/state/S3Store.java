@@ -7,6 +7,7 @@ import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -15,10 +16,13 @@ import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsPro
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.StandardRetryStrategy;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
+import software.amazon.awssdk.retries.api.RetryStrategy;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
@@ -32,6 +36,8 @@ final class S3Store implements CheckpointStore {
     /// The most that S3 takes in one request.
     private static final int MAX_DELETIONS = 1000;
 
+    private static final Set<Integer> BUSY = Set.of(429, 500, 503);
+    private static final int BUSY_ATTEMPTS = 6;
     private static final long HEAP_PER_BODY = 6L * Sizes.DEFAULT.packBytes();
 
     private interface Call<T> {
@@ -67,14 +73,30 @@ final class S3Store implements CheckpointStore {
                 // A body goes in one piece, with its checksum in a header.
                 .serviceConfiguration(
                         settings -> settings.chunkedEncodingEnabled(false).pathStyleAccessEnabled(endpoint != null))
-                // Callers retry for ever, and report the trouble meanwhile.
-                .overrideConfiguration(settings -> settings.retryStrategy(AwsRetryStrategy.doNotRetry()))
+                // Many servers demand this header of DeleteObjects, and the SDK no longer sends it unasked.
+                .addPlugin(LegacyMd5Plugin.create())
+                .overrideConfiguration(settings -> settings.retryStrategy(whileBusy()))
                 .build();
         ranges = new S3Ranges(http, credentials, region);
         String anyUrl = client.utilities()
                 .getUrl(request -> request.bucket(bucket).key(prefix + "any"))
                 .toString();
         rootUrl = anyUrl.substring(0, anyUrl.lastIndexOf('/') + 1);
+    }
+
+    /// A server that says it is busy is asked again after random, growing waits, which hold the caller's thread and
+    /// so lower the load. After those, and for any other failure, callers retry for ever and report the trouble.
+    private static RetryStrategy whileBusy() {
+        BackoffStrategy waits = BackoffStrategy.exponentialDelay(Duration.ofMillis(100), Duration.ofSeconds(2));
+        return StandardRetryStrategy.builder()
+                .useClientDefaults(false)
+                .circuitBreakerEnabled(false)
+                .maxAttempts(BUSY_ATTEMPTS)
+                .backoffStrategy(waits)
+                .throttlingBackoffStrategy(waits)
+                .retryOnException(
+                        failure -> failure instanceof S3Exception answer && BUSY.contains(answer.statusCode()))
+                .build();
     }
 
     static CheckpointStore open(String url) {

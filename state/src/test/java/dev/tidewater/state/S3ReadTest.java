@@ -1,7 +1,9 @@
 package dev.tidewater.state;
 
+import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_PARTIAL;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/// Ranged reads from a server that misbehaves. A store that fails must never look like a file that is damaged.
+/// Requests to a server that misbehaves or is strict. A store that fails must never look like a file that is damaged.
 class S3ReadTest {
     private static final int LENGTH = 8;
 
@@ -52,9 +54,13 @@ class S3ReadTest {
         server.start();
     }
 
+    private CheckpointStore open(String prefix) throws IOException {
+        return CheckpointStore.open("s3://bucket/" + prefix + "?endpoint=http://127.0.0.1:"
+                + server.getAddress().getPort());
+    }
+
     private void read(String prefix) throws IOException {
-        String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
-        try (CheckpointStore store = CheckpointStore.open("s3://bucket/" + prefix + "?endpoint=" + endpoint)) {
+        try (CheckpointStore store = open(prefix)) {
             store.read("lane", "file", 100, new byte[LENGTH], LENGTH);
         }
     }
@@ -80,6 +86,42 @@ class S3ReadTest {
         answer(HTTP_UNAVAILABLE, LENGTH, LENGTH);
 
         assertThatThrownBy(() -> read("job")).isExactlyInstanceOf(IOException.class);
+    }
+
+    @Test
+    void aBusyServerIsAskedAgain() throws IOException {
+        List<String> bodies = new CopyOnWriteArrayList<>();
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+                exchange.sendResponseHeaders(bodies.size() < 3 ? HTTP_UNAVAILABLE : HTTP_OK, -1);
+            }
+        });
+        server.start();
+        try (CheckpointStore store = open("job")) {
+            store.put("lane", "file", out -> out.write("cells".getBytes(UTF_8)));
+        }
+
+        assertThat(bodies).containsExactly("cells", "cells", "cells");
+    }
+
+    @Test
+    void deletingManyFilesSendsTheDigestThatServersDemand() throws IOException {
+        List<String> digests = new CopyOnWriteArrayList<>();
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                digests.addAll(exchange.getRequestHeaders().getOrDefault("Content-MD5", List.of()));
+                exchange.getRequestBody().readAllBytes();
+                exchange.sendResponseHeaders(HTTP_OK, 0);
+                exchange.getResponseBody().write("<DeleteResult/>".getBytes(UTF_8));
+            }
+        });
+        server.start();
+        try (CheckpointStore store = open("job")) {
+            store.deleteAll("lane", List.of("one", "two"));
+        }
+
+        assertThat(digests).hasSize(1);
     }
 
     @Test
