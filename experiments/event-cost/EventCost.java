@@ -53,7 +53,7 @@ public final class EventCost {
         };
         Thread main = Thread.currentThread();
         CheckpointStore store = CheckpointStore.open(Files.createDirectories(dir.resolve("store")).toString());
-        StateBackend state = StateHost.open(dir.resolve("cache"), store, Long.parseLong(args[2]) << 20, Long.MAX_VALUE)
+        StateBackend state = StateHost.open("job", dir.resolve("cache"), store, Long.parseLong(args[2]) << 20, Long.MAX_VALUE)
                 .backend(1, () -> java.util.concurrent.locks.LockSupport.unpark(main));
         Host host = new Host(new Writer(1, "w", 0), layout, null, WorkerSettings.DEFAULT, log, state, clock, new Signer(layout.spec()), new HeldOutput.Budget(1 << 20));
         Stage stage = layout.stage(0);

@@ -4,6 +4,7 @@ import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
 import dev.tidewater.node.Operator;
 import dev.tidewater.node.config.Values;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.StringJoiner;
 import picocli.CommandLine.Command;
@@ -28,6 +29,15 @@ final class StatusCommand extends ClusterAction {
                 .formatted(status.movesPending(), status.handoffs(), status.handoffsFellBack()));
         if (!status.upgrades().versions().isEmpty()) {
             lines.add(UpgradeCommand.inWords(status.upgrades()));
+        }
+        StatusView.StoreView store = status.store();
+        if (store != null && store.foundFiles() > 0) {
+            lines.add("Store: %d files found corrupt or gone, the last at %s. %d repaired, %d still damaged."
+                    .formatted(
+                            store.foundFiles(),
+                            Instant.ofEpochSecond(store.lastFoundMs() / 1000),
+                            store.repairedFiles(),
+                            store.damagedFiles()));
         }
         status.problems().forEach(problem -> lines.add("Problem: " + Table.plain(problem)));
         return lines.toString();

@@ -6,6 +6,8 @@ import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.Prefetcher;
 import dev.tidewater.core.state.StateBackend;
+import dev.tidewater.core.state.StoreNotice;
+import dev.tidewater.core.state.SuspectFile;
 import dev.tidewater.state.Scheduler.Pool;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +24,7 @@ public final class Backend implements StateBackend, AutoCloseable {
     private final long writer;
     private final Scheduler scheduler;
     private final Storage storage;
+    private final Mender mender;
     private final Jobs jobs;
     private final CellTable table;
     private final Cleaner cleaner;
@@ -29,10 +32,11 @@ public final class Backend implements StateBackend, AutoCloseable {
     private final Headroom headroom;
     private final ColdReads reads;
 
-    Backend(long writer, Scheduler scheduler, Storage storage) {
+    Backend(long writer, Scheduler scheduler, Storage storage, Mender mender) {
         this.writer = writer;
         this.scheduler = scheduler;
         this.storage = storage;
+        this.mender = mender;
         jobs = storage.jobs;
         table = new CellTable(storage.memory);
         cleaner = new Cleaner(table, jobs.clock);
@@ -55,6 +59,9 @@ public final class Backend implements StateBackend, AutoCloseable {
         jobs.start(Pool.STORE_READ, new Restore(storage, lane, from, bins, result, (files, extras) -> {
             List<CachedBin> opened =
                     files.stream().map(each -> table.open(each, reads)).toList();
+            if (urgency == Urgency.NOW) {
+                files.forEach(storage.backups::keepRestored);
+            }
             copyAndWarm(opened.stream().filter(CachedBin::isWarming).toList(), urgency);
             List<Restored> restored = IntStream.range(0, opened.size())
                     .mapToObj(i -> new Restored(files.get(i).bin, opened.get(i), extras.get(i)))
@@ -102,6 +109,19 @@ public final class Backend implements StateBackend, AutoCloseable {
     @Override
     public double checkpointStretch() {
         return storage.remote.congestion.stretch();
+    }
+
+    @Override
+    public void heed(StoreNotice notice) {
+        if (notice.whole()) {
+            storage.cache.onStoreWhole();
+        }
+        mender.ask(notice.damaged());
+    }
+
+    @Override
+    public List<SuspectFile> suspects() {
+        return storage.remote.suspects();
     }
 
     @Override

@@ -97,5 +97,6 @@ final class BinFiles {
         closed = true;
         tree = Tree.EMPTY;
         old.unhold();
+        storage.backups.onClosed(this);
     }
 }

@@ -2,9 +2,9 @@ package dev.tidewater.state;
 
 import dev.tidewater.core.log.Slice;
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +21,8 @@ final class CellTable {
     final Habits habits;
     final Spill spill;
 
-    /// The bins that may have changed cells, oldest first.
-    final Deque<CachedBin> changedBins = new ArrayDeque<>();
+    /// The open bins that may have changed cells, oldest first.
+    final SequencedSet<CachedBin> changedBins = new LinkedHashSet<>();
     long changedCells;
     long frozenBytes;
     long pinnedBytes;
@@ -57,6 +57,7 @@ final class CellTable {
 
     void forget(CachedBin bin) {
         bins.remove(bin.number);
+        changedBins.remove(bin);
         staleBytes += bin.memoryBytes;
     }
 

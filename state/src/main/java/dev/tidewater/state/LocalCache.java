@@ -20,8 +20,9 @@ import org.slf4j.LoggerFactory;
 
 /// The runs on this process's disk, by id, shared by all its writers. Thread-safe.
 ///
-/// A file that nobody claims is deleted at once, unless a restore might still want it. Such *spare* files stay for
-/// a few minutes, never take more room than the claimed ones once did, and are the first to go when a write fails.
+/// A file that nobody claims is deleted at once, unless a restore or a repair might still want it. Such *spare* files
+/// stay until the store is known to be whole a few minutes later. They never take more room than the claimed ones once
+/// did, and are the first to go when a write fails.
 final class LocalCache {
     static final long SPARE_MS = 300_000;
     /// Shared files younger than this are not compacted, since merges soon empty most of them anyway.
@@ -78,6 +79,7 @@ final class LocalCache {
     private long claimedBytes;
     private long spareBytes;
     private long peakBytes;
+    private volatile long storeWholeMs = Long.MIN_VALUE / 2;
     private volatile long capacityBytes;
 
     /// Takes stock of the files that an earlier process left. Files with other names are never touched.
@@ -128,6 +130,27 @@ final class LocalCache {
             }
             addClaimed(extent.place.pack(), -extent.length);
         }
+    }
+
+    void onStoreWhole() {
+        storeWholeMs = clock.nowMs();
+    }
+
+    synchronized boolean has(long id) {
+        return byId.containsKey(id);
+    }
+
+    /// All the bytes that have this id, unverified, whether or not anybody claims them.
+    byte @Nullable [] read(long id) {
+        Extent extent;
+        synchronized (this) {
+            extent = byId.get(id);
+        }
+        if (extent == null) {
+            return null;
+        }
+        byte[] bytes = new byte[extent.length];
+        return read(extent, 0, bytes, bytes.length) ? bytes : null;
     }
 
     /// Keeps a corrupt extent from being claimed again.
@@ -225,8 +248,12 @@ final class LocalCache {
         List<Extent> found = new ArrayList<>();
         long bytes = 0;
         long oldMs = clock.nowMs() - COMPACT_AFTER_MS;
+        boolean mayDropSpare = storeWholeMs > oldMs;
         for (Pack pack : claimed) {
-            if (bytes < maxBytes && pack.sinceMs < oldMs && pack.claimedBytes < pack.length / 3) {
+            if (bytes < maxBytes
+                    && pack.sinceMs < oldMs
+                    && pack.claimedBytes < pack.length / 3
+                    && (mayDropSpare || !holdsSpare(pack))) {
                 pack.extents.stream()
                         .filter(extent -> extent.claims > 0 && isIn(pack, extent))
                         .forEach(found::add);
@@ -252,7 +279,7 @@ final class LocalCache {
         }
     }
 
-    private void claim(Extent extent) {
+    synchronized void claim(Extent extent) {
         if (extent.claims++ == 0) {
             addClaimed(extent.place.pack(), extent.length);
         }
@@ -267,7 +294,7 @@ final class LocalCache {
         } else if (pack.claimedBytes == 0) {
             claimed.remove(pack);
             claimedBytes -= pack.length;
-            if (pack.extents.stream().anyMatch(extent -> isIn(pack, extent) && extent.equals(byId.get(extent.id)))) {
+            if (holdsSpare(pack)) {
                 pack.sinceMs = clock.nowMs();
                 spare.add(pack);
                 spareBytes += pack.length;
@@ -277,8 +304,13 @@ final class LocalCache {
         }
     }
 
+    private boolean holdsSpare(Pack pack) {
+        return pack.extents.stream()
+                .anyMatch(extent -> extent.claims == 0 && isIn(pack, extent) && extent.equals(byId.get(extent.id)));
+    }
+
     private void dropSpare(long maxBytes) {
-        long oldMs = clock.nowMs() - SPARE_MS;
+        long oldMs = storeWholeMs - SPARE_MS;
         for (Iterator<Pack> oldest = spare.iterator(); oldest.hasNext(); ) {
             Pack pack = oldest.next();
             if (spareBytes <= maxBytes && pack.sinceMs > oldMs) {

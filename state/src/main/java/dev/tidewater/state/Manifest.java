@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /// What one checkpoint holds for each of its bins. Its bytes are laid out in `docs/formats.md`.
@@ -29,10 +30,19 @@ record Manifest(LaneId lane, CheckpointId id, Map<Integer, Entry> bins) {
     record Packed(StorePlace place, int length, int checksum) implements Extra {}
 
     record Entry(long seed, Extra extra, List<Shard<StoredRun>> shards) {
-        Stream<StorePlace> places() {
+        Stream<Piece> pieces() {
             return Stream.concat(
-                    extra instanceof Packed packed ? Stream.of(packed.place()) : Stream.empty(),
-                    shards.stream().flatMap(shard -> shard.runs().stream()).map(StoredRun::place));
+                    extra instanceof Packed packed
+                            ? Stream.of(
+                                    new Piece(packed.place(), packed.length(), packed.checksum(), OptionalLong.empty()))
+                            : Stream.empty(),
+                    shards.stream()
+                            .flatMap(shard -> shard.runs().stream())
+                            .map(run -> new Piece(
+                                    run.place(),
+                                    run.info().length(),
+                                    run.info().checksum(),
+                                    OptionalLong.of(run.info().id()))));
         }
     }
 

@@ -4,22 +4,30 @@ import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;
+import dev.tidewater.core.state.SuspectFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /// The store as a process's writers share it: errors name it, and recent manifests and damage are remembered.
 final class Remote {
-    /// How long restores refuse a checkpoint that names bytes found corrupt. Without that, a damaged bin would be
-    /// restored from the same checkpoint for ever; without the limit, repairing the file would not be enough.
+    /// For how long after bytes were last found corrupt a restore reads them before it opens their bin. Without that,
+    /// a damaged bin would be restored from the same checkpoint for ever.
     static final long DAMAGE_MS = 60_000;
 
     /// A move in many steps reads the same manifest for each.
     private static final int CACHED_MANIFESTS = 4;
+
+    /// A suspect goes in the heartbeats of this long, so that the loss of one does not matter.
+    private static final long SUSPECT_MS = 1_500;
+
+    private static final int MOST_SUSPECTS = 64;
 
     private record Key(LaneId lane, Object what) {}
 
@@ -30,6 +38,7 @@ final class Remote {
     private final Clock clock;
     private final LinkedHashMap<Key, Manifest> manifests = new LinkedHashMap<>();
     private final Map<Key, Long> damagedAtMs = new ConcurrentHashMap<>();
+    private final LinkedHashMap<SuspectFile, Long> suspectedAtMs = new LinkedHashMap<>();
 
     Remote(CheckpointStore store, Clock clock) {
         this.store = store;
@@ -54,12 +63,16 @@ final class Remote {
         }
     }
 
-    Manifest manifest(LaneId lane, CheckpointId id) throws IOException {
-        Key key = new Key(lane, id);
-        Manifest manifest;
+    /// A manifest that was read lately.
+    @Nullable
+    Manifest remembered(LaneId lane, CheckpointId id) {
         synchronized (manifests) {
-            manifest = manifests.get(key);
+            return manifests.get(new Key(lane, id));
         }
+    }
+
+    Manifest manifest(LaneId lane, CheckpointId id) throws IOException {
+        Manifest manifest = remembered(lane, id);
         if (manifest == null) {
             try {
                 manifest = readManifest(store, lane, id);
@@ -67,7 +80,7 @@ final class Remote {
                 throw failure("read", e);
             }
             synchronized (manifests) {
-                manifests.put(key, manifest);
+                manifests.put(new Key(lane, id), manifest);
                 if (manifests.size() > CACHED_MANIFESTS) {
                     manifests.pollFirstEntry();
                 }
@@ -81,12 +94,29 @@ final class Remote {
     }
 
     /// Returns false if the file is gone or too short.
-    boolean read(LaneId lane, StoreFile file, int offset, byte[] into, int length) throws IOException {
+    static boolean read(CheckpointStore store, LaneId lane, String name, int offset, byte[] into, int length)
+            throws IOException {
         try {
-            store.read(StoreFile.folder(lane), file.name(), offset, into, length);
+            store.read(StoreFile.folder(lane), name, offset, into, length);
             return true;
         } catch (NoSuchFileException | EOFException e) {
             return false;
+        }
+    }
+
+    boolean read(LaneId lane, StoreFile file, int offset, byte[] into, int length) throws IOException {
+        try {
+            return read(store, lane, file.name(), offset, into, length);
+        } catch (IOException e) {
+            throw failure("read", e);
+        }
+    }
+
+    byte[] getOrEmpty(LaneId lane, String name) throws IOException {
+        try {
+            return store.get(StoreFile.folder(lane), name);
+        } catch (NoSuchFileException e) {
+            return new byte[0];
         } catch (IOException e) {
             throw failure("read", e);
         }
@@ -102,7 +132,8 @@ final class Remote {
         }
     }
 
-    void putManifest(Manifest manifest) throws IOException {
+    /// Returns its bytes.
+    byte[] putManifest(Manifest manifest) throws IOException {
         byte[] bytes = manifest.encode();
         // A wait for this process's own turn to write says nothing about the store.
         AtomicLong beganMs = new AtomicLong();
@@ -111,17 +142,47 @@ final class Remote {
             out.write(bytes);
         });
         congestion.onSmallWrite(clock.nowMs() - beganMs.get());
+        return bytes;
     }
 
     void noteDamaged(LaneId lane, StorePlace place) {
         long nowMs = clock.nowMs();
         damagedAtMs.values().removeIf(atMs -> nowMs - atMs >= DAMAGE_MS);
         damagedAtMs.put(new Key(lane, place), nowMs);
+        suspect(lane, place.file().name());
     }
 
-    boolean isDamaged(LaneId lane, StorePlace place) {
-        Long atMs = damagedAtMs.get(new Key(lane, place));
-        return atMs != null && clock.nowMs() - atMs < DAMAGE_MS;
+    /// Whether a piece was found corrupt lately, and has not been repaired. Only such a piece is read.
+    boolean isStillDamaged(LaneId lane, Piece piece) throws IOException {
+        Key key = new Key(lane, piece.place());
+        Long atMs = damagedAtMs.get(key);
+        if (atMs == null || clock.nowMs() - atMs >= DAMAGE_MS) {
+            return false;
+        }
+        StoreFile file = piece.place().file();
+        if (Piece.areSound(List.of(piece), (offset, into, length) -> read(lane, file, offset, into, length))) {
+            damagedAtMs.remove(key);
+            return false;
+        }
+        noteDamaged(lane, piece.place());
+        return true;
+    }
+
+    /// Has the leader look at a file.
+    void suspect(LaneId lane, String name) {
+        synchronized (suspectedAtMs) {
+            suspectedAtMs.putLast(new SuspectFile(lane, name), clock.nowMs());
+            if (suspectedAtMs.size() > MOST_SUSPECTS) {
+                suspectedAtMs.pollFirstEntry();
+            }
+        }
+    }
+
+    List<SuspectFile> suspects() {
+        synchronized (suspectedAtMs) {
+            suspectedAtMs.values().removeIf(atMs -> clock.nowMs() - atMs >= SUSPECT_MS);
+            return List.copyOf(suspectedAtMs.keySet());
+        }
     }
 
     String describeDamage(LaneId lane, StorePlace place) {

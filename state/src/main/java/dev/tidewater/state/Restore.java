@@ -11,8 +11,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -75,21 +77,29 @@ final class Restore implements Jobs.Job {
     }
 
     private List<Manifest.Entry> entries(int[] numbers) throws IOException {
-        Manifest manifest = storage.remote.manifest(lane, from);
+        Manifest manifest;
+        try {
+            manifest = storage.remote.manifest(lane, from);
+        } catch (DamagedCheckpointException e) {
+            storage.remote.suspect(lane, StoreFile.manifestName(from));
+            throw e;
+        }
         List<Manifest.Entry> entries = new ArrayList<>();
+        Set<StorePlace> damaged = new LinkedHashSet<>();
         for (int bin : numbers) {
             Manifest.Entry entry = manifest.bins().get(bin);
             if (entry == null) {
                 throw new DamagedCheckpointException(from + " of lane " + lane + " does not hold bin " + bin, null);
             }
-            entry.places()
-                    .filter(place -> storage.remote.isDamaged(lane, place))
-                    .findFirst()
-                    .ifPresent(place -> {
-                        throw damaged(place);
-                    });
+            for (Piece piece : entry.pieces().toList()) {
+                if (storage.remote.isStillDamaged(lane, piece)) {
+                    damaged.add(piece.place());
+                    break;
+                }
+            }
             entries.add(entry);
         }
+        refuseIfAny(damaged, entries);
         return entries;
     }
 
@@ -100,6 +110,7 @@ final class Restore implements Jobs.Job {
                 .map(Manifest.Packed.class::cast)
                 .toList();
         Map<Manifest.Extra, ByteBuffer> read = new HashMap<>();
+        Set<StorePlace> damaged = new LinkedHashSet<>();
         for (List<Manifest.Packed> inFile : Spans.byFile(packed, Manifest.Packed::place)) {
             for (Spans.Span<Manifest.Packed> span : Spans.join(
                     inFile, storage.remote.requestBytes(), Manifest.Packed::place, Manifest.Packed::length)) {
@@ -108,12 +119,14 @@ final class Restore implements Jobs.Job {
                 for (Manifest.Packed extra : span.items()) {
                     int at = extra.place().offset() - span.start();
                     if (!present || Checksums.of(bytes, at, extra.length()) != extra.checksum()) {
-                        throw damaged(extra.place());
+                        storage.remote.suspect(lane, span.file().name());
+                        damaged.add(extra.place());
                     }
                     read.put(extra, ByteBuffer.wrap(Arrays.copyOfRange(bytes, at, at + extra.length())));
                 }
             }
         }
+        refuseIfAny(damaged, entries);
         return entries.stream()
                 .map(entry -> entry.extra() instanceof Manifest.Inline(ByteBuffer bytes)
                         ? ByteBuffer.allocate(bytes.remaining())
@@ -143,7 +156,15 @@ final class Restore implements Jobs.Job {
         return run;
     }
 
-    private DamagedCheckpointException damaged(StorePlace place) {
-        return new DamagedCheckpointException(storage.remote.describeDamage(lane, place), null);
+    /// Fails the restore, and says which of its bins could do without the damaged places.
+    private void refuseIfAny(Set<StorePlace> damaged, List<Manifest.Entry> entries) {
+        if (!damaged.isEmpty()) {
+            int[] numbers = bins.toArray();
+            BinSet spared = BinSet.of(IntStream.range(0, numbers.length)
+                    .filter(i -> entries.get(i).pieces().map(Piece::place).noneMatch(damaged::contains))
+                    .map(i -> numbers[i]));
+            throw new DamagedCheckpointException(
+                    storage.remote.describeDamage(lane, damaged.iterator().next()), null, spared);
+        }
     }
 }

@@ -22,11 +22,14 @@ public final class StateHost implements AutoCloseable {
     private final Memory memory;
     private final LocalCache cache;
     private final Remote remote;
+    private final Copies copies;
+    private final Mender mender;
     private volatile boolean closed;
 
     /// Builds a host from its parts, for tests and simulations. With a scheduler that runs one task at a time, all
     /// that it does follows from `seed`, which must differ between hosts, and between restarts of one.
     public StateHost(
+            String job,
             Disk disk,
             CheckpointStore store,
             long memoryBytes,
@@ -46,18 +49,23 @@ public final class StateHost implements AutoCloseable {
         memory = new Memory(memoryBytes);
         cache = new LocalCache(disk, scheduler, clock, random.split());
         remote = new Remote(store, clock);
+        copies = new Copies(cache, job);
+        mender = new Mender(remote, copies, scheduler, clock, new SplittableRandom(~seed));
         scheduler.schedule(Pool.UPKEEP, TIDY_NS, this::tidy);
     }
 
     /// Opens a host with its own threads. No other process may use `cacheDirectory`. The caller closes the store.
     ///
+    /// @param job its id
     /// @param pageCacheBytes how much more of the machine's memory its files may take as page cache
-    public static StateHost open(Path cacheDirectory, CheckpointStore store, long memoryBytes, long pageCacheBytes)
+    public static StateHost open(
+            String job, Path cacheDirectory, CheckpointStore store, long memoryBytes, long pageCacheBytes)
             throws IOException {
         if (pageCacheBytes < UPLOADS_BYTES) {
             store.avoidPageCache();
         }
         return new StateHost(
+                job,
                 new DirectoryDisk(cacheDirectory, pageCacheBytes),
                 store,
                 memoryBytes,
@@ -70,7 +78,8 @@ public final class StateHost implements AutoCloseable {
     /// Starts one writer's state. `wakeup` is called from any thread when `doWork` has something to do.
     public synchronized Backend backend(long writer, Runnable wakeup) {
         Jobs jobs = new Jobs(scheduler, clock, wakeup);
-        return new Backend(writer, scheduler, new Storage(jobs, cache, remote, memory.open(), sizes, random.split()));
+        return new Backend(
+                writer, scheduler, new Storage(jobs, copies, remote, memory.open(), sizes, random.split()), mender);
     }
 
     /// How much of the memory budget is in use.

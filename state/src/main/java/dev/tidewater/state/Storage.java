@@ -14,14 +14,15 @@ final class Storage {
     final Flusher flusher;
     final Merger merger;
     final Copier copier;
+    final Backups backups;
 
     private final RandomGenerator random;
     private final List<Run> runs = new ArrayList<>();
     private boolean closed;
 
-    Storage(Jobs jobs, LocalCache cache, Remote remote, Memory.Account memory, Sizes sizes, RandomGenerator random) {
+    Storage(Jobs jobs, Copies copies, Remote remote, Memory.Account memory, Sizes sizes, RandomGenerator random) {
         this.jobs = jobs;
-        this.cache = cache;
+        this.cache = copies.cache();
         this.remote = remote;
         this.memory = memory;
         this.sizes = sizes;
@@ -29,6 +30,7 @@ final class Storage {
         flusher = new Flusher(this);
         merger = new Merger(this);
         copier = new Copier(this);
+        backups = new Backups(copies);
     }
 
     synchronized long randomLong() {
@@ -61,5 +63,6 @@ final class Storage {
             all = List.copyOf(runs);
         }
         all.forEach(Run::release);
+        backups.close();
     }
 }

@@ -37,6 +37,9 @@ final class Upload {
     private final CompletableFuture<Void> done;
     private final Map<Run, StorePlace> places = new HashMap<>();
     private final List<Manifest.Extra> extras = new ArrayList<>();
+    /// By bin.
+    private final Map<Integer, byte[]> packedExtras = new HashMap<>();
+
     private final Queue<Put> puts = new ConcurrentLinkedQueue<>();
     private final AtomicInteger senders = new AtomicInteger();
     private int files;
@@ -52,6 +55,7 @@ final class Upload {
 
     void start() {
         storage.jobs.start(Pool.UPLOAD, () -> {
+            bins.forEach(bin -> storage.backups.onCaptured(bin.files()));
             packRuns(runsToSend());
             packExtras();
             int count = Math.clamp(puts.size(), 1, PARALLEL_PUTS);
@@ -152,6 +156,7 @@ final class Upload {
             if (allInline || extra.length <= INLINE_BYTES) {
                 extras.add(new Manifest.Inline(ByteBuffer.wrap(extra)));
             } else {
+                packedExtras.put(bins.get(extras.size()).files().bin, extra);
                 extras.add(new Manifest.Packed(new StorePlace(file, offset), extra.length, Checksums.of(extra)));
                 packed.add(extra);
                 offset += extra.length;
@@ -176,8 +181,10 @@ final class Upload {
         }
         DamagedCheckpointException failed = failure;
         if (failed == null) {
-            storage.remote.putManifest(manifest());
+            Manifest manifest = manifest();
+            byte[] encoded = storage.remote.putManifest(manifest);
             places.forEach((run, place) -> run.stored = place);
+            storage.backups.keep(manifest, encoded, bins, packedExtras);
         }
         bins.forEach(bin -> bin.tree().unhold());
         storage.jobs.post(failed == null ? () -> done.complete(null) : () -> done.completeExceptionally(failed));

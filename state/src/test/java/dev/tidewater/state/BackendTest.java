@@ -15,6 +15,8 @@ import dev.tidewater.core.state.StateBackend.Capture;
 import dev.tidewater.core.state.StateBackend.Restored;
 import dev.tidewater.core.state.StateBackend.Urgency;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -211,6 +213,18 @@ class BackendTest extends OnFakeTime {
     }
 
     @Test
+    void aBinThatHasLeftIsNotKeptOnTheHeap() throws IOException {
+        Driver a = boot(disk, 32 * MIB);
+        List<BinState> bins = new ArrayList<>(List.of(a.filled(0, 10, 100)));
+        a.checkpoint(bins);
+        WeakReference<BinState> left = new WeakReference<>(bins.getFirst());
+        bins.removeFirst().close();
+        a.pass(1_000);
+        System.gc();
+        assertThat(left.get()).isNull();
+    }
+
+    @Test
     void removedCellsLeaveTheStore() throws IOException {
         Driver a = boot(disk, 32 * MIB);
         BinState bin = a.filled(0, 5_000, 1_000);
@@ -224,7 +238,9 @@ class BackendTest extends OnFakeTime {
                 Driver.LANE,
                 new Retained(Map.of(id, BinSet.of(0)), Map.of(id.writer(), id.sequence()), Set.of()));
         assertThat(store.files).hasSize(1);
-        assertThat(disk.files).isEmpty();
+        a.checkpoint(List.of(bin));
+        a.pass(1_000);
+        assertThat(disk.files.values()).as("the last two manifests").hasSize(2).allMatch(file -> file.length < 1_000);
     }
 
     @Test

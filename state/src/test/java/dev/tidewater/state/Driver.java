@@ -45,7 +45,7 @@ final class Driver implements AutoCloseable {
 
     /// On fake time.
     Driver(FakeTime time, Disk disk, CheckpointStore store, long memoryBytes, long writer) throws IOException {
-        this(time, new StateHost(disk, store, memoryBytes, time, time, SMALL, writer), writer);
+        this(time, new StateHost("job", disk, store, memoryBytes, time, time, SMALL, writer), writer);
     }
 
     private Driver(FakeTime time, StateHost host, long writer) {
@@ -62,6 +62,7 @@ final class Driver implements AutoCloseable {
         return new Driver(
                 null,
                 new StateHost(
+                        "job",
                         new DirectoryDisk(disk, PAGE_CACHE_BYTES),
                         store,
                         memoryBytes,

@@ -9,6 +9,7 @@ import dev.tidewater.core.state.BinState.Lookup;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.StateBackend.Restored;
 import dev.tidewater.core.state.StateBackend.Urgency;
+import dev.tidewater.core.state.StoreNotice;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -101,6 +102,8 @@ class RestoreTest extends OnFakeTime {
         assertThat(otherDisk.files).isNotEmpty();
         assertThat(cancelled.cancel(false)).isTrue();
         b.pass(LocalCache.SPARE_MS + 5_000);
+        b.backend.heed(new StoreNotice(true, List.of()));
+        b.pass(2_000);
         assertThat(otherDisk.files).isEmpty();
         b.assertFilled(b.restore(id, 0, Urgency.NOW), 3_000, 1_000);
     }

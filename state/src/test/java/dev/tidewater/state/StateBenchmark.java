@@ -59,6 +59,7 @@ final class StateBenchmark {
         Thread thread = Thread.currentThread();
         try (CheckpointStore store = CheckpointStore.open(args[0] + "/store");
                 StateHost host = StateHost.open(
+                        "job",
                         Path.of(args[0], "disk"),
                         store,
                         Long.parseLong(args[1]) << 20,

@@ -19,4 +19,5 @@ record Base(
         ClusterLedger ledger,
         SortedMap<LaneId, LedgerReader> readers,
         Roster roster,
-        FenceRepeater.Recent fences) {}
+        FenceRepeater.Recent fences,
+        StoreHealth store) {}

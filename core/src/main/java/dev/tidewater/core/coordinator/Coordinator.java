@@ -55,7 +55,8 @@ public final class Coordinator implements AutoCloseable {
                 new ClusterLedger(log, layout),
                 readers,
                 roster,
-                new FenceRepeater.Recent());
+                new FenceRepeater.Recent(),
+                new StoreHealth(readers.size(), awake));
         candidate = new Candidate(name, base);
         needs = new Needs(base);
     }

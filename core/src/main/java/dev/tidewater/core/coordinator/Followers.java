@@ -4,10 +4,12 @@ import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.plan.Pacer;
+import dev.tidewater.core.state.CheckpointId;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /// Brings one settled lane's followers in line: those that moves need stay, each bin gets its standbys, and all
 /// others are dropped. Rolling a step back is therefore only forgetting it, which a new leader cannot get wrong.
@@ -15,6 +17,7 @@ final class Followers {
     private final Lane lane;
     private final Roster roster;
     private final Turnstile turnstile;
+    private final StoreHealth store;
     /// At index `n`, the bins that have at least `n` standbys.
     private final BinSet[] covered;
     /// The bins that each worker owns or stands by for.
@@ -22,10 +25,11 @@ final class Followers {
 
     private boolean isHeldBack;
 
-    private Followers(Lane lane, Roster roster, Turnstile turnstile, int standbys) {
+    private Followers(Lane lane, Roster roster, Turnstile turnstile, StoreHealth store, int standbys) {
         this.lane = lane;
         this.roster = roster;
         this.turnstile = turnstile;
+        this.store = store;
         this.covered = new BinSet[standbys + 1];
         Arrays.fill(covered, BinSet.EMPTY);
         covered[0] = lane.ledger().all();
@@ -34,8 +38,9 @@ final class Followers {
     /// Returns whether a standby has to wait for the pace.
     ///
     /// @param moving the bins that each writer follows for moves, by its id
-    static boolean adjust(Lane lane, Roster roster, Turnstile turnstile, int standbys, Map<Long, BinSet> moving) {
-        Followers followers = new Followers(lane, roster, turnstile, standbys);
+    static boolean adjust(
+            Lane lane, Roster roster, Turnstile turnstile, StoreHealth store, int standbys, Map<Long, BinSet> moving) {
+        Followers followers = new Followers(lane, roster, turnstile, store, standbys);
         List<Member> holders =
                 lane.holders().stream().filter(holder -> !holder.isDoomed()).toList();
         for (Member holder : holders) {
@@ -56,8 +61,9 @@ final class Followers {
         if (spare.isEmpty()) {
             return;
         }
-        BinSet kept =
-                roster.isEmptying(follower) ? BinSet.EMPTY : useful(spare.minus(stranded(follower, spare)), follower);
+        BinSet kept = roster.isEmptying(follower)
+                ? BinSet.EMPTY
+                : useful(spare.minus(stranded(follower, spare)).minus(badlyPinned(follower, spare)), follower);
         count(kept, follower);
         if (!kept.equals(spare)) {
             lane.unfollow(spare.minus(kept), follower);
@@ -76,6 +82,20 @@ final class Followers {
     private static boolean isPinBehind(BinStatus status, Member follower) {
         Checkpoint pin = status.pins().get(follower.id());
         return pin != null && pin.offset() < status.current().offset();
+    }
+
+    /// The bins whose pin is damaged for good, and so holds up trimming, though a new one would be whole.
+    private BinSet badlyPinned(Member follower, BinSet bins) {
+        Set<CheckpointId> damaged = store.damaged(lane.id());
+        return damaged.isEmpty()
+                ? BinSet.EMPTY
+                : BinSet.of(bins.stream().filter(bin -> {
+                    BinStatus status = lane.ledger().status(bin);
+                    Checkpoint pin = status.pins().get(follower.id());
+                    return pin != null
+                            && store.isBeyondRepair(lane.id(), pin.id())
+                            && !damaged.contains(status.current().id());
+                }));
     }
 
     private void addStandbys(BinSet bins, List<Member> takers) {

@@ -1,6 +1,7 @@
 package dev.tidewater.core.coordinator;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tidewater.core.coordinator.view.LatencySample;
 import dev.tidewater.core.coordinator.view.StatusView;
@@ -122,6 +123,7 @@ final class Leader {
         formatRaiser = new FormatRaiser(ledger, lanes.values(), roster, clock);
         upgrader.announce();
         mover.syncPlans();
+        base.store().beginTerm();
     }
 
     long term() {
@@ -137,12 +139,13 @@ final class Leader {
             lanes.values().forEach(lane -> lane.checkEviction(member));
         }
         director.review(member);
+        base.store().suspect(requireNonNullElse(member.heartbeat().suspects(), List.of()));
         movesDue |= !member.heartbeat().followed().isEmpty() && mover.isCopying();
     }
 
     /// Has a writer that is too old for the job read a ledger, where it stops and says that it needs an upgrade.
     void refuse(Heartbeat outdated) {
-        base.outbox().send(outdated.writer().id(), new Directions(term, List.of(lanes.firstKey()), false, 0, 0));
+        base.outbox().send(outdated.writer().id(), new Directions(term, List.of(lanes.firstKey()), false, 0, 0, null));
     }
 
     void onReport(WorkerMessage message) {
@@ -277,7 +280,8 @@ final class Leader {
         }
         List<Lane> settled = toFollow.takeSettled();
         for (Lane lane : settled) {
-            if (Followers.adjust(lane, roster, turnstile, base.settings().standbys(), mover.following(lane.id()))) {
+            if (Followers.adjust(
+                    lane, roster, turnstile, base.store(), base.settings().standbys(), mover.following(lane.id()))) {
                 toFollowLater.add(lane.id());
             }
         }
@@ -294,7 +298,8 @@ final class Leader {
                 List.copyOf(read),
                 evicted,
                 mover.writerBytesPerSecond(member),
-                base.board().intervalMs());
+                base.board().intervalMs(),
+                member.writer().thread() == 0 ? base.store().notice() : null);
     }
 
     long idleMs() {
@@ -336,10 +341,12 @@ final class Leader {
         Stream<String> problems = Stream.of(
                         Stream.ofNullable(muster.waitingFor()).map(what -> "the leader waits for " + what),
                         fencer.problems(),
+                        base.store().problems(),
                         repeater.problems(),
                         notice.problems().stream())
                 .flatMap(Function.identity());
-        return statusViews.status(notice.exchanges(), upgrader.view(), problems);
+        return statusViews.status(
+                notice.exchanges(), upgrader.view(), base.store().view(), problems);
     }
 
     void close() {

@@ -44,7 +44,8 @@ final class Member {
     private long shunnedUntilMs;
 
     Member(Writer writer) {
-        heartbeat = new Heartbeat(writer, Formats.FIRST, Formats.FIRST, false, false, 0, List.of(), List.of());
+        heartbeat =
+                new Heartbeat(writer, Formats.FIRST, Formats.FIRST, false, false, 0, List.of(), List.of(), List.of());
     }
 
     /// A pin names only the writer's id.
@@ -69,7 +70,8 @@ final class Member {
     }
 
     void name(Writer writer) {
-        heartbeat = new Heartbeat(writer, Formats.FIRST, Formats.FIRST, false, false, 0, List.of(), List.of());
+        heartbeat =
+                new Heartbeat(writer, Formats.FIRST, Formats.FIRST, false, false, 0, List.of(), List.of(), List.of());
     }
 
     Heartbeat heartbeat() {

@@ -6,6 +6,7 @@ import dev.tidewater.core.ledger.LedgerReader;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.Retained;
+import dev.tidewater.core.state.StoreFindings;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Any prefix of a ledger is a safe guide, so the answers hold whether or not this coordinator leads.
 public final class Needs {
+    /// What one prefix of a lane's ledger needs: checkpoints, and the input from the oldest of them on.
+    public record Recovery(Retained checkpoints, long inputFrom) {}
+
     private final Base base;
     private final Map<LaneId, NeededInput> input = new TreeMap<>();
 
@@ -22,22 +26,31 @@ public final class Needs {
         this.base = base;
     }
 
-    /// What the store must keep for a lane, or null until its ledger has been read.
-    public @Nullable Retained checkpoints(LaneId lane) {
+    /// Null until the lane's ledger has been read.
+    public @Nullable Recovery recovery(LaneId lane) {
         LedgerReader reader = reader(lane);
-        return reader.hasCaughtUp() ? reader.ledger().retained() : null;
+        if (!reader.hasCaughtUp()) {
+            return null;
+        }
+        NeededInput needed = input.computeIfAbsent(lane, _ -> new NeededInput());
+        return new Recovery(
+                reader.ledger().retained(),
+                needed.firstOffset(reader.ledger(), base.clock().nowMs()));
     }
 
-    /// The first offset of a lane that has to stay, or 0 until its ledger has been read.
-    public long inputFrom(LaneId lane) {
-        LedgerReader reader = reader(lane);
-        return reader.hasCaughtUp()
-                ? input.computeIfAbsent(lane, _ -> new NeededInput())
-                        .firstOffset(reader.ledger(), base.clock().nowMs())
-                : 0;
+    /// Takes in what the store holds of those checkpoints, and returns the offset before which the lane may be trimmed.
+    /// Unless they are whole that is 0, since the input may be all that is left to rebuild the state from.
+    public long onSwept(LaneId lane, Recovery checked, StoreFindings findings) {
+        base.store().onSwept(lane, findings);
+        return findings.isWhole() ? checked.inputFrom() : 0;
     }
 
-    /// The same for every ledger. A summary stands in for the records before, unless a reader asks for their history.
+    public StoreHealth store() {
+        return base.store();
+    }
+
+    /// The first offset that has to stay in each ledger. A summary stands in for the records before, unless a reader
+    /// asks for their history.
     public Map<Partition, Long> ledgersFrom() {
         Map<Partition, Long> offsets = new LinkedHashMap<>();
         offsets.put(base.layout().clusterLedger(), base.ledger().summarizedTo());

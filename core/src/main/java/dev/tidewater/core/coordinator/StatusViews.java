@@ -35,7 +35,11 @@ final class StatusViews {
     }
 
     /// @param known problems that other parts have found
-    StatusView status(List<StatusView.ExchangeView> exchanges, StatusView.UpgradesView upgrades, Stream<String> known) {
+    StatusView status(
+            List<StatusView.ExchangeView> exchanges,
+            StatusView.UpgradesView upgrades,
+            StatusView.StoreView store,
+            Stream<String> known) {
         int bins = layout.stages().stream()
                 .mapToInt(stage -> stage.lanes() * stage.binsPerLane())
                 .sum();
@@ -75,6 +79,7 @@ final class StatusViews {
                 state.autopilot(),
                 exchanges,
                 upgrades,
+                store,
                 problems);
     }
 

@@ -2,7 +2,9 @@ package dev.tidewater.core.message;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.state.StoreNotice;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// From the leading coordinator to a writer.
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -12,7 +14,14 @@ public sealed interface CoordinatorMessage {
     /// @param lanes whose ledgers name the writer, or are about to
     /// @param evicted the writer should retire
     /// @param frontierIntervalMs the least time between two frontier reports
-    record Directions(long term, List<LaneId> lanes, boolean evicted, long copyBytesPerSecond, long frontierIntervalMs)
+    /// @param store only for each worker's first thread, since they share a disk
+    record Directions(
+            long term,
+            List<LaneId> lanes,
+            boolean evicted,
+            long copyBytesPerSecond,
+            long frontierIntervalMs,
+            @Nullable StoreNotice store)
             implements CoordinatorMessage {}
 
     /// Asks a key's owner for its value states. It answers with [WorkerMessage.KeyState].

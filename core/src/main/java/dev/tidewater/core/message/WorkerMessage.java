@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.state.SuspectFile;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public sealed interface WorkerMessage {
     /// @param followed its bins that other writers own, for each lane that has some
     /// @param format the newest of the [dev.tidewater.core.model.Formats] that it reads
     /// @param coordinatorsFormat see [Link#coordinatorsFormat]
+    /// @param suspects null from a writer that does not repair the store
     record Heartbeat(
             Writer writer,
             int format,
@@ -27,7 +29,8 @@ public sealed interface WorkerMessage {
             boolean leaving,
             long logStalledMs,
             List<Followed> followed,
-            List<Problem> problems)
+            List<Problem> problems,
+            @Nullable List<SuspectFile> suspects)
             implements WorkerMessage {}
 
     /// A follower's progress in one lane.

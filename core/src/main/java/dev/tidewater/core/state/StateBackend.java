@@ -49,6 +49,15 @@ public interface StateBackend {
         return 1;
     }
 
+    /// Repairs what it can of the store, from any copies on its disk. Copies of bins that have left are kept for as
+    /// long as no notice says that the store is whole.
+    default void heed(StoreNotice notice) {}
+
+    /// The files that it has lately failed to read, or has repaired.
+    default List<SuspectFile> suspects() {
+        return List.of();
+    }
+
     default Prefetcher prefetcher() {
         return Prefetcher.NONE;
     }

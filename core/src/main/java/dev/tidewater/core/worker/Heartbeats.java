@@ -50,7 +50,8 @@ final class Heartbeats {
                     isLeaving,
                     stalledMs,
                     followed,
-                    problems(lanes)));
+                    problems(lanes),
+                    host.state().suspects()));
         }
     }
 

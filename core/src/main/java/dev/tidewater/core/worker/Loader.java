@@ -28,14 +28,24 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Loads a lane's bins from checkpoints, going back to an earlier one when a checkpoint is damaged.
+/// Loads a lane's bins from checkpoints, going back to an earlier one when a checkpoint is damaged. A bin that has had
+/// to go back to the lane's start keeps trying its checkpoints meanwhile, since they may be repaired.
 final class Loader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Loader.class);
     private static final int LEAST_AGENDA_BYTES = 4 << 10;
+    private static final long FIRST_RETRY_MS = 500;
+    private static final long LAST_RETRY_MS = 5_000;
 
     private record Source(Checkpoint checkpoint, StateBackend.Urgency urgency) {}
 
     private record Load(Source source, List<Holding> holdings, CompletableFuture<List<StateBackend.Restored>> result) {}
+
+    /// How often each checkpoint has failed a bin. Damage to a local file alone is cured by loading it again.
+    private static final class Failures {
+        final Map<CheckpointId, Integer> counts = new HashMap<>();
+        long lastMs;
+        long waitMs = FIRST_RETRY_MS;
+    }
 
     private final Host host;
     private final LaneId lane;
@@ -47,8 +57,7 @@ final class Loader implements AutoCloseable {
     private final Map<Holding, Load> awaited = new HashMap<>();
 
     private final List<Load> loads = new ArrayList<>();
-    /// How often each checkpoint has failed a bin. Damage to a local file alone is cured by loading it again.
-    private final Map<Holding, Map<CheckpointId, Integer>> failures = new HashMap<>();
+    private final Map<Holding, Failures> failures = new HashMap<>();
 
     Loader(Host host, LaneId lane, LaneLedger ledger, Function<Checkpoint, Cursor> newCursor) {
         this.host = host;
@@ -72,27 +81,55 @@ final class Loader implements AutoCloseable {
         failures.remove(holding);
     }
 
-    /// Loads a bin again if its copy reports damage.
+    /// Loads a bin again if its copy reports damage, or if it is time to see whether its checkpoints are repaired.
     void checkDamage(Holding holding) {
         Holding.Copy copy = holding.copy;
-        String damage = copy == null ? null : copy.bin.cells().damage();
-        if (copy != null && damage != null) {
+        if (copy == null) {
+            return;
+        }
+        String damage = copy.bin.cells().damage();
+        if (damage != null) {
             LOG.warn("Loading bin {} of lane {} again: {}", holding.number, lane, damage);
             fail(holding, copy.base, 1);
+            load(holding);
+        } else if (copy.base.equals(CheckpointId.ORIGIN) || copy.cursor.gap() != null) {
+            retryIfDue(holding);
         }
     }
 
+    /// The bin keeps its copy until a better one is open.
+    private void retryIfDue(Holding holding) {
+        Failures failed = failures.get(holding);
+        if (failed != null
+                && host.clock().nowMs() - failed.lastMs >= failed.waitMs
+                && !awaited.containsKey(holding)
+                && gainsFrom(holding, ledger.status(holding.number).current())) {
+            failed.counts.clear();
+            failed.waitMs = Math.min(2 * failed.waitMs, LAST_RETRY_MS);
+            wanted.add(holding);
+        }
+    }
+
+    private static boolean gainsFrom(Holding holding, Checkpoint checkpoint) {
+        return holding.copy == null || holding.copy.cursor.position() < checkpoint.offset();
+    }
+
     private void fail(Holding holding, CheckpointId checkpoint, int weight) {
-        failures.computeIfAbsent(holding, _ -> new HashMap<>()).merge(checkpoint, weight, Integer::sum);
-        load(holding);
+        Failures failed = failures.computeIfAbsent(holding, _ -> new Failures());
+        failed.counts.merge(checkpoint, weight, Integer::sum);
+        failed.lastMs = host.clock().nowMs();
     }
 
     boolean doWork() {
         boolean worked = !wanted.isEmpty();
         if (worked) {
             Map<Source, List<Holding>> groups = new LinkedHashMap<>();
-            wanted.forEach(holding -> groups.computeIfAbsent(sourceOf(holding), _ -> new ArrayList<>())
-                    .add(holding));
+            for (Holding holding : wanted) {
+                Source source = sourceOf(holding);
+                if (gainsFrom(holding, source.checkpoint())) {
+                    groups.computeIfAbsent(source, _ -> new ArrayList<>()).add(holding);
+                }
+            }
             wanted.clear();
             groups.forEach(this::start);
         }
@@ -112,9 +149,10 @@ final class Loader implements AutoCloseable {
         Checkpoint first = status.isHeadedBy(me)
                 ? status.current()
                 : requireNonNull(status.pins().get(me));
-        Map<CheckpointId, Integer> failed = failures.getOrDefault(holding, Map.of());
+        Failures failed = failures.get(holding);
         Checkpoint checkpoint = List.of(first, status.current(), status.previous()).stream()
-                .filter(candidate -> failed.getOrDefault(candidate.id(), 0) < 2)
+                .filter(candidate -> failed == null || failed.counts.getOrDefault(candidate.id(), 0) < 2)
+                .filter(candidate -> gainsFrom(holding, candidate))
                 .findFirst()
                 .orElse(ledger.origin());
         return new Source(checkpoint, holding.isAssigned ? StateBackend.Urgency.NOW : StateBackend.Urgency.PACED);
@@ -143,17 +181,23 @@ final class Loader implements AutoCloseable {
                 throw new IllegalStateException(
                         "could not load lane " + lane, load.result().exceptionNow());
             }
-            LOG.warn("Going back past checkpoint {} of lane {}: {}", checkpoint.id(), lane, damage.getMessage());
-            load.holdings().stream()
-                    .filter(holding -> awaited.remove(holding, load))
-                    .forEach(holding -> fail(holding, checkpoint.id(), 2));
+            if (load.holdings().getFirst().copy == null) {
+                LOG.warn("Going back past checkpoint {} of lane {}: {}", checkpoint.id(), lane, damage.getMessage());
+            }
+            for (Holding holding : load.holdings()) {
+                if (awaited.remove(holding, load)) {
+                    fail(holding, checkpoint.id(), damage.spared().contains(holding.number) ? 0 : 2);
+                    wanted.add(holding);
+                }
+            }
             return;
         }
         Cursor cursor = newCursor.apply(checkpoint);
         Iterator<Holding> holdings = load.holdings().iterator();
         for (StateBackend.Restored restored : load.result().resultNow()) {
             Holding holding = holdings.next();
-            if (awaited.remove(holding, load)) {
+            if (awaited.remove(holding, load) && gainsFrom(holding, checkpoint)) {
+                holding.unload();
                 Bin bin = newBin(holding, restored.state());
                 bin.restore(restored.extra());
                 install(holding, bin, cursor, checkpoint.id());

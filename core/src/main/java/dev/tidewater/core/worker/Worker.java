@@ -177,6 +177,9 @@ public final class Worker implements AutoCloseable {
         }
         host.state().setCopyRate(directions.copyBytesPerSecond());
         frontiers.setInterval(directions.frontierIntervalMs());
+        if (directions.store() != null) {
+            host.state().heed(directions.store());
+        }
     }
 
     private LaneWorker open(LaneId id) {

@@ -82,7 +82,8 @@ final class StubWriter {
                 problems.add(new Problem(lane, held, "the disk is full"));
             }
         }
-        return new Heartbeat(writer, format, coordinatorsFormat, first, leaving, logStalledMs, followed, problems);
+        return new Heartbeat(
+                writer, format, coordinatorsFormat, first, leaving, logStalledMs, followed, problems, List.of());
     }
 
     WorkerMessage.Load load() {

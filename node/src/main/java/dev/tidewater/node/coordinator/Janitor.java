@@ -1,80 +1,118 @@
 package dev.tidewater.node.coordinator;
 
+import dev.tidewater.core.coordinator.Needs;
 import dev.tidewater.core.ledger.LedgerCursor;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.state.Retained;
+import dev.tidewater.core.state.StoreFindings;
 import dev.tidewater.kafka.TopicTrimmer;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Setting;
-import dev.tidewater.state.CheckpointStore;
-import dev.tidewater.state.Collector;
+import dev.tidewater.state.Sweeper;
+import dev.tidewater.state.SystemClock;
 import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Collects old checkpoints and trims lanes and ledgers while its coordinator leads. It goes by [Needs], so a leader
-/// that has just been deposed does no harm.
+/// Checks and collects the store, and trims lanes and ledgers, while its coordinator leads. It goes by [Needs], so a
+/// leader that has just been deposed does no harm.
 final class Janitor implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
     /// These put a summary before the records that retention keeps, so that the history of that time stays whole. And
     /// however short retention is, a reader that is only a little behind loses nothing.
     private static final long SPARE_LEDGER_RECORDS = 2L * LedgerCursor.SUMMARY_INTERVAL;
 
+    /// The least time between two looks at the files that workers doubt.
+    private static final long URGENT_MS = 1_000;
+
+    private final Clock clock = new SystemClock();
     private final Cluster cluster;
     private final CoordinatorLoop loop;
-    private final CheckpointStore store;
+    private final Sweeper sweeper;
     private final TopicTrimmer trimmer;
+    private long urgentMs = Long.MIN_VALUE / 2;
 
     Janitor(Cluster cluster, CoordinatorLoop loop) throws IOException {
         this.cluster = cluster;
         this.loop = loop;
-        this.store = cluster.openStore();
+        this.sweeper =
+                new Sweeper(cluster.openStore(), cluster.layout().lanes().size(), clock, new SecureRandom().nextLong());
         this.trimmer = new TopicTrimmer(Topics.open(cluster.kafka()));
     }
 
     @Override
     public void run() {
         while (true) {
-            Waits.sleep(cluster.config().get(Setting.CLEANUP_INTERVAL));
+            long dueMs = clock.nowMs()
+                    + cluster.config().get(Setting.CLEANUP_INTERVAL).toMillis();
+            for (long leftMs; (leftMs = dueMs - clock.nowMs()) > 0; ) {
+                Waits.sleep(Duration.ofMillis(Math.min(leftMs, URGENT_MS)));
+                sweepUrgent();
+            }
             if (loop.leads()) {
-                cluster.layout().lanes().forEach(this::collect);
-                trimInput();
+                trimInput(sweepAll());
                 trimLedgers();
             }
         }
     }
 
-    private void collect(LaneId lane) {
+    /// Returns the offset up to which each lane's input can be spared.
+    private Map<LaneId, Long> sweepAll() {
+        Map<LaneId, Long> spareBefore = new HashMap<>();
+        for (LaneId lane : cluster.layout().lanes()) {
+            spareBefore.put(lane, sweep(lane, Set.of()));
+            sweepUrgent();
+        }
+        return spareBefore;
+    }
+
+    /// Output may be waiting for these, so they come between the lanes of a round too.
+    private void sweepUrgent() {
         try {
-            Optional<Retained> retained =
-                    loop.view(leader -> Optional.ofNullable(leader.needs().checkpoints(lane)));
-            if (retained.isPresent()) {
-                Collector.collect(store, lane, retained.get());
+            if (loop.leads() && clock.nowMs() - urgentMs >= URGENT_MS) {
+                loop.view(leader -> leader.needs().store().takeUrgent()).forEach(this::sweep);
+                urgentMs = clock.nowMs();
             }
-        } catch (IOException | RuntimeException e) {
-            LOG.warn("Lane {}'s old checkpoints stay until the next round: {}", lane, e.toString());
+        } catch (RuntimeException e) {
+            LOG.warn("Files that workers doubt are checked later: {}", e.toString());
         }
     }
 
-    private void trimInput() {
+    /// Returns the first offset of the lane that its checkpoints need, or 0 unless the store holds them whole.
+    private long sweep(LaneId lane, Set<String> suspects) {
+        try {
+            Optional<Needs.Recovery> needed =
+                    loop.view(leader -> Optional.ofNullable(leader.needs().recovery(lane)));
+            if (needed.isEmpty()) {
+                return 0;
+            }
+            StoreFindings findings = sweeper.sweep(lane, needed.get().checkpoints(), suspects);
+            return loop.view(leader -> leader.needs().onSwept(lane, needed.get(), findings));
+        } catch (RuntimeException e) {
+            LOG.warn("Lane {}'s old checkpoints and input stay until the next round: {}", lane, e.toString());
+            return 0;
+        }
+    }
+
+    private void trimInput(Map<LaneId, Long> spareBefore) {
         try {
             Map<Partition, Long> needed = new HashMap<>();
-            for (LaneId lane : cluster.layout().lanes()) {
+            spareBefore.forEach((lane, offset) -> {
                 Stage stage = cluster.layout().stage(lane.stage());
                 if (stage.kind() != Stage.Kind.BRIDGE) {
-                    needed.merge(
-                            stage.partition(lane.index()),
-                            loop.view(leader -> leader.needs().inputFrom(lane)),
-                            Math::min);
+                    needed.merge(stage.partition(lane.index()), offset, Math::min);
                 }
-            }
+            });
             trimmer.trim(needed, cluster.config().get(Setting.INPUT_RETENTION));
         } catch (RuntimeException e) {
             LOG.warn("Old input stays until the next round: {}", e.toString());

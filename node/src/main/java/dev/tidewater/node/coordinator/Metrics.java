@@ -30,6 +30,12 @@ final class Metrics {
         one("handoffs_fell_back_total", "Steps that did not cut at the agreed time.", status.handoffsFellBack());
         one("autopilot", "Whether autopilot is on.", bit(status.autopilot()));
         one("problems", "Problems that the status lists.", status.problems().size());
+        StatusView.StoreView store = status.store();
+        if (store != null) {
+            one("store_damaged_files", "Live files that are corrupt or gone in the store.", store.damagedFiles());
+            one("store_damaged_files_total", "Such files that this leader has found.", store.foundFiles());
+            one("store_repaired_files_total", "Those of them that have been repaired.", store.repairedFiles());
+        }
         heading("exchange_frontier_seconds", "How far a later stage's time has got, since the epoch.");
         status.exchanges()
                 .forEach(each -> sample("exchange_frontier_seconds", "topic", each.topic(), each.frontierMs() / 1e3));

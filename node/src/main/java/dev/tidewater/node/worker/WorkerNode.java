@@ -35,7 +35,11 @@ public final class WorkerNode {
                 settings(config, memory, cluster.layout()),
                 cluster.kafka(),
                 StateHost.open(
-                        data.resolve("cache"), cluster.openStore(), memory.cacheBytes(), memory.pageCacheBytes()),
+                        cluster.job().id(),
+                        data.resolve("cache"),
+                        cluster.openStore(),
+                        memory.cacheBytes(),
+                        memory.pageCacheBytes()),
                 new LinkClient(
                         config.get(Setting.COORDINATORS),
                         Tls.client(config),

@@ -73,6 +73,7 @@ final class ScriptedLeader {
                 autopilot,
                 List.of(new StatusView.ExchangeView(1, usersText, NOW_MS - 5_000)),
                 new StatusView.UpgradesView(List.of(), 0, 0),
+                new StatusView.StoreView(0, 0, 0, 0),
                 List.of("worker-2, lane 0: " + usersText));
     }
 

@@ -78,8 +78,8 @@ class LinkTest {
     void aLateLoopsHeartbeatIsRepeatedButNotForEver() {
         WriterLink link = link(Config.empty(), server(Config.empty(), 0, inbox).port());
         eventually(() -> greets(link, inbox));
-        WorkerMessage beat =
-                new WorkerMessage.Heartbeat(new Writer(WRITER, "w", 0), 2, 2, true, false, 0, List.of(), List.of());
+        WorkerMessage beat = new WorkerMessage.Heartbeat(
+                new Writer(WRITER, "w", 0), 2, 2, true, false, 0, List.of(), List.of(), List.of());
 
         link.sendToAll(beat);
 
@@ -219,7 +219,7 @@ class LinkTest {
     }
 
     private static Directions directions(long term) {
-        return new Directions(term, List.of(), false, 1, 1);
+        return new Directions(term, List.of(), false, 1, 1, null);
     }
 
     private static void eventually(BooleanSupplier condition) {

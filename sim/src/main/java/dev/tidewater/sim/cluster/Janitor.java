@@ -6,12 +6,14 @@ import static dev.tidewater.sim.world.Scheduler.SECOND;
 import dev.tidewater.core.coordinator.Needs;
 import dev.tidewater.core.ledger.LedgerCursor;
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.state.Retained;
+import dev.tidewater.core.state.StoreFindings;
 import dev.tidewater.sim.log.SimPartition;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
-/// Collects checkpoints and trims lanes and ledgers as early as any coordinator, even a deposed one, says that it
-/// may, and sometimes acts on that word long afterwards.
+/// Checks and collects checkpoints, and trims lanes and ledgers, as early as any coordinator, even a deposed one, says
+/// that it may. It sometimes acts on that word long afterwards.
 public final class Janitor {
     private final World world;
     private final Consumer<LaneId> onDeletion;
@@ -32,13 +34,14 @@ public final class Janitor {
     }
 
     private void sweep(Needs needs) {
+        Map<LaneId, Set<String>> suspects = needs.store().takeUrgent();
         for (LaneId lane : world.layout().lanes()) {
-            Retained retained = needs.checkpoints(lane);
-            long neededOffset = needs.inputFrom(lane);
-            if (retained != null) {
+            Needs.Recovery needed = needs.recovery(lane);
+            if (needed != null) {
                 world.scheduler().after(world.network().delayNs(), () -> {
-                    world.store().collect(lane, retained);
-                    world.input(lane).trim(neededOffset);
+                    StoreFindings findings =
+                            world.store().sweep(lane, needed.checkpoints(), suspects.getOrDefault(lane, Set.of()));
+                    world.input(lane).trim(needs.onSwept(lane, needed, findings));
                     onDeletion.accept(lane);
                 });
             }

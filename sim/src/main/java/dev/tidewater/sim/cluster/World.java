@@ -20,7 +20,12 @@ public record World(
         Network network = new Network(scheduler, dice.split(), setup.delayUs());
         Brokers brokers = new Brokers(scheduler, network, dice.split(), setup.batchRecords());
         Store store = setup.state().real()
-                ? new RealStore(network, dice.split(), setup.state())
+                ? new RealStore(
+                        network,
+                        dice.split(),
+                        setup.state(),
+                        layout.lanes().size(),
+                        new Machine("janitor", scheduler, new Dice(0)))
                 : new SimStore(network, dice.split(), setup.state());
         return new World(layout, setup, scheduler, dice, network, brokers, store);
     }

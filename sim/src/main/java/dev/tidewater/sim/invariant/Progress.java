@@ -79,6 +79,9 @@ public final class Progress implements Invariant {
         if (status.upgrades().lanesPending() > 0) {
             return "lanes have not recorded an upgrade: " + status.upgrades();
         }
+        if (status.store() != null && status.store().damagedFiles() > 0) {
+            return "the store is still damaged";
+        }
         if (cluster.workers().stream().anyMatch(WorkerNode::isLeaving)) {
             return "a worker cannot leave";
         }

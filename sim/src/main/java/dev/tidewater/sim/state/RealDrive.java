@@ -106,7 +106,8 @@ final class RealDrive implements Drive {
         Running() {
             Sizes sizes = dice.chance(0.5) ? Sizes.DEFAULT : new Sizes(4 << 10, 8 << 10);
             try {
-                host = new StateHost(this, store, StateHost.MIN_MEMORY_BYTES, this, machine, sizes, dice.anyLong());
+                host = new StateHost(
+                        "job", this, store, StateHost.MIN_MEMORY_BYTES, this, machine, sizes, dice.anyLong());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -1,61 +1,90 @@
 package dev.tidewater.sim.state;
 
+import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
-import dev.tidewater.core.state.DamagedCheckpointException;
 import dev.tidewater.core.state.Retained;
+import dev.tidewater.core.state.StoreFindings;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Machine;
 import dev.tidewater.sim.world.Network;
 import dev.tidewater.state.CheckpointStore;
-import dev.tidewater.state.Collector;
+import dev.tidewater.state.Sweeper;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
-/// A store in memory for the production state backend and collector.
+/// A store in memory for the production state backend and [Sweeper].
 public final class RealStore implements Store {
     /// Names repeat from lane to lane.
-    private record Copied(Folder folder, String name) {}
+    private record File(Folder folder, String name) {}
 
     private final Map<String, Folder> folders = new HashMap<>();
-    private final Set<Copied> copied = new HashSet<>();
+    private final Set<File> copied = new HashSet<>();
+    /// What a fault has deleted, and not the collector.
+    private final Set<File> lost = new HashSet<>();
+
+    private final Sweeper sweeper;
     private final Network network;
     private final Dice dice;
     private final StateHabits habits;
 
-    public RealStore(Network network, Dice dice, StateHabits habits) {
+    public RealStore(Network network, Dice dice, StateHabits habits, int lanes, Clock clock) {
         this.network = network;
         this.dice = dice;
         this.habits = habits;
+        sweeper = new Sweeper(client(() -> true, _ -> {}), lanes, clock, 0);
     }
 
     @Override
     public Drive newDrive(Machine machine) {
-        return new RealDrive(machine, client(() -> network.carries(machine, this)), dice, habits);
+        return new RealDrive(machine, client(() -> network.carries(machine, this), copied::add), dice, habits);
     }
 
     /// Only the manifest's presence is checked. A file that is missing shows when the checkpoint is loaded.
     @Override
     public boolean holds(LaneId lane, CheckpointId id, int bin) {
-        return folder(lane).files.containsKey(manifestOf(id));
+        return folder(lane).files.containsKey(manifestOf(id)) || lost.contains(new File(folder(lane), manifestOf(id)));
     }
 
     @Override
-    public void collect(LaneId lane, Retained retained) {
-        try {
-            Collector.collect(client(() -> true), lane, retained);
-        } catch (DamagedCheckpointException _) {
-            // A manifest is corrupt, or a newer prefix of the ledger has been acted on. Nothing was deleted.
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    public StoreFindings sweep(LaneId lane, Retained retained, Set<String> suspects) {
+        return sweeper.sweep(lane, retained, suspects);
+    }
+
+    /// Deletes, shortens or corrupts about half of a lane's files, whatever needs them.
+    public void damage(LaneId lane, Dice dice) {
+        Folder folder = folder(lane);
+        for (String name : List.copyOf(folder.files.keySet())) {
+            switch (dice.below(6)) {
+                case 0 -> lose(folder, name);
+                case 1 -> folder.files.computeIfPresent(name, (_, bytes) -> Arrays.copyOf(bytes, bytes.length / 2));
+                case 2 -> folder.corrupt(name::equals);
+                default -> {}
+            }
         }
+    }
+
+    /// Returns what puts the whole store back to how it is now.
+    public Runnable backUp() {
+        Map<String, Map<String, byte[]>> backup = new HashMap<>();
+        folders.forEach((name, folder) -> backup.put(name, Map.copyOf(folder.files)));
+        return () -> folders.forEach((name, folder) -> {
+            List.copyOf(folder.files.keySet()).forEach(file -> lose(folder, file));
+            folder.files.putAll(backup.getOrDefault(name, Map.of()));
+        });
+    }
+
+    private void lose(Folder folder, String name) {
+        folder.files.remove(name);
+        lost.add(new File(folder, name));
     }
 
     @Override
@@ -68,7 +97,7 @@ public final class RealStore implements Store {
         if (!holds(lane, new CheckpointId(id.writer(), id.sequence() + 1), 0)) {
             folder(lane)
                     .corrupt(name ->
-                            name.startsWith(prefixOf(id) + "-") && !copied.contains(new Copied(folder(lane), name)));
+                            name.startsWith(prefixOf(id) + "-") && !copied.contains(new File(folder(lane), name)));
         }
     }
 
@@ -88,7 +117,7 @@ public final class RealStore implements Store {
         return folders.computeIfAbsent(name, _ -> new Folder());
     }
 
-    private CheckpointStore client(BooleanSupplier reachable) {
+    private CheckpointStore client(BooleanSupplier reachable, Consumer<File> onRead) {
         return new CheckpointStore() {
             private Folder reach(String folder) throws IOException {
                 if (!reachable.getAsBoolean()) {
@@ -115,7 +144,7 @@ public final class RealStore implements Store {
             @Override
             public void read(String folder, String name, long offset, byte[] into, int length) throws IOException {
                 reach(folder).read(name, offset, into, length);
-                copied.add(new Copied(folder(folder), name));
+                onRead.accept(new File(folder(folder), name));
             }
 
             @Override

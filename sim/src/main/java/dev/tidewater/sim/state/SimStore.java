@@ -4,6 +4,7 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.Retained;
+import dev.tidewater.core.state.StoreFindings;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Machine;
 import dev.tidewater.sim.world.Network;
@@ -95,7 +96,12 @@ public final class SimStore implements Store {
     }
 
     @Override
-    public void collect(LaneId lane, Retained retained) {
+    public StoreFindings sweep(LaneId lane, Retained retained, Set<String> suspects) {
+        collect(lane, retained);
+        return new StoreFindings(List.of(), 0, 0, null, null);
+    }
+
+    private void collect(LaneId lane, Retained retained) {
         Shelf shelf = shelf(lane);
         if (retained.live().keySet().stream().anyMatch(id -> manifest(lane, id) == null)) {
             return; // It is corrupt, or a newer prefix of the ledger has been acted on. Nobody knows what it named.

@@ -3,7 +3,9 @@ package dev.tidewater.sim.state;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.Retained;
+import dev.tidewater.core.state.StoreFindings;
 import dev.tidewater.sim.world.Machine;
+import java.util.Set;
 
 /// The checkpoint store, under either a model of keyed state or the real thing.
 public interface Store {
@@ -12,12 +14,12 @@ public interface Store {
     /// Whether what a checkpoint needs for a bin was written and has not been deleted.
     boolean holds(LaneId lane, CheckpointId id, int bin);
 
-    /// Deletes all that [Retained] allows to be deleted.
-    void collect(LaneId lane, Retained retained);
+    /// Deletes all that [Retained] allows to be deleted, and checks the rest.
+    StoreFindings sweep(LaneId lane, Retained retained, Set<String> suspects);
 
     void corruptManifest(LaneId lane, CheckpointId id);
 
     /// Corrupts the files that were written for a checkpoint, unless a later one builds on them or another worker has
-    /// a copy to build on. A file that rots under both kept checkpoints is beyond the design.
+    /// a copy to build on. It is for damage of which no copy may be left.
     void corruptFiles(LaneId lane, CheckpointId id);
 }

@@ -2,6 +2,7 @@ package dev.tidewater.core.coordinator.view;
 
 import dev.tidewater.core.model.JobVersion;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// The cluster at a glance.
 ///
@@ -11,6 +12,7 @@ import java.util.List;
 /// @param movesPending the steps of applied plans that have neither completed nor rolled back
 /// @param handoffs how many steps have completed since the job was created
 /// @param handoffsFellBack how many of them did not cut at the agreed time
+/// @param store null from a leader that does not check the store
 /// @param problems in words for an operator
 public record StatusView(
         String job,
@@ -26,6 +28,7 @@ public record StatusView(
         boolean autopilot,
         List<ExchangeView> exchanges,
         UpgradesView upgrades,
+        @Nullable StoreView store,
         List<String> problems) {
     /// One worker, over all its threads. A drain is done when `bins` is 0.
     ///
@@ -56,6 +59,13 @@ public record StatusView(
     /// @param lanesPending how many lanes have no checkpoint yet that shows the newest
     /// @param latestMs the latest time from which any other lane runs the newest
     public record UpgradesView(List<JobVersion> versions, int lanesPending, long latestMs) {}
+
+    /// Live files of the checkpoint store that are corrupt or gone.
+    ///
+    /// @param damagedFiles how many are now
+    /// @param foundFiles how many have been in this term; those not repaired were replaced by later checkpoints
+    /// @param lastFoundMs when the last of them was found, or 0
+    public record StoreView(int damagedFiles, long foundFiles, long repairedFiles, long lastFoundMs) {}
 
     /// How far a later stage's time has got.
     ///

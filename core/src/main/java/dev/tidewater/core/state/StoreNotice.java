@@ -1,0 +1,9 @@
+package dev.tidewater.core.state;
+
+import java.util.List;
+
+/// What the leader tells workers about the store.
+///
+/// @param whole every lane has been checked, and no live file is known to be damaged
+/// @param damaged all such files, or another part of them each second if they are many
+public record StoreNotice(boolean whole, List<DamagedFile> damaged) {}

@@ -1,0 +1,137 @@
+package dev.tidewater.sim;
+
+import static dev.tidewater.sim.world.Scheduler.MS;
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.sim.cluster.Cluster;
+import dev.tidewater.sim.cluster.Janitor;
+import dev.tidewater.sim.cluster.Node;
+import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.cluster.WorkerNode;
+import dev.tidewater.sim.cluster.World;
+import dev.tidewater.sim.invariant.ForwardsHaveNoGap;
+import dev.tidewater.sim.invariant.Ledgers;
+import dev.tidewater.sim.invariant.OutputEqualsReference;
+import dev.tidewater.sim.invariant.Progress;
+import dev.tidewater.sim.state.RealStore;
+import dev.tidewater.sim.state.StateHabits;
+import dev.tidewater.sim.workload.Traffic;
+import dev.tidewater.sim.workload.Workload;
+import dev.tidewater.sim.world.Dice;
+import dev.tidewater.sim.world.Scheduler;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/// The production backend, with input trimmed so closely that no bin could be rebuilt from it.
+class DamagedStoreTest {
+    private final Workload workload = Traffic.draw(new Dice(3));
+    private final Layout layout = workload.layout();
+    private final Scheduler scheduler = new Scheduler(null);
+    private final World world = World.of(layout, realState(Setup.standard(3, 1)), scheduler, new Dice(1));
+    private final Cluster cluster = new Cluster(world);
+    private final Ledgers ledgers = new Ledgers(layout, world.brokers(), scheduler);
+    private final OutputEqualsReference outputs = new OutputEqualsReference(layout, world.brokers());
+    private final Progress progress =
+            new Progress(cluster, ledgers, outputs, new ForwardsHaveNoGap(layout, world.brokers()));
+    private final RealStore store = (RealStore) world.store();
+    private final Runnable loseEveryFile = store.backUp();
+    private final WorkerNode first = cluster.workers().getFirst();
+
+    private static Setup realState(Setup usual) {
+        return new Setup(
+                usual.workers(),
+                usual.threads(),
+                usual.coordinators(),
+                usual.worker(),
+                usual.coordinator(),
+                new StateHabits(true, 5 * MS, 0, 1, 1),
+                usual.delayUs(),
+                usual.batchRecords());
+    }
+
+    @BeforeEach
+    void start() {
+        ledgers.watch(outputs);
+        Janitor.employ(cluster, _ -> {});
+        workload.feed(world, 60 * SECOND);
+        scheduler.runFor(20 * SECOND);
+        assertThat(inputStarts()).anyMatch(start -> start > 0);
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.nodes().forEach(Node::kill);
+    }
+
+    @Test
+    void aTakeoverWaitsForTheKilledOwnersDisk() {
+        first.kill();
+        loseEveryFile.run();
+        scheduler.runFor(30 * SECOND);
+        assertThat(status().problems()).anyMatch(problem -> problem.contains("corrupt or gone in the store"));
+        assertThat(outputs.due()).isNotEmpty();
+
+        first.start();
+        settle();
+    }
+
+    @Test
+    void aDrainEndsAfterTheStoreWasPutBack() {
+        Runnable putBack = store.backUp();
+        scheduler.runFor(25 * SECOND);
+        putBack.run();
+        var drain = requireNonNull(cluster.leader()).drain("w1");
+        settle();
+        assertThat(drain).isCompleted();
+        assertThat(status().workers().getFirst().bins()).isZero();
+    }
+
+    @Test
+    void damageThatNobodyReadsIsFoundAndRepaired() {
+        layout.lanes().forEach(lane -> store.damage(lane, new Dice(5)));
+        scheduler.runFor(15 * SECOND);
+        cluster.workers().forEach(worker -> {
+            worker.kill();
+            worker.drive().wipe();
+            worker.start();
+        });
+        settle();
+    }
+
+    @Test
+    void inputStaysWhileCheckpointsThatAreNotWholeGoOn() {
+        for (int i = 0; i < 200; i++) {
+            loseEveryFile.run();
+            scheduler.runFor(10 * MS);
+        }
+        List<Long> starts = inputStarts();
+        for (int i = 0; i < 2_000; i++) {
+            loseEveryFile.run();
+            scheduler.runFor(10 * MS);
+        }
+        assertThat(inputStarts()).isEqualTo(starts);
+        settle();
+        assertThat(inputStarts()).isNotEqualTo(starts);
+    }
+
+    private void settle() {
+        scheduler.runFor(45 * SECOND);
+        progress.await(() -> {});
+        assertThat(requireNonNull(status().store()).repairedFiles()).isPositive();
+        assertThat(status().problems()).isEmpty();
+    }
+
+    private List<Long> inputStarts() {
+        return layout.lanes().stream().map(lane -> world.input(lane).start()).toList();
+    }
+
+    private StatusView status() {
+        return requireNonNull(cluster.leader()).status();
+    }
+}
