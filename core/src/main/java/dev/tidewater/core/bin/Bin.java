@@ -1,8 +1,6 @@
 package dev.tidewater.core.bin;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.state.BinState;
@@ -82,12 +80,17 @@ public final class Bin implements AutoCloseable {
         return produced[channel];
     }
 
-    /// Numbers an output and hands it on.
-    void produce(Output output) {
+    /// The digest of those records.
+    public int digest(int channel) {
+        return digests[channel];
+    }
+
+    /// Numbers an output, adds its hash to the channel's digest, and hands it on.
+    void produce(Output output, int hash) {
         int channel = output.channel;
-        Slice value = output.value;
         output.ordinal = produced[channel]++;
-        output.digest = digests[channel] * 31 + KeyHash.of(value.array(), value.offset(), Math.max(value.length(), 0));
+        output.digestBefore = digests[channel];
+        output.digest = digests[channel] * 31 + hash;
         digests[channel] = output.digest;
         receiver.accept(output);
     }

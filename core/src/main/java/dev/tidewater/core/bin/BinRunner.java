@@ -51,7 +51,7 @@ public final class BinRunner {
         this.programs = new Programs(layout, stage);
         this.step = programs.step;
         this.signer = signer;
-        this.committer = new Committer(lane, stage, step);
+        this.committer = new Committer(layout, lane, step);
         this.dueRunner = new DueRunner(programs, committer);
         this.forwardChannel = stage.channels().size() - 1;
         this.home = stage.channels().getLast() instanceof Channel.Forward(int to) ? layout.stage(to) : stage;

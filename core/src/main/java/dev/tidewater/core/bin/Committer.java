@@ -6,7 +6,10 @@ import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.ByteReader;
 import java.util.List;
@@ -20,12 +23,14 @@ final class Committer {
     private final LaneId lane;
     private final Stage stage;
     private final Step step;
+    private final boolean isOfFirstFormat;
     private final Output output = new Output();
     private final ByteWriter prefix = new ByteWriter();
 
-    Committer(LaneId lane, Stage stage, Step step) {
+    Committer(Layout layout, LaneId lane, Step step) {
         this.lane = lane;
-        this.stage = stage;
+        this.stage = layout.stage(lane.stage());
+        this.isOfFirstFormat = layout.spec().format() == Formats.FIRST;
         this.step = step;
     }
 
@@ -100,10 +105,20 @@ final class Committer {
         output.timeMs = timeMs;
         output.offset = offset;
         if (kept == null) {
-            bin.produce(output);
+            bin.produce(output, hashOfOutput());
         } else {
             output.writeContent(kept);
         }
+    }
+
+    /// Digests are stored, so a job that began in the first format keeps its own, which cover only values.
+    private int hashOfOutput() {
+        int hash = hashOf(output.value);
+        return isOfFirstFormat ? hash : hash + 0x9e3779b9 * (hashOf(output.key) + Long.hashCode(output.timeMs));
+    }
+
+    private static int hashOf(Slice bytes) {
+        return KeyHash.of(bytes.array(), bytes.offset(), Math.max(bytes.length(), 0));
     }
 
     /// What all of a key's timers start with.

@@ -10,8 +10,11 @@ public final class Output {
     public int channel;
     /// How many records the bin had produced for the channel before.
     public long ordinal;
-    /// Sums up the channel's values so far, this one included. Copies of a deterministic bin agree on it.
+    /// Sums up the channel's records so far, this one included. Copies of a deterministic bin agree on it.
     public int digest;
+
+    /// The digest without this one.
+    public int digestBefore;
 
     public long timeMs;
     /// The offset of the lane's record that caused it, or that made its timer due.
@@ -40,6 +43,7 @@ public final class Output {
     public void write(ByteWriter out) {
         out.putLong(ordinal);
         out.putInt(digest);
+        out.putInt(digestBefore);
         out.putLong(timeMs);
         out.putLong(offset);
         writeContent(out);
@@ -48,6 +52,7 @@ public final class Output {
     public void read(ByteReader in) {
         ordinal = in.getLong();
         digest = in.getInt();
+        digestBefore = in.getInt();
         timeMs = in.getLong();
         offset = in.getLong();
         readContent(in);

@@ -1,6 +1,8 @@
 package dev.tidewater.core.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 
 /// Where one bin's output passes from a tenure to the next.
 ///
@@ -8,4 +10,30 @@ import java.util.List;
 /// @param ordinals for each channel, the first record that the successor must send, unless the current checkpoint
 ///     covers it
 /// @param digests for each channel, the digest of the records before that one, or 0 if it is not known
-public record Cut(long timeMs, List<Long> ordinals, List<Integer> digests) {}
+/// @param witnesses of later records in exchanges, which the successor sends again and must compute alike
+/// @param sinkOffsets for each sink, an offset no later than the bin's first output after the cut; empty if not known
+/// @param parked whether its writer recorded it as it stopped, and no tenure has begun since
+public record Cut(
+        long timeMs,
+        List<Long> ordinals,
+        List<Integer> digests,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Witness> witnesses,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> sinkOffsets,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean parked) {
+    /// A channel's first `count` records had this digest, and the last of them this time.
+    public record Witness(int channel, long count, int digest, long timeMs) {}
+
+    public Cut {
+        witnesses = Objects.requireNonNullElse(witnesses, List.of());
+        sinkOffsets = Objects.requireNonNullElse(sinkOffsets, List.of());
+    }
+
+    public Cut(long timeMs, List<Long> ordinals, List<Integer> digests) {
+        this(timeMs, ordinals, digests, List.of(), List.of(), false);
+    }
+
+    /// The cut of a bin that was parked, once its writer has been fenced at these offsets.
+    Cut parkedBefore(List<Long> fences) {
+        return new Cut(timeMs, ordinals, digests, witnesses, fences, true);
+    }
+}

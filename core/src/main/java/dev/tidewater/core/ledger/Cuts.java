@@ -27,7 +27,18 @@ final class Cuts {
         Arrays.setAll(ordinals, _ -> in.getVarint());
         Integer[] digests = new Integer[(int) in.getVarint()];
         Arrays.setAll(digests, _ -> in.getInt());
-        return new Cut(timeMs, List.of(ordinals), List.of(digests));
+        Cut.Witness[] witnesses = new Cut.Witness[(int) in.getVarint()];
+        Arrays.setAll(
+                witnesses, _ -> new Cut.Witness((int) in.getVarint(), in.getVarint(), in.getInt(), in.getVarint()));
+        Long[] sinkOffsets = new Long[(int) in.getVarint()];
+        Arrays.setAll(sinkOffsets, _ -> in.getVarint());
+        return new Cut(
+                timeMs,
+                List.of(ordinals),
+                List.of(digests),
+                List.of(witnesses),
+                List.of(sinkOffsets),
+                in.getByte() == 1);
     }
 
     private static byte[] pack(Cut cut) {
@@ -37,6 +48,16 @@ final class Cuts {
         cut.ordinals().forEach(out::putVarint);
         out.putVarint(cut.digests().size());
         cut.digests().forEach(out::putInt);
+        out.putVarint(cut.witnesses().size());
+        for (Cut.Witness witness : cut.witnesses()) {
+            out.putVarint(witness.channel());
+            out.putVarint(witness.count());
+            out.putInt(witness.digest());
+            out.putVarint(witness.timeMs());
+        }
+        out.putVarint(cut.sinkOffsets().size());
+        cut.sinkOffsets().forEach(out::putVarint);
+        out.putByte(cut.parked() ? 1 : 0);
         return out.toArray();
     }
 }

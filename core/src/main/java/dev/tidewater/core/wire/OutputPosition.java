@@ -3,25 +3,29 @@ package dev.tidewater.core.wire;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
 
-/// The header of every sink record: a version byte, then each field as an unsigned varint.
+/// The header of every record in a sink or an exchange: a version byte, each field as an unsigned varint, and the
+/// digest.
 ///
 /// @param bin see [Stage#binNumber]
-/// @param ordinal how many records the bin had produced for this sink before
+/// @param ordinal how many records the bin had produced for this topic before
 /// @param timeMs the logical time of the event or timer that caused it
-public record OutputPosition(int stage, int bin, int generation, long ordinal, long timeMs) {
+/// @param digest of the bin's records for this topic, this one included; 0 if the header ends before it
+public record OutputPosition(int stage, int bin, int generation, long ordinal, long timeMs, int digest) {
     public static final String HEADER = "tw";
     /// The header of a reject that says what was wrong, in UTF-8.
     public static final String REASON_HEADER = "tidewater.reason";
 
     private static final int VERSION = 1;
 
-    public static void write(ByteWriter out, int stage, int bin, int generation, long ordinal, long timeMs) {
+    public static void write(
+            ByteWriter out, int stage, int bin, int generation, long ordinal, long timeMs, int digest) {
         out.putByte(VERSION);
         out.putVarint(stage);
         out.putVarint(bin);
         out.putVarint(generation);
         out.putVarint(ordinal);
         out.putVarint(timeMs);
+        out.putInt(digest);
     }
 
     public static OutputPosition read(Slice header) {
@@ -31,6 +35,11 @@ public record OutputPosition(int stage, int bin, int generation, long ordinal, l
             throw new IllegalStateException("output header version " + version + " needs a newer Tidewater");
         }
         return new OutputPosition(
-                (int) in.getVarint(), (int) in.getVarint(), (int) in.getVarint(), in.getVarint(), in.getVarint());
+                (int) in.getVarint(),
+                (int) in.getVarint(),
+                (int) in.getVarint(),
+                in.getVarint(),
+                in.getVarint(),
+                in.remaining() == 0 ? 0 : in.getInt());
     }
 }

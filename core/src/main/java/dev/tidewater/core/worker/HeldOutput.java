@@ -79,6 +79,9 @@ final class HeldOutput {
     /// The last lane offset that caused output which is not here.
     private long missingThrough = -1;
 
+    /// The same for output that was skipped, which counts as missing only once the tenure has started.
+    private long skippedThrough = -1;
+
     HeldOutput(Budget budget) {
         this.budget = budget;
     }
@@ -101,6 +104,11 @@ final class HeldOutput {
         missingThrough = Math.max(missingThrough, output.offset);
     }
 
+    /// Notes output from before the cut of a tenure that is about to start.
+    void skip(Output output) {
+        skippedThrough = Math.max(skippedThrough, output.offset);
+    }
+
     /// Drops what a checkpoint at this lane offset shows to be acknowledged.
     void dropBefore(long offset) {
         while (!chunks.isEmpty() && chunks.getFirst().lastOffset < offset) {
@@ -118,6 +126,7 @@ final class HeldOutput {
     void reset() {
         dropBefore(Long.MAX_VALUE);
         missingThrough = -1;
+        skippedThrough = -1;
     }
 
     private void dropFirst() {
@@ -156,9 +165,15 @@ final class HeldOutput {
                         bin.produced(channel) - held[channel] <= cut.ordinals().get(channel));
     }
 
+    /// Shows what may matter to a tenure that starts at the cut, oldest first.
+    void show(Cut cut, Consumer<Output> viewer) {
+        chunks.stream().filter(chunk -> chunk.reaches(cut)).forEach(chunk -> chunk.forEach(viewer));
+    }
+
     /// Forgets all that it has, and hands over what may matter to a tenure that starts at the cut, oldest first. The
     /// receiver may add to it again.
     void drain(Cut cut, Consumer<Output> receiver) {
+        missingThrough = Math.max(missingThrough, skippedThrough);
         List<Chunk> taken = new ArrayList<>();
         while (!chunks.isEmpty()) {
             if (chunks.getFirst().reaches(cut)) {

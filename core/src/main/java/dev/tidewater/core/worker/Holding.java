@@ -43,6 +43,9 @@ final class Holding implements Consumer<Output> {
 
     @Nullable
     Ownership ownership;
+    /// Set while a tenure waits to start until the copy is known to agree with what was sent.
+    private @Nullable ReplayCheck check;
+
     /// Whether the ledger has a tenure for this writer, started or not.
     boolean isAssigned;
     /// The offset of the current checkpoint. Whatever earlier records caused is acknowledged.
@@ -60,7 +63,14 @@ final class Holding implements Consumer<Output> {
 
     @Override
     public void accept(Output output) {
+        if (check != null) {
+            check.see(output);
+        }
         if (output.offset < checkpointOffset) {
+            return;
+        }
+        if (check != null && output.ordinal < check.cut.ordinals().get(output.channel)) {
+            held.skip(output);
             return;
         }
         Ownership own = ownership;
@@ -76,10 +86,25 @@ final class Holding implements Consumer<Output> {
         }
     }
 
+    /// Has the copy's output compared from now on, and what it holds too. Returns false if it has dropped what would
+    /// tell, so that the bin has to be loaded again from the `current` checkpoint.
+    boolean submitTo(ReplayCheck next, CheckpointId current) {
+        check = next;
+        if (copy == null) {
+            return true;
+        }
+        if (next.hasMissed(copy.bin)) {
+            held.show(next.cut, next::see);
+        }
+        return held.covers(copy.bin, next.cut, checkpointOffset)
+                && (copy.base.equals(current) || !next.hasMissed(copy.bin));
+    }
+
     /// Starts a tenure, and sends what the bin has produced since the cut. Returns false if some of that is no longer
     /// held, so that the bin has to be loaded again.
     boolean start(Ownership tenure) {
         Cut cut = tenure.start();
+        check = null;
         ownership = tenure;
         ownershipChanged();
         if (copy != null && !held.covers(copy.bin, cut, checkpointOffset)) {
@@ -117,6 +142,9 @@ final class Holding implements Consumer<Output> {
             copy.cursor.remove(this);
             copy.bin.close();
             copy = null;
+        }
+        if (check != null) {
+            check.restart();
         }
         held.reset();
     }

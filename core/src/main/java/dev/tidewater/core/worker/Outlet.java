@@ -35,7 +35,7 @@ final class Outlet {
 
     private final ByteWriter position = new ByteWriter();
     private final Slice positionBytes = new Slice();
-    private final Header[] sinkHeaders = {new Header(OutputPosition.HEADER, positionBytes)};
+    private final Header[] positionHeader = {new Header(OutputPosition.HEADER, positionBytes)};
 
     Outlet(Log log, Layout layout, LaneId lane, IntPredicate isTimed) {
         this.layout = layout;
@@ -81,24 +81,32 @@ final class Outlet {
         latestMs[channel] = Math.max(latestMs[channel], output.timeMs);
         switch (channels[channel]) {
             case Channel.Sink _ -> {
-                position.truncate(0);
-                OutputPosition.write(
-                        position,
-                        stage.index(),
-                        stage.binNumber(lane.index(), bin),
-                        generation,
-                        output.ordinal,
-                        output.timeMs);
-                positionBytes.set(position);
+                setPosition(bin, generation, output);
                 Header[] headers = output.note.isNull()
-                        ? sinkHeaders
-                        : new Header[] {new Header(OutputPosition.REASON_HEADER, output.note), sinkHeaders[0]};
+                        ? positionHeader
+                        : new Header[] {new Header(OutputPosition.REASON_HEADER, output.note), positionHeader[0]};
                 appenders[channel][0].append(output.key, output.value, headers);
             }
-            case Channel.Exchange(int to) -> laneFor(output, to).append(output.key, output.value);
+            case Channel.Exchange(int to) -> {
+                setPosition(bin, generation, output);
+                laneFor(output, to).append(output.key, output.value, positionHeader);
+            }
             case Channel.Forward(int to) ->
                 laneFor(output, to).append(output.key, output.value, new Header(Origin.HEADER, output.note));
         }
+    }
+
+    private void setPosition(int bin, int generation, Output output) {
+        position.truncate(0);
+        OutputPosition.write(
+                position,
+                stage.index(),
+                stage.binNumber(lane.index(), bin),
+                generation,
+                output.ordinal,
+                output.timeMs,
+                output.digest);
+        positionBytes.set(position);
     }
 
     private Appender laneFor(Output output, int target) {

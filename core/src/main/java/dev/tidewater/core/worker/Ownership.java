@@ -5,6 +5,7 @@ import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.model.Stage;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /// A started tenure of one bin, as its writer sees it: how far each channel has been sent, and where to stop.
@@ -14,6 +15,7 @@ final class Ownership {
     private static final long OPEN_ENDED = Long.MAX_VALUE;
 
     final int generation;
+    private final Cut inherited;
     private final long[] next;
     private final int[] digests;
     /// A bridged topic can be compacted between two readings, so the count of its forwards says nothing about which
@@ -28,16 +30,26 @@ final class Ownership {
 
     private boolean stopped;
     private boolean diverged;
+    /// Whether it has stopped short of its copy's frontier, whose time it then must not claim.
+    private boolean isSilent;
     private boolean handingOff;
 
     Ownership(int generation, Cut start, boolean isBridge) {
         this.isBridge = isBridge;
         this.generation = generation;
+        this.inherited = start;
         this.next = start.ordinals().stream().mapToLong(Long::longValue).toArray();
         this.digests = start.digests().stream()
                 .mapToInt(digest -> isBridge ? 0 : digest)
                 .toArray();
         this.timeMs = start.timeMs();
+    }
+
+    /// Sends no more, because its copy differs from what was sent, or has not been found to agree.
+    void silence(boolean hasDiverged) {
+        diverged = hasDiverged;
+        isSilent = true;
+        stopped = true;
     }
 
     /// Whether output of this time belongs to the tenure.
@@ -50,8 +62,7 @@ final class Ownership {
         int channel = output.channel;
         if (output.ordinal < next[channel] && !isRepeated(channel)) {
             if (output.ordinal == next[channel] - 1 && digests[channel] != 0 && digests[channel] != output.digest) {
-                diverged = true;
-                stopped = true;
+                silence(true);
             }
             return false;
         }
@@ -68,12 +79,19 @@ final class Ownership {
 
     /// Where its sending begins, before it has sent anything.
     Cut start() {
+        return cutAt(timeMs, channel -> isRepeated(channel) ? 0 : next[channel]);
+    }
+
+    private Cut cutAt(long cutMs, IntToLongFunction ordinal) {
         return new Cut(
-                timeMs,
-                IntStream.range(0, next.length)
-                        .mapToObj(channel -> isRepeated(channel) ? 0 : next[channel])
+                cutMs,
+                IntStream.range(0, next.length).mapToLong(ordinal).boxed().toList(),
+                Arrays.stream(digests).boxed().toList(),
+                inherited.witnesses().stream()
+                        .filter(witness -> witness.count() > next[witness.channel()])
                         .toList(),
-                Arrays.stream(digests).boxed().toList());
+                inherited.sinkOffsets(),
+                false);
     }
 
     /// Whether this copy of the bin computed other output than was sent. It then sends no more.
@@ -136,11 +154,8 @@ final class Ownership {
 
     /// Sends no more, and returns the cut for a bin that has applied everything before `frontierMs`.
     Cut stop(long frontierMs) {
-        long cutMs = diverged ? timeMs : Math.max(timeMs, Math.min(frontierMs, endMs));
+        long cutMs = isSilent ? timeMs : Math.max(timeMs, Math.min(frontierMs, endMs));
         stopped = true;
-        return new Cut(
-                cutMs,
-                Arrays.stream(next).boxed().toList(),
-                Arrays.stream(digests).boxed().toList());
+        return cutAt(cutMs, channel -> next[channel]);
     }
 }

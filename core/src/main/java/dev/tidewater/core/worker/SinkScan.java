@@ -15,11 +15,19 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.OutputPosition;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +36,16 @@ import org.jspecify.annotations.Nullable;
 /// It reads from the checkpoint on, so it finds nothing in a sink that has been quiet since. The bin's copy knows how
 /// many records came before, and the result waits for that, as any output has to.
 ///
-/// Exchanges and forwards need no scan: they are sent again from the last cut or checkpoint.
+/// Exchanges and forwards are sent again from the last cut or checkpoint. The exchanges' ends are read all the same, so
+/// that a [ReplayCheck] can tell if that would send something else.
 final class SinkScan implements AutoCloseable {
     private static final byte[] POSITION_HEADER = OutputPosition.HEADER.getBytes(UTF_8);
     private static final int RECORDS_PER_ITEM = 8;
     /// A step ends only once its bins' tenures have begun, and only then can a stuck bin be moved again.
     static final long LONGEST_WAIT_MS = 30_000;
+
+    /// Of all the exchanges' lanes together. Reading them must not take longer than loading the bins does.
+    private static final int MOST_EXCHANGE_RECORDS = 1 << 19;
 
     private enum Count {
         AWAITED,
@@ -48,6 +60,8 @@ final class SinkScan implements AutoCloseable {
         final Checkpoint current;
         final List<Long> ordinals;
         final List<Integer> digests;
+        final List<Long> sinkOffsets;
+        final Map<Integer, Cut.Witness> witnesses = new TreeMap<>();
         long timeMs;
         Count count = Count.AWAITED;
 
@@ -55,16 +69,36 @@ final class SinkScan implements AutoCloseable {
             this.holding = holding;
             this.current = current;
             ordinals = new ArrayList<>(last.ordinals());
-            digests = new ArrayList<>(last.digests());
+            // A checkpoint may have passed any other cut. What came after that is found again.
+            digests = new ArrayList<>(last.parked() ? last.digests() : Collections.nCopies(ordinals.size(), 0));
+            sinkOffsets = last.sinkOffsets();
             timeMs = Math.max(last.timeMs(), current.timeMs());
         }
 
-        void note(int sink, long records, long latestMs) {
-            if (records > ordinals.get(sink)) {
+        /// Where its output after the checkpoint and the last cut may begin.
+        long firstOffset(int sink) {
+            return Math.max(current.sinkOffsets().get(sink), sinkOffsets.isEmpty() ? 0 : sinkOffsets.get(sink));
+        }
+
+        void note(int sink, long records, long latestMs, int digest) {
+            if (records > ordinals.get(sink) || (records == ordinals.get(sink) && digest != 0)) {
                 ordinals.set(sink, records);
-                digests.set(sink, 0);
+                digests.set(sink, digest);
                 timeMs = Math.max(timeMs, latestMs);
             }
+        }
+
+        void witness(int channel, OutputPosition position) {
+            if (position.timeMs() >= current.timeMs() && position.digest() != 0) {
+                witnesses.merge(
+                        channel,
+                        new Cut.Witness(channel, position.ordinal() + 1, position.digest(), position.timeMs()),
+                        BinaryOperator.maxBy(Comparator.comparingLong(Cut.Witness::count)));
+            }
+        }
+
+        Cut cut() {
+            return new Cut(timeMs, ordinals, digests, List.copyOf(witnesses.values()), sinkOffsets, false);
         }
 
         /// Takes in what the checkpoint covers, if the copy has come so far: all that it has produced and does not
@@ -80,7 +114,7 @@ final class SinkScan implements AutoCloseable {
             if (count == Count.EXACT) {
                 long[] later = holding.held.countFrom(current.offset(), ordinals.size());
                 for (int sink = 0; sink < current.sinkOffsets().size(); sink++) {
-                    note(sink, copy.bin.produced(sink) - later[sink], current.timeMs());
+                    note(sink, copy.bin.produced(sink) - later[sink], current.timeMs(), 0);
                 }
             }
         }
@@ -99,6 +133,7 @@ final class SinkScan implements AutoCloseable {
 
     private final List<Long> fences;
     private final List<LogReader> readers = new ArrayList<>();
+    private final List<ExchangeTail> tails = new ArrayList<>();
     private @Nullable String problem;
 
     /// @param holdings in ascending order
@@ -121,11 +156,51 @@ final class SinkScan implements AutoCloseable {
         this.fences = ledger.fenceOffsets();
         for (Partition partition : stage.sinks(lane.index())) {
             int sink = readers.size();
-            long from = bins.stream()
-                    .mapToLong(bin -> ledger.status(bin).current().sinkOffsets().get(sink))
+            long from = unreported.stream()
+                    .mapToLong(bin -> bin.firstOffset(sink))
                     .min()
                     .orElseThrow();
             readers.add(host.log().read(partition, from, Log.Isolation.REPLICATED));
+        }
+        openTails(stage.channels());
+    }
+
+    private void openTails(List<Channel> channels) {
+        long sinceMs =
+                unreported.stream().mapToLong(bin -> bin.current.timeMs()).min().orElseThrow();
+        Map<Partition, Integer> lanes = new LinkedHashMap<>();
+        for (int channel = 0; channel < channels.size(); channel++) {
+            if (channels.get(channel) instanceof Channel.Exchange(int to)) {
+                Stage exchange = host.layout().stage(to);
+                for (int index = 0; index < exchange.lanes(); index++) {
+                    lanes.put(exchange.partition(index), channel);
+                }
+            }
+        }
+        lanes.forEach((partition, channel) -> tails.add(new ExchangeTail(
+                host.log(),
+                partition,
+                sinceMs,
+                MOST_EXCHANGE_RECORDS / lanes.size(),
+                record -> witness(channel, record))));
+    }
+
+    private void witness(int channel, LogRecord record) {
+        try {
+            ifOurs(record, (bin, position) -> bin.witness(channel, position));
+        } catch (IllegalStateException | IndexOutOfBoundsException _) {
+            // A stranger's record, which its receiver rejects.
+        }
+    }
+
+    private void ifOurs(LogRecord record, BiConsumer<Found, OutputPosition> action) {
+        Slice header = record.header(POSITION_HEADER);
+        if (header != null) {
+            OutputPosition position = OutputPosition.read(header);
+            int bin = position.bin() - firstBinNumber;
+            if (position.stage() == lane.stage() && bin >= 0 && bins.contains(bin)) {
+                action.accept(requireNonNull(found[bin]), position);
+            }
         }
     }
 
@@ -143,6 +218,9 @@ final class SinkScan implements AutoCloseable {
             }
         }
         boolean worked = false;
+        for (ExchangeTail tail : tails) {
+            worked |= tail.advance(Math.ceilDiv(host.settings().sliceItems() * RECORDS_PER_ITEM, tails.size()));
+        }
         try {
             for (int sink = 0; sink < readers.size() && problem == null; sink++) {
                 worked |= read(sink, readers.get(sink));
@@ -159,14 +237,7 @@ final class SinkScan implements AutoCloseable {
         for (LogRecord record;
                 count < limit && reader.position() < fences.get(sink) && (record = reader.peek()) != null;
                 count++) {
-            Slice header = record.header(POSITION_HEADER);
-            if (header != null) {
-                OutputPosition position = OutputPosition.read(header);
-                int bin = position.bin() - firstBinNumber;
-                if (position.stage() == lane.stage() && bin >= 0 && bins.contains(bin)) {
-                    requireNonNull(found[bin]).note(sink, position.ordinal() + 1, position.timeMs());
-                }
-            }
+            ifOurs(record, (bin, at) -> bin.note(sink, at.ordinal() + 1, at.timeMs(), at.digest()));
             reader.advance();
         }
         return count > 0;
@@ -175,6 +246,7 @@ final class SinkScan implements AutoCloseable {
     /// What was found for some more of the bins, or null. There is nothing until every sink has been read to its fence.
     LedgerRecord.@Nullable Scanned result() {
         if (problem != null
+                || !tails.stream().allMatch(ExchangeTail::isDone)
                 || IntStream.range(0, readers.size())
                         .anyMatch(sink -> readers.get(sink).position() < fences.get(sink))) {
             return null;
@@ -193,9 +265,7 @@ final class SinkScan implements AutoCloseable {
         return new LedgerRecord.Scanned(
                 generation,
                 BinSet.of(ready.stream().mapToInt(bin -> bin.holding.number)),
-                ready.stream()
-                        .map(bin -> new Cut(bin.timeMs, bin.ordinals, bin.digests))
-                        .toList(),
+                ready.stream().map(Found::cut).toList(),
                 count == Count.EXACT);
     }
 
@@ -210,5 +280,6 @@ final class SinkScan implements AutoCloseable {
     @Override
     public void close() {
         readers.forEach(LogReader::close);
+        tails.forEach(ExchangeTail::close);
     }
 }

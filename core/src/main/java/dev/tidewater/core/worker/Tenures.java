@@ -28,6 +28,16 @@ final class Tenures implements Cursor.Listener, AutoCloseable {
     /// Tenures that end together.
     private record Succession(int generation, long plannedMs) {}
 
+    /// A tenure that is about to start. If it is superseded first, it waits for its check only until `givenUpMs`.
+    private static final class Start {
+        final ReplayCheck check;
+        long givenUpMs = Long.MAX_VALUE;
+
+        Start(ReplayCheck check) {
+            this.check = check;
+        }
+    }
+
     private final Host host;
     private final LaneId id;
     private final Stage stage;
@@ -40,6 +50,8 @@ final class Tenures implements Cursor.Listener, AutoCloseable {
     private final List<SinkScan> scans = new ArrayList<>();
     /// The bins whose scan has begun, until their tenure starts.
     private final BitSet scanning = new BitSet();
+    /// The bins whose cut is known, until their copies have been compared with it.
+    private final Map<Holding, Start> starts = new LinkedHashMap<>();
 
     Tenures(Host host, LaneId id, LaneLedger ledger, Outlet outlet, Scribe scribe, Loader loader, Holdings holdings) {
         this.host = host;
@@ -70,8 +82,11 @@ final class Tenures implements Cursor.Listener, AutoCloseable {
                 }
                 continue;
             }
-            Ownership ownership = holding.ownership != null ? holding.ownership : start(holding, generation);
-            if (generation < status.newestGeneration() && ownership.beginHandoff()) {
+            if (holding.ownership == null && !tryStart(holding, generation)) {
+                continue;
+            }
+            if (generation < status.newestGeneration()
+                    && requireNonNull(holding.ownership).beginHandoff()) {
                 long plannedMs =
                         status.tenures().size() > 1 ? status.tenures().get(1).plannedMs() : Tenure.AT_ONCE;
                 toRelease
@@ -83,17 +98,68 @@ final class Tenures implements Cursor.Listener, AutoCloseable {
         toRelease.forEach(this::beginHandoff);
     }
 
-    private Ownership start(Holding holding, int generation) {
-        scanning.clear(holding.number);
-        if (!holding.start(
-                new Ownership(generation, ledger.lastCut(holding.number), stage.kind() == Stage.Kind.BRIDGE))) {
-            LOG.debug(
-                    "Bin {} of lane {} goes back to a checkpoint for output that it no longer holds",
-                    holding.number,
-                    id);
-            loader.load(holding);
+    /// Returns whether the bin's tenure has started. It sends only if its copy has computed what was sent before.
+    private boolean tryStart(Holding holding, int generation) {
+        Start start = starts.computeIfAbsent(holding, _ -> beginCheck(holding, generation));
+        ReplayCheck.Verdict verdict = start.check.judge(holding);
+        if (verdict == ReplayCheck.Verdict.PENDING && !isGivenUp(holding, start)) {
+            return false;
         }
-        return requireNonNull(holding.ownership);
+        starts.remove(holding);
+        if (verdict != ReplayCheck.Verdict.SAME) {
+            start.check.tenure.silence(verdict == ReplayCheck.Verdict.DIFFERENT);
+        }
+        if (!holding.start(start.check.tenure) && holding.isSending()) {
+            loadAgain(holding);
+        }
+        return true;
+    }
+
+    private Start beginCheck(Holding holding, int generation) {
+        scanning.clear(holding.number);
+        ReplayCheck check = new ReplayCheck(
+                new Ownership(generation, ledger.lastCut(holding.number), stage.kind() == Stage.Kind.BRIDGE),
+                stage.channels());
+        if (!holding.submitTo(check, ledger.status(holding.number).current().id())) {
+            loadAgain(holding);
+        }
+        return new Start(check);
+    }
+
+    private boolean isGivenUp(Holding holding, Start start) {
+        long nowMs = host.clock().nowMs();
+        if (ledger.status(holding.number).newestGeneration() > start.check.tenure.generation) {
+            start.givenUpMs = Math.min(start.givenUpMs, nowMs + host.settings().handoffBoundMs());
+        }
+        return nowMs >= start.givenUpMs;
+    }
+
+    private void loadAgain(Holding holding) {
+        LOG.debug("Bin {} of lane {} goes back to a checkpoint for output that it no longer holds", holding.number, id);
+        loader.load(holding);
+    }
+
+    /// Starts the tenures whose copies have come far enough, and returns whether there were any. Their output waits for
+    /// their own timers, so those do not queue behind other bins'.
+    private boolean advanceChecks() {
+        if (starts.isEmpty()) {
+            return false;
+        }
+        BitSet due = new BitSet();
+        boolean mayFire = true;
+        for (Map.Entry<Holding, Start> each : starts.entrySet()) {
+            Holding holding = each.getKey();
+            if (mayFire && holding.copy != null && holding.copy.cursor.isDeferring()) {
+                mayFire = holding.copy.cursor.applyDueFirst(
+                        holding, host.settings().sliceItems());
+            }
+            due.set(
+                    holding.number,
+                    each.getValue().check.judge(holding) != ReplayCheck.Verdict.PENDING
+                            || isGivenUp(holding, each.getValue()));
+        }
+        reconcile(BinSet.copyOf(due));
+        return !due.isEmpty();
     }
 
     private void beginHandoff(Succession succession, List<Holding> which) {
@@ -123,8 +189,9 @@ final class Tenures implements Cursor.Listener, AutoCloseable {
         return handoff.isOver();
     }
 
+    /// Moves on the scans and the checks that tenures wait for.
     boolean advanceScans() {
-        boolean worked = false;
+        boolean worked = advanceChecks();
         for (int i = scans.size() - 1; i >= 0; i--) {
             worked |= scans.get(i).advance();
             worked |= scribe.record(scans.get(i).result());

@@ -61,7 +61,7 @@ class LatenciesTest {
 
     private static Slice header(int bin, int generation) {
         ByteWriter out = new ByteWriter();
-        OutputPosition.write(out, 0, bin, generation, 0, 0);
+        OutputPosition.write(out, 0, bin, generation, 0, 0, 0);
         return new Slice().set(out);
     }
 }

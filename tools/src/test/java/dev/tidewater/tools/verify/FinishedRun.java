@@ -182,13 +182,19 @@ final class FinishedRun {
                         output.timeMs(),
                         output.key(),
                         output.value(),
-                        header(new OutputPosition(stage.index(), bin, generation, ordinal, output.timeMs()))));
+                        header(new OutputPosition(stage.index(), bin, generation, ordinal, output.timeMs(), 0))));
     }
 
     static Map<String, byte[]> header(OutputPosition position) {
         ByteWriter out = new ByteWriter();
         OutputPosition.write(
-                out, position.stage(), position.bin(), position.generation(), position.ordinal(), position.timeMs());
+                out,
+                position.stage(),
+                position.bin(),
+                position.generation(),
+                position.ordinal(),
+                position.timeMs(),
+                position.digest());
         return Map.of(OutputPosition.HEADER, out.toArray());
     }
 

@@ -72,8 +72,8 @@ class VerifierTest {
                         old.timeMs(),
                         old.key(),
                         old.value(),
-                        FinishedRun.header(
-                                new OutputPosition(at.stage(), at.bin(), generation, ordinal, at.timeMs()))));
+                        FinishedRun.header(new OutputPosition(
+                                at.stage(), at.bin(), generation, ordinal, at.timeMs(), at.digest()))));
     }
 
     @Test
