@@ -1,0 +1,51 @@
+# Noticing a replay that differs
+
+## The problem
+
+Exactly-once output rests on the successor computing what its predecessor did. At 37ff8eb a job that broke this rule was caught
+after a move, but not after a crash: a scan knew how many records had been sent, and no digest of them. Reading the check for
+moves showed four more holes.
+
+| Hole | What got through |
+|---|---|
+| A scan set the digest to 0, and 0 was never compared | Any difference after a crash |
+| The digest covered values alone | Equal values under other keys, or at other times |
+| A channel was compared only when the replay came to its last sent record | A replay with fewer records on one channel, while the other channels went on sending |
+| Exchanges are not scanned | A random `keyBy`: the repeat goes to another key, and is counted twice |
+| A follower compared only output that it still held | A follower that had differed before the last checkpoint |
+
+## What we did
+
+Each record in a sink or an exchange carries the digest of its bin's records there, in four more bytes of its header. A tenure
+starts only when `ReplayCheck` has seen its copy reach every digest of the cut. If the copy's time passes the cut with records
+missing, that is a difference too. A copy that has dropped the output which would tell is loaded again from the checkpoint.
+
+New jobs' digests cover keys and times. Digests are stored in checkpoints, and copies can change their rule only at the same
+record, so jobs from 0.1.0 keep the rule of values alone.
+
+## Sinks
+
+The scan could have summed up the records that it reads, at no cost in bytes. It would have to start at exactly the
+checkpoint's record, which it learns only when the checkpoint is open, and it could never start later. The header was simpler.
+
+## Exchanges
+
+This was the hard choice. None of the losers was built, so their costs are arithmetic.
+
+| Option | Cost without failures | Misses | Verdict |
+|---|---|---|---|
+| A ledger record before each frontier report | Up to 40 appends a second for each writer, on the alerts' path | Nothing that was applied | Doubles the requests, which are what brokers charge for |
+| Digests in the frontier reports, kept by the leader | Small | Records after the last report, and any restart of the whole cluster | Too many holes |
+| Receivers remember each sender's last digest | A header to parse for each record and reader | Whenever the receiver is replaced too | The wrong bin stops, and its own successor would go on |
+| Trust the sinks' digests, where a stage has a sink | None | The random `keyBy`, which is the likeliest mistake | Rejected |
+| **The successor reads the exchanges' ends** | About 20 bytes a record | See below | Chosen |
+
+Every writer's records share an exchange's lanes, so at 400 workers the read could be hundreds of megabytes. It is bounded at
+524,288 records in all, and runs while the checkpoint loads. A bin whose last record lies further back than that is compared by its
+sinks alone. Exchanges are not fenced either, so what a paused writer adds after that read is not compared.
+
+## A wrong guess
+
+We first let a successor compare every digest that it inherited. But an exchange's count in a cut can be older than the
+checkpoint, so "the copy is past that place and we did not see it" is not always a difference. A scan now forgets inherited digests and
+finds them again.
