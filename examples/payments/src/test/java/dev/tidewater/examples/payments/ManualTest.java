@@ -31,6 +31,8 @@ import org.junit.jupiter.api.Test;
 class ManualTest {
     private static final String PACKAGE = "java/dev/tidewater/examples/payments/";
 
+    record Charge(String id, long cents) {}
+
     record Visit(String page, long atMs) {}
 
     static final class FirstVisits implements KeyedFunction<String, Payment, String> {
@@ -103,6 +105,23 @@ class ManualTest {
         assertThat(tester.output("new-shops", Codecs.strings(), Codecs.strings()))
                 .map(emitted -> Duration.ofMillis(emitted.timeMs()).toDays())
                 .containsExactly(0L, 59L);
+    }
+
+    @Test
+    void droppingRepeats() {
+        JobTester tester = testerOf(flow -> {
+            var codec = Codecs.json(Charge.class);
+            flow.source("charges", Codecs.strings(), codec)
+                    .dropRepeats("once", Charge::id, Codecs.strings(), Duration.ofMinutes(10))
+                    .sink("booked", codec);
+        });
+        for (String id : List.of("a", "a", "b", "a")) {
+            tester.send("charges", "ana", new Charge(id, 450));
+            tester.advance(Duration.ofMinutes(3));
+        }
+        assertThat(tester.output("booked", Codecs.strings(), Codecs.json(Charge.class)))
+                .map(booked -> booked.value().id())
+                .containsExactly("a", "b");
     }
 
     @Test
