@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -228,6 +229,40 @@ class JsonTest {
                 .forEach(tooDeep -> assertThatIllegalArgumentException()
                         .isThrownBy(tooDeep::run)
                         .withMessageContaining("more than 200 deep"));
+    }
+
+    static final class Unseen {
+        long cents;
+        public String shop;
+    }
+
+    static final class Renamed {
+        private long mCount;
+        private long secret;
+        transient long cache;
+
+        public long getCount() {
+            return mCount;
+        }
+
+        public void setCount(long count) {
+            mCount = count;
+        }
+
+        @JsonIgnore
+        public long getSecret() {
+            return secret;
+        }
+    }
+
+    @Test
+    void aFieldThatJsonWouldMissRefusesTheJob() {
+        Jobs.graph(flow -> flow.source("in", TEXT, Codecs.json(Renamed.class)).sink("out", Codecs.json(Renamed.class)));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Jobs.graph(flow ->
+                        flow.source("in", TEXT, Codecs.json(Unseen.class)).sink("out", Codecs.json(Unseen.class))))
+                .withMessageContainingAll(
+                        "source in, JSON would never set [cents]", "sink out, JSON would drop [cents]");
     }
 
     record ByBox(Map<Box<Long>, Long> counts) {}

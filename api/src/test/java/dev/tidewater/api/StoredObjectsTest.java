@@ -93,6 +93,7 @@ class StoredObjectsTest {
         assertThat(stored(new Hidden(7, () -> {}))).isEqualTo(new Hidden(7, null));
         for (Object value : List.of(
                 new Counts(Map.of("\ud800", 1)),
+                new Top(List.of(Map.entry("a", 1L))),
                 new Choice(new Either.Left<>(1L)),
                 new Choice(new Either.Right<>(List.of("a"))),
                 new Concurrent(new ConcurrentHashMap<>(Map.of(new Samples.Leaf("a", 1), 2L))))) {
@@ -168,10 +169,10 @@ class StoredObjectsTest {
 
     @Test
     void aValueThatWouldChangeIsRefused() {
-        refused(new Held(new Mean(1, 1)), "Mean cannot be stored as a Sum");
-        refused(new Anything(new Chain(null)), "Chain cannot be stored as a Object");
+        refused(new Held(new Mean(1, 1)), "Mean cannot be stored as Sum");
+        refused(new Anything(new Chain(null)), "Chain cannot be stored as Object");
         refused(new Words(new TreeSet<>(Comparator.comparingInt(String::length))), "comparator");
-        refused(new Counts(new LinkedHashMap<>() {}), "cannot be stored as a Map");
+        refused(new Counts(new LinkedHashMap<>() {}), "cannot be stored as Map");
         List<Object> loop = new ArrayList<>();
         loop.add(loop);
         refused(new Anything(loop), "more than 200 deep");
@@ -186,6 +187,12 @@ class StoredObjectsTest {
         assertThat(stored(chain)).isEqualTo(chain);
         refused(new Chain(chain), "more than 200 deep");
     }
+
+    static final class Ranked {
+        final Set<String> byLength = new TreeSet<>(Comparator.comparingInt(String::length));
+    }
+
+    record Top(List<Map.Entry<String, Long>> entries) {}
 
     interface Open {}
 
@@ -205,11 +212,18 @@ class StoredObjectsTest {
     @Test
     void aTypeThatCannotBeStoredRefusesTheJob() {
         Map.<Class<?>, String>of(
-                        HasOpen.class, "Make it sealed",
-                        HasCalendar.class, "java.util.Calendar cannot be stored",
-                        HasQueue.class, "java.lang.Thread cannot be stored",
-                        Box.class, "type arguments are unknown",
-                        Inner.class, "Make it a static class")
+                        HasOpen.class,
+                        "Make it sealed",
+                        HasCalendar.class,
+                        "field 'when' of HasCalendar",
+                        HasQueue.class,
+                        "java.lang.Thread cannot be stored",
+                        Box.class,
+                        "type arguments are unknown",
+                        Ranked.class,
+                        "comparator cannot be stored",
+                        Inner.class,
+                        "Make it a static class")
                 .forEach((type, advice) -> assertThatIllegalArgumentException()
                         .isThrownBy(() -> Jobs.holding(Codecs.listOf(Codecs.json(type))))
                         .withMessageContainingAll("in state 's' of operator 'p'", advice));

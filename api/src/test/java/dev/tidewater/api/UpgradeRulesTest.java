@@ -237,6 +237,18 @@ class UpgradeRulesTest {
                 });
     }
 
+    @Test
+    void stateNeitherGainsNorLosesATimeToLive() {
+        State state = new ValueState<>("s", TEXT);
+        Graph expiring = holding(state, state.expiresAfter(ofSeconds(1)));
+        assertThat(obstacles(holding(state), expiring))
+                .singleElement()
+                .asString()
+                .contains("add a new state that expires");
+        assertThat(obstacles(expiring, holding(state)))
+                .anyMatch(obstacle -> obstacle.contains("has lost its time to live"));
+    }
+
     private static <T> T inEdition(boolean first, Supplier<T> code) {
         return first ? FirstEdition.make(code) : code.get();
     }

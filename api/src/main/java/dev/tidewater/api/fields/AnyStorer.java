@@ -10,8 +10,9 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 
-/// Stores what is declared as an `Object` or a `Number`, after the name of its class, so that a `Long` stays one. That
-/// must be a [Scalar], a collection or a map: an upgrade could not check a class that is declared nowhere.
+/// Stores what is declared as an `Object`, a `Number` or a `CharSequence`, after the name of its class, so that a
+/// `Long` stays one. That must be a [Scalar], a collection or a map: an upgrade could not check a class that is
+/// declared nowhere.
 record AnyStorer(Class<?> declared, Slot collection, Slot map) implements Storer {
     private static final String COLLECTION = "[";
     private static final String MAP = "{";

@@ -1,5 +1,7 @@
 package dev.tidewater.api.fields;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.databind.JavaType;
 import dev.tidewater.api.ByteWriter;
@@ -63,7 +65,8 @@ final class ObjectStorer implements Storer {
                 if (field.isAnnotationPresent(JsonIgnore.class) && isOnlyAHelper(fieldType)) {
                     continue;
                 }
-                Member member = new Member(field, storers.slotFor(fieldType), components.indexOf(field.getName()));
+                Member member =
+                        new Member(field, storers.slotFor(field, fieldType), components.indexOf(field.getName()));
                 if (members.put(Storers.nameOf(field), member) != null) {
                     return new Unstorable(
                             raw, "two of its fields are named '%s'. Rename one".formatted(Storers.nameOf(field)));
@@ -145,6 +148,28 @@ final class ObjectStorer implements Storer {
                         Instances.mayLack(type, member.field.getName(), member.field.getType())
                                 ? Form.Addition.IN_STATE
                                 : Form.Addition.NOWHERE)));
-        return new Form("object", parts, null, List.of());
+        return new Form("object", parts, null, flawsOfDefaults(parts));
+    }
+
+    /// What a class starts its fields with, such as a set with a comparator, would make it refuse every value.
+    private List<Form.Flaw> flawsOfDefaults(Map<String, Form.Part> parts) {
+        String where = "";
+        try {
+            Object blank = type.isRecord() ? null : Instances.make(constructor);
+            for (Map.Entry<String, Member> member : members.entrySet()) {
+                if (blank != null
+                        && requireNonNull(parts.get(member.getKey()))
+                                .form()
+                                .flaws()
+                                .isEmpty()) {
+                    where = " (it is in field '%s' of %s)"
+                            .formatted(member.getValue().field.getName(), type.getSimpleName());
+                    member.getValue().slot.write(member.getValue().field.get(blank), new ByteWriter(), 0);
+                }
+            }
+            return List.of();
+        } catch (IllegalArgumentException | IllegalAccessException e) {
+            return List.of(new Form.Flaw(e.getMessage() + where, false));
+        }
     }
 }

@@ -7,8 +7,10 @@ import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.lang.reflect.Field;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /// Picks the storer for each type that one class is made of.
 final class Storers {
@@ -17,13 +19,25 @@ final class Storers {
     final TypeFactory types = TypeFactory.createDefaultInstance();
     private final Map<String, Slot> slots = new HashMap<>();
 
+    /// The field whose type is being gone through.
+    private @Nullable Field field;
+
+    Slot slotFor(Field holder, JavaType type) {
+        Field outer = field;
+        field = holder;
+        Slot slot = slotFor(type);
+        field = outer;
+        return slot;
+    }
+
     Slot slotFor(JavaType type) {
         String name = type.toCanonical();
         Slot slot = slots.get(name);
         if (slot == null) {
             slot = new Slot();
             slots.put(name, slot);
-            slot.fill(storerFor(type));
+            Storer storer = storerFor(type);
+            slot.fill(storer instanceof Unstorable refusal && field != null ? refusal.in(field) : storer);
         }
         return slot;
     }
@@ -39,9 +53,11 @@ final class Storers {
             return new ArrayStorer(raw.getComponentType(), slotFor(type.getContentType()));
         } else if (raw == Optional.class) {
             return new OptionalStorer(slotFor(type.containedTypeOrUnknown(0)));
+        } else if (raw == Map.Entry.class) {
+            return new EntryStorer(slotFor(type.containedTypeOrUnknown(0)), slotFor(type.containedTypeOrUnknown(1)));
         } else if (JsonNode.class.isAssignableFrom(raw)) {
             return new TreeStorer(raw, slotFor(types.constructType(Object.class)));
-        } else if (raw == Object.class || raw == Number.class) {
+        } else if (List.of(Object.class, Number.class, CharSequence.class).contains(raw)) {
             return new AnyStorer(
                     raw, slotFor(types.constructType(Collection.class)), slotFor(types.constructType(Map.class)));
         } else if (type.isContainerType()) {
@@ -69,7 +85,7 @@ final class Storers {
 
     static IllegalArgumentException notDeclared(Object value, Class<?> declared) {
         return new IllegalArgumentException(
-                "a %s cannot be stored as a %s, since it would not come back as it is: declare its own class, or a sealed type"
+                "%s cannot be stored as %s, since it would not come back as it is: declare its own class, or a sealed type"
                         .formatted(
                                 value.getClass().isHidden()
                                         ? "lambda"

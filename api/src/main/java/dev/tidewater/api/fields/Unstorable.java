@@ -2,12 +2,23 @@ package dev.tidewater.api.fields;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Form;
+import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 
 /// A type whose values would not come back as they were. Its form has the flaw for which a job is refused.
 record Unstorable(Class<?> type, String advice) implements Storer {
+    Unstorable in(Field field) {
+        return new Unstorable(
+                type,
+                "%s (it is in field '%s' of %s)"
+                        .formatted(
+                                advice,
+                                field.getName(),
+                                field.getDeclaringClass().getSimpleName()));
+    }
+
     private String reason() {
         return type.getName() + " cannot be stored: " + advice;
     }

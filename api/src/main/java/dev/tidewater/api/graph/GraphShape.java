@@ -146,12 +146,24 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
         old.states.forEach((name, type) -> {
             String state = stateIn(old.name, name);
             Form successor = next.states.get(name);
-            if (successor != null) {
+            if (successor != null && expires(successor) != expires(type)) {
+                obstacles.add(
+                        state
+                                + (expires(type)
+                                        ? " has lost its time to live, which its values are stored with: make that very long instead"
+                                        : " has gained a time to live, which could not reach what it holds, since that has no times or"
+                                                + " timers: add a new state that expires, and move each value over when you read it"));
+            } else if (successor != null) {
                 obstacles.addAll(FormComparison.obstacles("the type of " + state, type, successor, true));
             } else {
                 obstacles.add(state + " is gone, so what it holds would be lost");
             }
         });
+    }
+
+    private static boolean expires(Form state) {
+        Form.Part value = state.parts().get("");
+        return value != null && value.form().kind().startsWith("expiring");
     }
 
     private static void compare(String what, @Nullable Object old, @Nullable Object next, List<String> obstacles) {

@@ -13,6 +13,7 @@ import dev.tidewater.api.Use;
 import dev.tidewater.api.fields.Fields;
 import dev.tidewater.api.graph.Edition;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -91,6 +92,9 @@ public final class JsonCodec<T> implements Codec<T> {
         try {
             out.putBytes(writer.writeValueAsBytes(value));
         } catch (IOException e) {
+            if (edition == Edition.FIRST) {
+                throw new UncheckedIOException(e);
+            }
             throw new IllegalArgumentException("cannot be written as JSON: " + JsonReasons.of(e), e);
         }
     }
@@ -101,6 +105,10 @@ public final class JsonCodec<T> implements Codec<T> {
         try {
             value = reader.readValue(bytes, offset, length);
         } catch (IOException e) {
+            if (edition == Edition.FIRST) {
+                // A job may catch this and send its words on, which a replay must then repeat.
+                throw new IllegalArgumentException("not the expected JSON: " + e.getMessage(), e);
+            }
             throw Unreadable.because("not the expected JSON: " + JsonReasons.of(e), e, bytes, offset, length);
         }
         if (value == null) {

@@ -1,6 +1,8 @@
 package dev.tidewater.api.json;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
@@ -12,6 +14,8 @@ import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.DefaultDeserializationContext;
 import com.fasterxml.jackson.databind.deser.impl.UnsupportedTypeDeserializer;
 import com.fasterxml.jackson.databind.introspect.AnnotatedField;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.ser.impl.UnknownSerializer;
 import com.fasterxml.jackson.databind.ser.impl.UnsupportedTypeSerializer;
@@ -19,8 +23,6 @@ import com.fasterxml.jackson.databind.ser.std.BeanSerializerBase;
 import dev.tidewater.api.Form;
 import dev.tidewater.api.Use;
 import dev.tidewater.api.graph.Edition;
-import java.lang.reflect.Modifier;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -99,10 +101,8 @@ final class JsonFlaws {
                 && (type.hasRawClass(LinkedHashSet.class) || type.hasRawClass(LinkedHashMap.class))) {
             inKeeping.add("the JSON of a job that Tidewater 0.1.0 created sorts a %s: use a list".formatted(name));
         }
-        if (writer instanceof BeanSerializerBase
-                && reader instanceof BeanDeserializerBase
-                && !isLibrary(type.getRawClass())) {
-            inspectFields(type);
+        if (!isLibrary(type.getRawClass()) && !type.isContainerType()) {
+            inspectFields(type, reader, writer);
         }
     }
 
@@ -112,36 +112,77 @@ final class JsonFlaws {
                         .formatted(type.getName()));
     }
 
-    /// A field that no property is named after may still lie behind one that has no field.
-    private void inspectFields(JavaType type) {
-        BeanDescription description = mapper.getSerializationConfig().introspect(type);
-        List<String> read = readProperties(type).stream()
+    private void inspectFields(
+            JavaType type, @Nullable JsonDeserializer<?> reader, @Nullable JsonSerializer<?> writer) {
+        BeanDescription written = mapper.getSerializationConfig().introspect(type);
+        BeanDescription read = mapper.getDeserializationConfig().introspect(type);
+        List<BeanPropertyDefinition> setters = read.findProperties().stream()
                 .filter(property ->
                         property.couldDeserialize() || property.getPrimaryType().isContainerType())
-                .map(BeanPropertyDefinition::getName)
                 .toList();
-        List<String> fields = new ArrayList<>();
-        for (AnnotatedField field : description.getClassInfo().fields()) {
-            if (!Modifier.isTransient(field.getModifiers())
+        List<BeanPropertyDefinition> getters = written.findProperties().stream()
+                .filter(BeanPropertyDefinition::couldSerialize)
+                .toList();
+        boolean isSetFieldByField = reader instanceof BeanDeserializerBase bean
+                && bean.getValueInstantiator().canCreateUsingDefault()
+                && !bean.getValueInstantiator().canCreateFromObjectWith()
+                && !bean.getValueInstantiator().canCreateUsingDelegate();
+        if (isSetFieldByField) {
+            checkCovered(read, setters, read.findAnySetterAccessor(), "never set", "a setter", inReading);
+        }
+        if (writer instanceof BeanSerializerBase) {
+            checkCovered(written, getters, written.findAnyGetter(), "drop", "a getter", inWriting);
+        }
+        if (writer instanceof BeanSerializerBase && reader instanceof BeanDeserializerBase) {
+            List<BeanPropertyDefinition> both = getters.stream()
+                    .filter(getter -> getter.hasField()
+                            || setters.stream().anyMatch(setter -> setter.hasName(getter.getFullName())))
+                    .toList();
+            checkCovered(written, both, written.findAnyGetter(), "drop", "a getter", unwritten);
+        }
+    }
+
+    /// Adds a flaw if some properties leave a field out. One that none is named after may still lie behind a property
+    /// that has no field, or behind the accessor for all other properties.
+    private static void checkCovered(
+            BeanDescription type,
+            List<BeanPropertyDefinition> properties,
+            @Nullable AnnotatedMember others,
+            String fate,
+            String remedy,
+            Set<String> flaws) {
+        Set<String> fields = new TreeSet<>();
+        JsonIgnoreProperties ignored = type.getClassInfo().getAnnotation(JsonIgnoreProperties.class);
+        for (AnnotatedField field : type.getClassInfo().fields()) {
+            JsonProperty property = field.getAnnotation(JsonProperty.class);
+            if (!field.isTransient()
                     && !field.hasAnnotation(JsonIgnore.class)
-                    && !description.getIgnoredPropertyNames().contains(field.getName())) {
+                    && (property == null || property.access() == JsonProperty.Access.AUTO)
+                    && (ignored == null || !List.of(ignored.value()).contains(field.getName()))) {
                 fields.add(field.getName());
             }
         }
-        int withoutField = description.findAnyGetter() == null ? 0 : 1;
-        for (BeanPropertyDefinition property : description.findProperties()) {
-            boolean isRead = read.contains(property.getName());
-            if (property.couldSerialize() && !fields.remove(property.getInternalName())) {
-                withoutField += isRead ? 1 : 0;
-            } else if (property.couldSerialize() && !isRead) {
-                inKeeping.add("JSON would not read %s of %s back: give it a setter"
-                        .formatted(property.getName(), type.getRawClass().getName()));
-            }
+        fields.removeAll(ignoredAccessors(type));
+        int withoutField = others == null ? 0 : 1;
+        for (BeanPropertyDefinition property : properties) {
+            withoutField += fields.remove(property.getInternalName()) ? 0 : 1;
         }
         if (fields.size() > withoutField) {
-            unwritten.add("JSON would drop %s of %s: add a getter or @JsonProperty, or mark it transient"
-                    .formatted(new TreeSet<>(fields), type.getRawClass().getName()));
+            flaws.add("JSON would %s %s of %s: add %s or @JsonProperty, or else @JsonIgnore"
+                    .formatted(fate, fields, type.getBeanClass().getName(), remedy));
         }
+    }
+
+    /// The fields whose getter or setter has `@JsonIgnore`.
+    private static Set<String> ignoredAccessors(BeanDescription type) {
+        Set<String> names = new TreeSet<>();
+        for (AnnotatedMethod method : type.getClassInfo().memberMethods()) {
+            if (method.hasAnnotation(JsonIgnore.class)) {
+                String name = method.getName().replaceFirst("^(get|set|is)(?=\\p{Lu})", "");
+                names.add(Character.toLowerCase(name.charAt(0)) + name.substring(1));
+            }
+        }
+        return names;
     }
 
     List<BeanPropertyDefinition> readProperties(JavaType type) {
