@@ -27,6 +27,14 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <org.slf4j.simpleLogger.defaultLogLevel>error</org.slf4j.simpleLogger.defaultLogLevel>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
       <!-- Shares brokers for tests, plain and secured, with the modules that use Kafka. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

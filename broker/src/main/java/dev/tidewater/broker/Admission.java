@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import kafka.tools.StorageTool;
@@ -115,7 +116,20 @@ final class Admission {
         List<Partition> mine = members.peer(go.longest()).partitions().stream()
                 .filter(partition -> partition.replicas().contains(members.self()))
                 .toList();
-        return !CatchUp.run(members, disk, mine, go.reports());
+        if (CatchUp.run(members, disk, mine, go.reports())) {
+            return false;
+        }
+        skipForgottenElections(go.reports());
+        return true;
+    }
+
+    /// This broker may have voted or led in an epoch that its disk does not remember. It must not vote there again,
+    /// and Kafka halts if it is told that it leads.
+    private void skipForgottenElections(Map<Integer, Report> reports) throws IOException {
+        int latest = reports.values().stream().mapToInt(Report::election).max().orElseThrow();
+        if (latest > disk.metadata().election()) {
+            disk.metadata().skipToElection(latest + 1, members.voterIds());
+        }
     }
 
     private NavigableMap<Integer, Report> reports() throws IOException {

@@ -52,7 +52,8 @@ record Disk(List<Path> logDirs, Path metadataDir) {
     }
 
     Report report(boolean running) throws IOException {
-        return new Report(clusterId(), running, isTrusted(), metadata().end());
+        return new Report(
+                clusterId(), running, isTrusted(), metadata().end(), metadata().election());
     }
 
     MetadataLog metadata() {

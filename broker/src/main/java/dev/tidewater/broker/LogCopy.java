@@ -64,6 +64,8 @@ final class LogCopy {
                         new LogDirFailureChannel(1),
                         false,
                         Optional.of(Uuid.fromString(partition.topicId())))) {
+            // Otherwise these gauges would stand in for those of the log that Kafka opens later.
+            log.removeLogMetrics();
             boolean copied = new LogCopy(log, partition, source).copy(end);
             log.flush(true);
             Utils.flushDir(folder);

@@ -1,12 +1,14 @@
 package dev.tidewater.broker;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.metadata.PartitionChangeRecord;
@@ -17,6 +19,9 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.metadata.MetadataRecordSerde;
+import org.apache.kafka.raft.ElectionState;
+import org.apache.kafka.raft.FileQuorumStateStore;
+import org.apache.kafka.server.common.KRaftVersion;
 import org.apache.kafka.snapshot.SnapshotPath;
 import org.apache.kafka.snapshot.Snapshots;
 
@@ -33,6 +38,23 @@ record MetadataLog(LogFiles files) {
                 .filter(snapshot -> snapshot.offset() > 0)
                 .filter(snapshot -> end.batchEpoch() == LogEnd.NO_EPOCH || snapshot.isAheadOf(end))
                 .orElse(end);
+    }
+
+    int election() {
+        return elections().readElectionState().map(ElectionState::epoch).orElse(0);
+    }
+
+    /// Has the controller start in this epoch, with no leader and no vote.
+    void skipToElection(int epoch, List<Integer> voters) throws IOException {
+        Files.createDirectories(files.dir());
+        elections()
+                .writeElectionState(
+                        ElectionState.withUnknownLeader(epoch, Set.copyOf(voters)), KRaftVersion.KRAFT_VERSION_0);
+    }
+
+    private FileQuorumStateStore elections() {
+        return new FileQuorumStateStore(
+                files.dir().resolve(FileQuorumStateStore.DEFAULT_FILE_NAME).toFile());
     }
 
     List<Partition> partitions() throws IOException {

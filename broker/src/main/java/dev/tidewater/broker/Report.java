@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /// @param running whether it has been admitted, so that Kafka runs or is about to
 /// @param trusted see [Disk#isTrusted]
 /// @param metadata the end of its copy of Kafka's metadata log
-record Report(@Nullable String clusterId, boolean running, boolean trusted, LogEnd metadata) {
+/// @param election the latest epoch of the controllers' elections that it knows of
+record Report(@Nullable String clusterId, boolean running, boolean trusted, LogEnd metadata, int election) {
     private static final long LEVEL_MS = 5_000;
 
     /// Whether the two disks were last written at about the same time. A working cluster appends to the metadata log

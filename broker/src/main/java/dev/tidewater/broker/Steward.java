@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /// for the partitions that Kafka leaves without one.
 final class Steward {
     private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
-    private static final Duration INTERVAL = Duration.ofMillis(500);
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
     /// How long a partition waits for the replica that led it last. After a power cut, that one may have records
     /// that the others had not synced.
     private static final long GRACE_NS = Duration.ofSeconds(30).toNanos();
@@ -55,34 +55,44 @@ final class Steward {
 
     private void look() throws IOException {
         int self = members.self();
-        View view = KafkaCalls.view(members.brokers().get(self));
-        if (!caughtUp
-                && view.live().contains(self)
-                && view.on(self).stream().allMatch(state -> state.inSync().contains(self))) {
-            if (!disk.isTrusted()) {
-                disk.trust();
-            }
-            caughtUp = true;
+        if (!caughtUp) {
+            caughtUp = markIfCaughtUp(KafkaCalls.view(members.brokers().get(self)));
         }
+        if (self < members.voters()
+                && KafkaCalls.quorum(members.doors().get(self)).isPresent()) {
+            findLeaders(KafkaCalls.view(members.brokers().get(self)));
+        } else {
+            leaderlessSinceNs.clear();
+            notice.withdraw();
+        }
+    }
+
+    private boolean markIfCaughtUp(View view) throws IOException {
+        int self = members.self();
+        boolean inSync = view.live().contains(self)
+                && view.on(self).stream().allMatch(state -> state.inSync().contains(self));
+        if (inSync && !disk.isTrusted()) {
+            disk.trust();
+        }
+        return inSync;
+    }
+
+    private void findLeaders(View view) throws IOException {
         List<Partition> leaderless = view.partitions().stream()
                 .filter(state -> !state.led())
                 .map(PartitionState::partition)
                 .toList();
         leaderlessSinceNs.keySet().retainAll(Set.copyOf(leaderless));
         leaderless.forEach(partition -> leaderlessSinceNs.putIfAbsent(partition, System.nanoTime()));
-        InetSocketAddress controller = members.doors().get(self);
-        if (leaderless.isEmpty()
-                || self >= members.voters()
-                || KafkaCalls.quorum(controller).isEmpty()) {
-            notice.withdraw();
-            return;
-        }
+        InetSocketAddress controller = members.doors().get(members.self());
         // This is Kafka's own choice, which for a broker with a new disk it would make only after five minutes.
         KafkaCalls.elect(controller, ElectionType.PREFERRED, leaderless);
         List<Partition> overdue = leaderless.stream()
                 .filter(partition -> System.nanoTime() - leaderlessSinceNs.getOrDefault(partition, 0L) > GRACE_NS)
                 .toList();
-        if (!overdue.isEmpty()) {
+        if (overdue.isEmpty()) {
+            notice.withdraw();
+        } else {
             KafkaCalls.elect(controller, ElectionType.UNCLEAN, safeToElect(overdue, view));
         }
     }

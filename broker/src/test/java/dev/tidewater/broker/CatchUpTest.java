@@ -30,8 +30,8 @@ import org.junit.jupiter.api.io.TempDir;
 class CatchUpTest {
     private static final Partition PARTITION =
             new Partition("events", Uuid.randomUuid().toString(), 0, List.of(0, 1, 2));
-    private static final Report TRUSTED = new Report("ours", false, true, LogEnd.NOTHING);
-    private static final Report UNTRUSTED = new Report("ours", false, false, LogEnd.NOTHING);
+    private static final Report TRUSTED = new Report("ours", false, true, LogEnd.NOTHING, 0);
+    private static final Report UNTRUSTED = new Report("ours", false, false, LogEnd.NOTHING, 0);
 
     private final List<Disk> disks = new ArrayList<>();
     private final List<Door> doors = new ArrayList<>();

@@ -10,19 +10,19 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class ColdStartTest {
-    private static final Report EMPTY = new Report(null, false, false, LogEnd.NOTHING);
+    private static final Report EMPTY = new Report(null, false, false, LogEnd.NOTHING, 0);
 
     /// A broker that stopped so many seconds into its cluster's life.
     private static Report stoppedAt(int second) {
-        return new Report("ours", false, true, new LogEnd(2L * second, 1, 1, second * 1_000L));
+        return new Report("ours", false, true, new LogEnd(2L * second, 1, 1, second * 1_000L), 1);
     }
 
     private static Report running(Report report) {
-        return new Report(report.clusterId(), true, report.trusted(), report.metadata());
+        return new Report(report.clusterId(), true, report.trusted(), report.metadata(), report.election());
     }
 
     private static Report copy(Report report) {
-        return new Report(report.clusterId(), false, false, report.metadata());
+        return new Report(report.clusterId(), false, false, report.metadata(), report.election());
     }
 
     private static ColdStart.Go decide(int self, Map<Integer, Report> heard) throws NotYet {
@@ -106,7 +106,7 @@ class ColdStartTest {
 
     @Test
     void anotherClustersDiskNeitherCountsNorHoldsUpTheOthers() {
-        Report stranger = new Report("theirs", false, true, stoppedAt(500).metadata());
+        Report stranger = new Report("theirs", false, true, stoppedAt(500).metadata(), 1);
         Map<Integer, Report> heard = Map.of(0, stranger, 1, stoppedAt(9), 2, stoppedAt(9));
         assertThat(starters(heard)).containsExactly(1, 2);
         assertThatThrownBy(() -> decide(0, heard)).hasMessageContaining("different clusters");

@@ -72,8 +72,8 @@ class LostDiskTest {
         write();
         assertThat(read()).isEqualTo(acknowledged);
 
-        // Broker 0 has led throughout, so Kafka would elect it, and now it is the one that has lost everything.
-        await(() -> size(2) == size(0));
+        // All go down. Of the two that come back first, one has an empty disk and the other an old one.
+        await(() -> size(2) == size(1) && size(2) == size(0));
         IntStream.range(0, 3).forEach(brokers::kill);
         Utils.delete(data(0).toFile());
         Utils.delete(data(1).toFile());
