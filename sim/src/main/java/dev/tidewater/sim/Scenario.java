@@ -4,6 +4,7 @@ import static dev.tidewater.sim.world.Scheduler.SECOND;
 
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.fault.Fault;
+import dev.tidewater.sim.fault.Sleeps;
 import dev.tidewater.sim.workload.Traffic;
 import dev.tidewater.sim.workload.Workload;
 import dev.tidewater.sim.world.Dice;
@@ -19,7 +20,7 @@ import java.util.stream.Stream;
 /// @param durationNs for how long there are input, faults and commands
 public record Scenario(
         long seed, Setup setup, Workload workload, List<Fault> faults, boolean operated, long durationNs) {
-    private static final Set<Fault> RARE = Set.of(Fault.HIBERNATION, Fault.FINAL_ERROR, Fault.SLOW_DISK);
+    private static final Set<Fault> RARE = Set.of(Fault.FINAL_ERROR, Fault.SLOW_DISK);
 
     /// Each seed has only a few kinds of fault, since with all at once little would happen but recovery.
     public static Scenario draw(long seed) {
@@ -45,10 +46,14 @@ public record Scenario(
             return new Scenario(seed, setup, workload, List.of(), true, durationNs);
         }
         List<Fault> usual = Arrays.stream(Fault.values())
-                .filter(fault -> !RARE.contains(fault))
+                .filter(fault -> !RARE.contains(fault) && !Sleeps.KINDS.contains(fault))
                 .toList();
         if (dice.chance(0.02)) {
-            List<Fault> faults = List.of(Fault.HIBERNATION, dice.pick(usual), dice.pick(usual));
+            Fault sleep = dice.pick(Sleeps.KINDS);
+            // Against this one only the leader can help, so no other fault may keep it from its work.
+            List<Fault> faults = sleep == Fault.SUSPENSION_WITH_OPEN_CONNECTIONS
+                    ? List.of(sleep)
+                    : List.of(sleep, dice.pick(usual), dice.pick(usual));
             return new Scenario(seed, drawSetup(seed, dice), workload, faults, true, durationNs);
         }
         List<Fault> faults = Stream.generate(() -> dice.pick(usual))

@@ -8,8 +8,12 @@ public enum Fault {
     /// Every process dies at once.
     FULL_RESTART,
     PAUSE,
-    /// A pause so long that the brokers forget the fence. On waking, the process hears of its eviction only late.
+    /// A long pause. The brokers keep its connections, and forget the fence sooner than they tell.
     HIBERNATION,
+    /// As long, and both its clocks stand still. The brokers close its connections, and then forget the fence.
+    SUSPENSION,
+    /// The same of a worker, but the brokers keep its connections, and tell that they forget fences early.
+    SUSPENSION_WITH_OPEN_CONNECTIONS,
     /// A process is cut off from everything.
     ISOLATION,
     /// A worker goes on working while no coordinator hears it, or a coordinator hears no worker.

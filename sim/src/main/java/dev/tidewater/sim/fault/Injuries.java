@@ -51,7 +51,8 @@ final class Injuries {
                         cluster.nodes().stream().map(Injuries::crash).toList();
                 yield () -> starts.forEach(start -> world.scheduler().after(dice.scale(1, SECOND), start));
             }
-            case HIBERNATION -> hibernate(machine);
+            case HIBERNATION, SUSPENSION -> Sleeps.begin(fault, machine, world);
+            case SUSPENSION_WITH_OPEN_CONNECTIONS -> Sleeps.begin(fault, worker.machine(), world);
             case FINAL_ERROR -> {
                 SimPartition sink = sinkOf(lane);
                 worker.threads().forEach(thread -> sink.fence(thread.writer().id()));
@@ -116,20 +117,6 @@ final class Injuries {
         Runnable restart = crash(node);
         harm.accept(node.drive());
         return restart;
-    }
-
-    private Runnable hibernate(Machine machine) {
-        String ledger = world.layout().clusterLedger().topic();
-        Runnable heal = world.network()
-                .cut((from, to) -> to.equals(machine)
-                        && (from instanceof Machine
-                                || (from instanceof SimPartition partition
-                                        && partition.name().topic().equals(ledger))));
-        machine.pause();
-        return () -> {
-            machine.resume();
-            world.scheduler().after(SECOND, heal);
-        };
     }
 
     private Runnable cut(Predicate<Object> one, Predicate<Object> other) {

@@ -13,7 +13,6 @@ import dev.tidewater.sim.cluster.World;
 import dev.tidewater.sim.cluster.WriterThread;
 import dev.tidewater.sim.invariant.Invariant;
 import dev.tidewater.sim.invariant.Ledgers;
-import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.world.Dice;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -86,8 +85,8 @@ public final class Nemesis implements Invariant {
         long lastsNs = dice.scale(20 * MS, 6 * SECOND);
         if (fault == Fault.SLOW_DISK) {
             lastsNs += 4 * SECOND; // Long enough for a closing and a handoff to meet.
-        } else if (fault == Fault.HIBERNATION) {
-            lastsNs += Brokers.USUAL_MEMORY.keptMs() * MS;
+        } else if (Sleeps.KINDS.contains(fault)) {
+            lastsNs += Sleeps.LEAST_NS;
             hibernatingUntilNs = Math.max(hibernatingUntilNs, world.scheduler().nowNs() + lastsNs);
         }
         String story = "%s of %s or lane %s, for %d ms".formatted(fault, victim.machine(), lane, lastsNs / MS);

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /// Sends one batch at a time over a connection of its own, and repeats it until it has an answer.
 final class SimAppender implements Appender {
     private static final long CONFIRM_AGAIN_NS = 10 * MS;
+    private static final long CLOSED = Long.MIN_VALUE / 2;
 
     private final SimLog log;
     private final SimPartition partition;
@@ -32,8 +33,8 @@ final class SimAppender implements Appender {
     private @Nullable Lease lease;
     /// When the connection was made, by its machine's clock.
     private long connectedNs;
-    /// When the broker closes it, unless it is used before.
-    private long connectedUntilNs;
+    /// When it was last used, by the broker's.
+    private long usedNs = CLOSED;
 
     SimAppender(SimLog log, SimPartition partition) {
         this.log = log;
@@ -74,9 +75,9 @@ final class SimAppender implements Appender {
     }
 
     private void connectIfClosed() {
-        if (log.nowNs() >= connectedUntilNs) {
+        if (log.nowNs() - usedNs >= log.brokers.idleConnectionNs()) {
             connectedNs = log.actor.machine().nowNs();
-            connectedUntilNs = log.nowNs() + log.brokers.idleConnectionNs();
+            usedNs = log.nowNs();
         }
     }
 
@@ -93,10 +94,10 @@ final class SimAppender implements Appender {
         if (lease != null) {
             lease.onSent();
         }
-        connectedUntilNs = log.nowNs() + log.brokers.idleConnectionNs();
+        usedNs = log.nowNs();
         long sequence = acknowledged;
         Runnable retry = () -> {
-            connectedUntilNs = 0;
+            usedNs = CLOSED;
             send(batch);
         };
         log.send(partition, retry, () -> {

@@ -13,6 +13,12 @@ public final class Machine implements Clock {
     private final List<Actor> actors = new ArrayList<>();
     private long skewMs;
     private boolean paused;
+    private boolean suspended;
+    private long suspendedAtNs;
+    /// The time that each clock has missed in suspensions.
+    private long missedNs;
+
+    private long wallMissedMs;
 
     public Machine(String name, Scheduler scheduler, Dice dice) {
         this.name = name;
@@ -31,12 +37,12 @@ public final class Machine implements Clock {
 
     @Override
     public long nowNs() {
-        return bootNs + scheduler.nowNs();
+        return bootNs + scheduler.nowNs() - missedNs;
     }
 
     @Override
     public long wallMs() {
-        return scheduler.wallMs() + skewMs;
+        return scheduler.wallMs() + skewMs - wallMissedMs;
     }
 
     public void setSkewMs(long newSkewMs) {
@@ -58,7 +64,26 @@ public final class Machine implements Clock {
         paused = true;
     }
 
+    /// A pause in which both clocks stand still, as a virtual machine's may.
+    public void suspend() {
+        if (!suspended) {
+            suspended = true;
+            suspendedAtNs = scheduler.nowNs();
+        }
+        pause();
+    }
+
+    /// As a time server does, some time after a suspension.
+    public void correctWallClock() {
+        wallMissedMs = 0;
+    }
+
     public void resume() {
+        if (suspended) {
+            suspended = false;
+            missedNs += scheduler.nowNs() - suspendedAtNs;
+            wallMissedMs += (scheduler.nowNs() - suspendedAtNs) / Scheduler.MS;
+        }
         paused = false;
         actors.forEach(Actor::wake);
     }
@@ -67,6 +92,7 @@ public final class Machine implements Clock {
     public void kill() {
         actors.forEach(Actor::stop);
         actors.clear();
+        suspended = false;
         paused = false;
     }
 
