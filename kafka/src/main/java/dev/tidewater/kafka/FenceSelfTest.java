@@ -51,6 +51,15 @@ public final class FenceSelfTest {
         }
     }
 
+    /// The part that needs no topic, for a worker's start.
+    ///
+    /// @throws InvalidConfigurationException if a broker says that it forgets a fence too soon
+    public static void checkMemory(KafkaConfig config) {
+        try (KafkaLog log = KafkaLog.open(config.withFencing(Fencing.MARKER))) {
+            log.checkFenceMemory(TIMEOUT);
+        }
+    }
+
     /// Tries the configured way.
     ///
     /// @throws KafkaException if it does not work

@@ -1,6 +1,7 @@
 package dev.tidewater.node;
 
 import dev.tidewater.broker.Parent;
+import dev.tidewater.kafka.FenceSelfTest;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Token;
 import dev.tidewater.node.config.UserError;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,9 +54,21 @@ public final class NodeMain {
             onSignal(() -> LOG.info("Stopping"));
             return new CoordinatorNode(launch.name(), cluster, data)::isReady;
         }
+        checkBrokers(cluster);
         WorkerNode worker = new WorkerNode(launch.name(), cluster, data);
         onSignal(worker::leave);
         return worker::isReady;
+    }
+
+    private static void checkBrokers(Cluster cluster) {
+        try {
+            Retries.untilKafkaAnswers(() -> {
+                FenceSelfTest.checkMemory(cluster.kafka());
+                return cluster;
+            });
+        } catch (InvalidConfigurationException e) {
+            throw new UserError(String.valueOf(e.getMessage()), e);
+        }
     }
 
     /// A stop that was asked for is a success, whatever the signal.
