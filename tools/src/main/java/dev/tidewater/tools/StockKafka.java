@@ -90,6 +90,7 @@ public final class StockKafka implements AutoCloseable {
     }
 
     /// A broker serves one request of a connection at a time, so more in flight only queue; batches grow instead.
+    /// That, and never starting again from the bootstrap addresses, also keep it from doubling a record.
     public Producer<byte[], byte[]> producer(String compression) {
         return new KafkaProducer<>(
                 settings(Map.of(
@@ -101,6 +102,8 @@ public final class StockKafka implements AutoCloseable {
                         false,
                         "max.in.flight.requests.per.connection",
                         1,
+                        "metadata.recovery.strategy",
+                        "none",
                         "linger.ms",
                         1,
                         "batch.size",
