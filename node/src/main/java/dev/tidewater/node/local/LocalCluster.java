@@ -5,6 +5,7 @@ import static dev.tidewater.node.config.ConfigFile.ALL;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Role;
 import dev.tidewater.node.Waits;
+import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.ConfigFile;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
@@ -55,8 +56,13 @@ public final class LocalCluster {
     }
 
     /// Creates or resumes the cluster, and returns once every bin has an owner.
-    public synchronized Cluster up(Blueprint wanted) {
-        directory.locked(() -> new Startup(directory, processes, progress).run(wanted));
+    public Cluster up(Blueprint wanted) {
+        return up(wanted, _ -> {});
+    }
+
+    /// The same, with a step between the brokers' start and the job's, which can create a topic that the job bridges.
+    public synchronized Cluster up(Blueprint wanted, Consumer<Config> beforeJob) {
+        directory.locked(() -> new Startup(directory, processes, progress).run(wanted, beforeJob));
         return cluster();
     }
 

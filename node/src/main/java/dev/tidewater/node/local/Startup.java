@@ -55,7 +55,7 @@ final class Startup {
         this.progress = progress;
     }
 
-    void run(Blueprint wanted) {
+    void run(Blueprint wanted, Consumer<Config> beforeJob) {
         ConfigFile file = directory.holdsCluster() ? resume(wanted) : found(wanted);
         Thread onInterrupt = new Thread(() -> {
             processes.close();
@@ -69,6 +69,7 @@ final class Startup {
                 return areReady(file);
             }));
             Config asked = file.config(ALL).with(wanted.settings());
+            watching(() -> beforeJob.accept(asked));
             watching(() -> JobCreation.ensure(asked, progress));
             if (disposable && LocalConfig.nodes(file, Role.BROKER).isEmpty()) {
                 refuseIfLed(new Cluster(file.config(ALL)));

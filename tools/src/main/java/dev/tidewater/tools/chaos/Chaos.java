@@ -15,6 +15,7 @@ final class Chaos {
     /// @param atOnce how many faults may overlap; with 1, output must resume after each, so its outage is its own
     /// @param overrides the cluster's settings, as its configuration file names them
     record Settings(
+            Subject subject,
             Path dir,
             Ports ports,
             long seed,

@@ -42,6 +42,12 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--seed", description = "Fixes the traffic and the faults. Default: a new one.")
     long seed = ThreadLocalRandom.current().nextLong(1_000_000);
 
+    @Option(
+            names = "--job",
+            description = "fleet, or operators: a job with a bridge and every operator of the library, whose state"
+                    + " outgrows the workers' memory. Default: ${DEFAULT-VALUE}.")
+    String job = "fleet";
+
     @Option(names = "--faults", description = "How many to inject. Default: ${DEFAULT-VALUE}.")
     int faults = 50;
 
@@ -123,6 +129,7 @@ public final class ChaosCommand implements Callable<Integer> {
             kinds.remove(Fault.FULL_DISK);
         }
         return new Chaos.Settings(
+                Subject.named(job),
                 dir == null ? Files.createTempDirectory("tidewater-chaos-") : dir,
                 basePort == null ? Ports.free() : new Ports(basePort),
                 seed,

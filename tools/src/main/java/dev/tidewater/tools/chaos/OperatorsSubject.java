@@ -8,6 +8,9 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.kafka.TopicSetup;
+import dev.tidewater.kafka.Topics;
+import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.local.Blueprint;
 import dev.tidewater.testkit.workload.OperatorsJob;
@@ -62,10 +65,14 @@ final class OperatorsSubject implements Subject {
     }
 
     @Override
-    public void createTopics(StockKafka kafka) {
+    public void createTopics(Config cluster) {
         NewTopic parcels = new NewTopic(OperatorsJob.PARCELS, PARCEL_PARTITIONS, REPLICAS)
                 .configs(Map.of("min.insync.replicas", "2"));
-        StockKafka.await(kafka.admin().createTopics(List.of(parcels)).all());
+        try (Topics topics = Topics.open(cluster.kafka());
+                StockKafka kafka = new StockKafka(cluster.kafka().clientProperties())) {
+            new TopicSetup(topics).awaitBrokers(REPLICAS);
+            StockKafka.await(kafka.admin().createTopics(List.of(parcels)).all());
+        }
     }
 
     @Override

@@ -22,7 +22,7 @@ record Rig(LocalCluster local, Cluster cluster, Nodes nodes, Wiring wiring, Disk
         Runtime.getRuntime().addShutdownHook(new Thread(disks::close));
         try {
             progress.accept("Starting a cluster in " + local.dir());
-            Cluster cluster = local.up(blueprint(settings));
+            Cluster cluster = local.up(blueprint(settings), settings.subject()::createTopics);
             nodes.engine().forEach(local::kill);
             Wiring wiring = new Wiring(local, nodes, settings.ports().base() + FIRST_PROXY);
             if (settings.kinds().contains(Fault.FULL_DISK)) {
@@ -45,11 +45,10 @@ record Rig(LocalCluster local, Cluster cluster, Nodes nodes, Wiring wiring, Disk
 
     /// Checkpoints, their collection and windows all come round every few seconds, so that faults meet them.
     private static Blueprint blueprint(Chaos.Settings settings) {
-        Blueprint small = Blueprint.DEFAULT
+        Blueprint small = settings.subject()
+                .addTo(Blueprint.DEFAULT, settings.dir())
                 .withWorkers(settings.workers())
                 .withPorts(settings.ports())
-                .withParam("window", "2s")
-                .withParam("grace", "500ms")
                 .with(Setting.LANES, "3")
                 .with(Setting.BINS, "48")
                 .with(Setting.EXCHANGE_LANES, "2")

@@ -2,10 +2,10 @@ package dev.tidewater.tools.chaos;
 
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.local.Blueprint;
 import dev.tidewater.testkit.workload.OperatorsJob;
-import dev.tidewater.tools.StockKafka;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
@@ -40,7 +40,7 @@ interface Subject {
     Blueprint addTo(Blueprint blueprint, Path dir);
 
     /// Creates the topics that must exist before the job.
-    default void createTopics(StockKafka kafka) {}
+    default void createTopics(Config cluster) {}
 
     Feed feed(Layout layout, long seed);
 

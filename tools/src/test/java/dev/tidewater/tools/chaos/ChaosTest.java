@@ -40,7 +40,9 @@ class ChaosTest {
                 Fault.KILL_BROKER,
                 Fault.KILL_EVERYTHING);
         Report report = Chaos.run(
-                new Chaos.Settings(dir, Ports.free(), 1, kinds.size(), 3, kinds, 3, 1_000, Map.of()), _ -> {});
+                new Chaos.Settings(
+                        new FleetSubject(), dir, Ports.free(), 1, kinds.size(), 3, kinds, 3, 1_000, Map.of()),
+                _ -> {});
 
         assertThat(report.broken()).as(report.text()).isEmpty();
         assertThat(report.faults()).hasSameSizeAs(kinds);
