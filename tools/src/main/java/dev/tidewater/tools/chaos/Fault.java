@@ -25,6 +25,9 @@ enum Fault {
     FULL_DISK(Scope.WORKER, 3),
     CORRUPT_CHECKPOINT(Scope.WORKER, 3),
     STORE_AWAY(Scope.STORE, 3),
+    STORE_LOSES_FILES(Scope.WORKER_AND_STORE, 2),
+    STORE_SPOILS_FILES(Scope.WORKER_AND_STORE, 2),
+    STORE_PUT_BACK(Scope.WORKER_AND_STORE, 2),
     KILL_COORDINATOR(Scope.COORDINATORS, 4),
     PAUSE_COORDINATOR(Scope.COORDINATORS, 4),
     COORDINATOR_FROM_KAFKA(Scope.COORDINATORS, 3),
@@ -47,6 +50,7 @@ enum Fault {
         /// All brokers, though most faults strike only one.
         BROKER,
         STORE,
+        WORKER_AND_STORE,
         EVERYTHING
     }
 

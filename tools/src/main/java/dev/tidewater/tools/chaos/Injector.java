@@ -3,6 +3,8 @@ package dev.tidewater.tools.chaos;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.local.LocalCluster;
+import dev.tidewater.state.CheckpointStore;
+import dev.tidewater.tools.Unchecked;
 import dev.tidewater.tools.chaos.Proxy.Cut;
 import dev.tidewater.tools.chaos.Wiring.Way;
 import java.io.IOException;
@@ -78,6 +80,9 @@ final class Injector {
             case OLD_DISK -> () -> crashAnd(() -> rig.disks().age(node));
             case CORRUPT_DISK -> () -> crashAnd(() -> rig.disks().corrupt(node, random) > 0);
             case CORRUPT_CHECKPOINT -> () -> crashAnd(() -> StoreRot.strike(rig, node, random));
+            case STORE_LOSES_FILES -> () -> harmStore(StoreHarm::lose);
+            case STORE_SPOILS_FILES -> () -> harmStore(StoreHarm::spoil);
+            case STORE_PUT_BACK -> () -> harmStore(harm -> harm.putBack(incident.hold()));
             case FULL_DISK -> this::fillDisk;
             case BROKER_EMPTY_DISK -> () -> brokerDisk(disks -> disks.whileOthersRun(false));
             case BROKER_OLD_DISK -> () -> brokerDisk(disks -> disks.whileOthersRun(true));
@@ -105,6 +110,26 @@ final class Injector {
         if (!strike.test(new BrokerDisks(rig, incident, random))) {
             landed = Fault.KILL_BROKER;
             crash(node);
+        }
+    }
+
+    private interface StoreDamage {
+        void inflict(StoreHarm harm) throws IOException;
+    }
+
+    /// Half of the time a worker dies right after, so that a takeover meets the damage and the copies are on its disk.
+    private void harmStore(StoreDamage damage) {
+        attempt(() -> {
+            try (CheckpointStore store = rig.cluster().openStore()) {
+                damage.inflict(new StoreHarm(rig, store, random));
+                return true;
+            }
+        });
+        if (landed == Fault.KILL_WORKER || random.nextBoolean()) {
+            crash(node);
+        }
+        try (CheckpointStore store = Unchecked.get(rig.cluster()::openStore)) {
+            new StoreHarm(rig, store, random).awaitWhole();
         }
     }
 

@@ -44,7 +44,7 @@ final class StoreRot {
     }
 
     private static boolean flip(CheckpointStore store, LaneId lane, CheckpointId id, Random random) throws IOException {
-        String folder = "lane-" + lane.stage() + "-" + lane.index();
+        String folder = StoreHarm.folder(lane);
         List<String> files = store.list(folder).stream()
                 .filter(name -> name.matches("w" + id.writer() + "-s" + id.sequence() + "(-\\d+\\.pack|\\.manifest)"))
                 .sorted()

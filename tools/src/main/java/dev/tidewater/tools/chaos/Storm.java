@@ -82,7 +82,7 @@ final class Storm {
     private static String target(Incident incident) {
         return switch (incident.fault().scope) {
             case WORKER, BROKER, STORE -> incident.target();
-            case MOST_WORKERS -> String.join(",", incident.nodes());
+            case MOST_WORKERS, WORKER_AND_STORE -> String.join(",", incident.nodes());
             case COORDINATORS -> "leader";
             case EVERYTHING -> "all";
         };
