@@ -39,6 +39,7 @@ final class StatusCommand extends ClusterAction {
                             store.repairedFiles(),
                             store.damagedFiles()));
         }
+        RejectedText.lines(status.rejected()).forEach(lines::add);
         status.problems().forEach(problem -> lines.add("Problem: " + Table.plain(problem)));
         return lines.toString();
     }

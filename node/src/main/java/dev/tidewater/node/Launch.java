@@ -94,7 +94,6 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(role == Role.WORKER ? workerFlags(MemoryPlan.of(config)) : coordinatorFlags(config));
         command.addAll(List.of(
-                "-XX:+ExitOnOutOfMemoryError",
                 // Otherwise a pause of the JVM can wait for a write to its statistics file.
                 "-XX:+PerfDisableSharedMem",
                 // Inlined whole, the path of a request to Kafka takes seconds to compile, again and again.
@@ -130,6 +129,7 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                 "-XX:MaxDirectMemorySize=" + memory.totalBytes(),
                 // For jobs that use it. The JVM notes this in one line of the log.
                 "--add-modules=jdk.incubator.vector"));
+        // No exit on running out of memory: that may be the doing of one input. Elsewhere the error ends the process.
         flags.addAll(PRIORITIES);
         if (Runtime.getRuntime().availableProcessors() <= FEW_CORES) {
             // The compiler would take half of a core for minutes, and a collection that starts late cannot catch up.
@@ -157,7 +157,12 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
     /// The leader is on the path of every record that is keyed a second time, so its pauses count too.
     private static List<String> coordinatorFlags(Config config) {
         long heapMib = config.get(Setting.COORDINATOR_MEMORY) >> 20;
-        return List.of("-XX:+UseZGC", "-Xms64m", "-Xmx" + heapMib + "m", "-XX:SoftMaxHeapSize=" + heapMib / 4 + "m");
+        return List.of(
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+UseZGC",
+                "-Xms64m",
+                "-Xmx" + heapMib + "m",
+                "-XX:SoftMaxHeapSize=" + heapMib / 4 + "m");
     }
 
     /// This JVM's own, in a form that holds in any working directory.

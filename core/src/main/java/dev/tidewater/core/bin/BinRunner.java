@@ -48,7 +48,7 @@ public final class BinRunner {
     public BinRunner(Layout layout, LaneId lane, Signer signer) {
         this.lane = lane;
         this.stage = layout.stage(lane.stage());
-        this.programs = new Programs(layout, stage);
+        this.programs = new Programs(layout, stage, lane.index());
         this.step = programs.step;
         this.signer = signer;
         this.committer = new Committer(layout, lane, step);
@@ -60,7 +60,11 @@ public final class BinRunner {
 
     /// Throws [IllegalArgumentException] if a runner could not be made for one of a job's stages.
     public static void check(Layout layout) {
-        layout.stages().forEach(stage -> new Programs(layout, stage));
+        layout.stages().forEach(stage -> new Programs(layout, stage, 0));
+    }
+
+    public Suspects suspects() {
+        return programs.suspects;
     }
 
     public boolean hasVersion(int number) {
@@ -94,7 +98,7 @@ public final class BinRunner {
         } else if (stage.kind() == Stage.Kind.EXCHANGE) {
             buffer(bin, record, timeMs);
         } else if (number == Stage.HOUSEKEEPING_BIN && !homeOf(record).equals(lane)) {
-            forward(bin, record, timeMs);
+            return forward(bin, record, timeMs);
         } else {
             return event(bin, record, timeMs, false);
         }
@@ -181,22 +185,27 @@ public final class BinRunner {
         return new LaneId(home.index(), home.laneOf(record.keyHash()));
     }
 
-    private void forward(Bin bin, LogRecord record, long timeMs) {
+    private boolean forward(Bin bin, LogRecord record, long timeMs) {
         Slice key = record.key();
         Slice value = record.value();
         step.begin(bin.cells, timeMs, key);
+        step.cause = eventCause;
         String rejection =
                 stage.kind() == Stage.Kind.SOURCE ? programs.at(timeMs).checkKey() : null;
+        if (step.isCold) {
+            return false;
+        }
         if (rejection == null && key.length() + value.length() > Topic.MAX_FORWARD_BYTES) {
             rejection = "too large to forward to " + home.topic();
         }
         if (rejection != null) {
             committer.reject(bin, timeMs, record, rejection);
-            return;
+            return true;
         }
         new Origin(lane, rewinds.originOffset(lane.index(), record.offset()))
                 .write(scratch, signer, homeOf(record), key, value);
         committer.forward(bin, forwardChannel, timeMs, record, scratch);
+        return true;
     }
 
     /// Keeps a record of an exchange until the frontier passes it. One that it has passed already is a repeat.
@@ -244,7 +253,9 @@ public final class BinRunner {
                 && (bin.nextDueMs() > timeMs || dueRunner.hasRunAll(bin, committer.timerPrefix(key), timeMs))) {
             step.begin(bin.cells, timeMs, key);
             step.cause = eventCause;
+            step.isRehearsal = true;
             programs.at(timeMs).runRecord(record.value());
+            step.isRehearsal = false;
         }
     }
 

@@ -99,7 +99,9 @@ final class DueRunner {
                 entry.read(moment.entry(index));
                 if (moment.earlyOutput(index) == null
                         && keys.add(KeyHash.of(entry.key.array(), entry.key.offset(), entry.key.length()))) {
+                    step.isRehearsal = true;
                     run(bin, moment.timeMs, moment.entry(index));
+                    step.isRehearsal = false;
                 }
             }
             if (!moment.isSorted() || done == limit) {

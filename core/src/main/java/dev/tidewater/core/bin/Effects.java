@@ -2,10 +2,10 @@ package dev.tidewater.core.bin;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.log.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /// The outputs and timers that one input has caused so far. Nothing reaches the bin until the input has run to its end,
 /// so an input that throws, or meets a cold cell, leaves no trace.
@@ -21,7 +21,24 @@ final class Effects {
     final ByteWriter bytes = new ByteWriter();
 
     final Pairs outputs = new Pairs();
-    final List<Timer> timers = new ArrayList<>();
+    final ArrayList<Timer> timers = new ArrayList<>();
+    private final Guard guard;
+
+    Effects(Guard guard) {
+        this.guard = guard;
+    }
+
+    void addTimer(long timeMs, byte[] entry) {
+        guard.checkEffects("timers", timers.size(), (long) timers.size() * entry.length);
+        timers.add(new Timer(timeMs, entry));
+    }
+
+    void release() {
+        clear();
+        bytes.release();
+        timers.trimToSize();
+        outputs.fields = new int[Pairs.FIRST_FIELDS];
+    }
 
     void clear() {
         bytes.truncate(0);
@@ -40,13 +57,15 @@ final class Effects {
     /// A list of keys with values, each with a number.
     final class Pairs {
         private static final int WIDTH = 4;
+        private static final int FIRST_FIELDS = 8 * WIDTH;
 
-        private int[] fields = new int[8 * WIDTH];
+        private int[] fields = new int[FIRST_FIELDS];
         private int size;
 
         /// Adds the key that starts at `keyAt` in the bytes, and the value that runs from `valueAt` to their end.
         void add(int number, int keyAt, int valueAt) {
             checkSize(bytes.length() - keyAt);
+            guard.checkEffects("outputs", size, bytes.length());
             int at = size++ * WIDTH;
             if (at == fields.length) {
                 fields = Arrays.copyOf(fields, at * 2);

@@ -101,7 +101,7 @@ final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
         }
         timer.truncate(0);
         Entries.writeTimer(timer, stage, step.keyBytes, node.id(), tag);
-        step.effects.timers.add(new Effects.Timer(timeMs, timer.toArray()));
+        step.effects.addTimer(timeMs, timer.toArray());
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.guard.Failure;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Layout;
@@ -28,9 +29,8 @@ final class Program {
     /// The first byte of a record in an exchange. Its time, its cause and its value follow.
     static final int EXCHANGE_VERSION = 1;
 
-    private static final int MAX_REASON_CHARS = 500;
-
     private final Step step;
+    private final Suspects suspects;
     private final Layout layout;
     private final Stage stage;
     private final ClassLoader loader;
@@ -43,8 +43,9 @@ final class Program {
     private final Consumer<Object> first;
     private final BitSet timedChannels = new BitSet();
 
-    Program(Layout layout, Stage stage, Step step) {
+    Program(Layout layout, Stage stage, Step step, Suspects suspects) {
         this.step = step;
+        this.suspects = suspects;
         this.layout = layout;
         this.stage = stage;
         this.loader = layout.graph().loader();
@@ -163,13 +164,23 @@ final class Program {
         if (value.isNull() && tombstone == null) {
             return "the value is null";
         }
-        try {
-            decodeKey();
-            first.accept(requireNonNull(decodeValue(value), "a value is null"));
-            return reasonFor(null);
-        } catch (Exception | AssertionError | StackOverflowError | Step.Abandoned e) {
-            return reasonFor(e);
+        if (suspects.mayInclude()) {
+            return suspects.run(() -> applyRecord(value));
         }
+        Throwable thrown;
+        try {
+            step.guard.enter();
+            applyRecord(value);
+            thrown = step.guard.leave(null);
+        } catch (Throwable e) {
+            thrown = step.guard.leave(e);
+        }
+        return thrown == null && step.failure == null ? null : suspects.judge(thrown, () -> applyRecord(value));
+    }
+
+    private void applyRecord(Slice value) {
+        decodeKey();
+        first.accept(requireNonNull(decodeValue(value), "a value is null"));
     }
 
     /// Runs the step that has begun on a timer. Returns why it is rejected, or null.
@@ -188,18 +199,22 @@ final class Program {
     /// The value states of the key of the step that has begun, as text.
     Map<String, String> describe() {
         Map<String, String> values = new TreeMap<>();
-        String problem = guarded(() -> keyed.values().forEach(operator -> operator.describe(values)));
-        return problem == null ? values : Map.of("error", problem);
+        Throwable thrown = step.guard.run(() -> {
+            decodeKey();
+            keyed.values().forEach(operator -> operator.describe(values));
+        });
+        if (step.failure != null) {
+            throw step.failure;
+        }
+        return thrown == null ? values : Map.of("error", new Failure(Failure.Blame.CERTAIN, thrown).reason());
     }
 
-    private @Nullable String guarded(Runnable call) {
-        try {
+    private @Nullable String guarded(Runnable work) {
+        Runnable call = () -> {
             decodeKey();
-            call.run();
-            return reasonFor(null);
-        } catch (Exception | AssertionError | StackOverflowError | Step.Abandoned e) {
-            return reasonFor(e);
-        }
+            work.run();
+        };
+        return suspects.mayInclude() ? suspects.run(call) : suspects.judge(step.guard.run(call), call);
     }
 
     private Object decodeValue(Slice value) {
@@ -212,16 +227,5 @@ final class Program {
     private void decodeKey() {
         JobEnvironment.switchTo(loader);
         step.key = keyCodec.decode(step.keyBytes.array(), step.keyBytes.offset(), step.keyBytes.length());
-    }
-
-    private @Nullable String reasonFor(@Nullable Throwable thrown) {
-        if (step.failure != null) {
-            throw step.failure;
-        }
-        if (thrown == null || step.isCold) {
-            return null;
-        }
-        String reason = thrown.toString();
-        return reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS));
     }
 }

@@ -13,12 +13,14 @@ final class Programs {
     private record Timed(int number, long fromMs, Program program) {}
 
     final Step step = new Step();
+    final Suspects suspects;
     private final int stage;
     private final boolean[] timedChannels;
     /// Newest first.
     private Timed[] versions = {};
 
-    Programs(Layout first, Stage stage) {
+    Programs(Layout first, Stage stage, int lane) {
+        this.suspects = new Suspects(stage, lane, step);
         this.stage = stage.index();
         this.timedChannels = new boolean[stage.channels().size()];
         add(JobVersion.FIRST, Long.MIN_VALUE, first);
@@ -37,7 +39,7 @@ final class Programs {
     }
 
     void add(int number, long fromMs, Layout layout) {
-        Program program = new Program(layout, layout.stage(stage), step);
+        Program program = new Program(layout, layout.stage(stage), step, suspects);
         versions = Stream.concat(Arrays.stream(versions), Stream.of(new Timed(number, fromMs, program)))
                 .sorted(Comparator.comparingInt(Timed::number).reversed())
                 .toArray(Timed[]::new);

@@ -1,6 +1,7 @@
 package dev.tidewater.core.bin;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.state.BinState;
 import java.util.function.Consumer;
@@ -19,16 +20,20 @@ final class Step {
     /// Bounds the reads that one attempt starts, and so the memory that waits for it.
     private static final int MOST_COLD_EXPECTED = 256;
 
-    final Effects effects = new Effects();
-    final StepCells cells = new StepCells();
+    final Guard guard = Guard.ofThisThread();
+    final Effects effects = new Effects(guard);
+    final StepCells cells = new StepCells(guard);
     final Slice keyBytes = new Slice();
-    /// Written only if the input sends something to an exchange.
+    /// Written only if the input sends something to an exchange, or may be among the [Suspects].
     Consumer<ByteWriter> cause = _ -> {};
 
     Object key = "";
     long timeMs;
     int sentToExchanges;
+    /// Whether the input is run ahead of its turn, to no effect. How it fails then says nothing about its real run.
+    boolean isRehearsal;
 
+    /// Whether it has met a cold cell, or is a [Suspect] that has to wait.
     boolean isCold;
     /// A failure of the state itself, which must never pass for bad input.
     @Nullable
@@ -44,6 +49,17 @@ final class Step {
         sentToExchanges = 0;
         isCold = false;
         coldExpected = 0;
+    }
+
+    /// Goes back to where [#begin] left it.
+    void undo() {
+        begin(cells.bin(), timeMs, keyBytes);
+    }
+
+    /// Gives back the memory that a failed input's effects have taken.
+    void release() {
+        effects.release();
+        cells.release();
     }
 
     /// Reads the cell that is named, or gives null if there is none. Abandons the input if it cannot tell.

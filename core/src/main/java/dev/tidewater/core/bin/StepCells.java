@@ -3,6 +3,7 @@ package dev.tidewater.core.bin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.wire.ByteReader;
@@ -33,6 +34,7 @@ final class StepCells {
     /// What the last [#read] found: a copy, which a codec may borrow until the input ends.
     final Slice value = new Slice();
 
+    private final Guard guard;
     private final ByteWriter name = new ByteWriter();
     private final Slice nameBytes = new Slice();
     private final Slice content = new Slice();
@@ -48,6 +50,23 @@ final class StepCells {
     private int state;
 
     private int place;
+
+    StepCells(Guard guard) {
+        this.guard = guard;
+    }
+
+    /// The cells of the bin that the input belongs to.
+    BinState bin() {
+        return requireNonNull(cells);
+    }
+
+    /// Gives back the memory that it has grown to. The input has to begin again.
+    void release() {
+        count = 0;
+        writes = new Write[0];
+        written.release();
+        name.release();
+    }
 
     void begin(BinState binCells, Slice key) {
         cells = binCells;
@@ -103,6 +122,7 @@ final class StepCells {
     /// Writes or removes a cell. Its entry starts at `from` in the written bytes, and its value is the rest.
     void write(int number, int from, int valueAt, boolean removes) {
         Effects.checkSize(entryAt + written.length() - from);
+        guard.checkEffects("changes of state", count, written.length());
         if (count == writes.length) {
             writes = Arrays.copyOf(writes, Math.max(4, 2 * count));
             Arrays.setAll(writes, i -> i < count ? writes[i] : new Write());

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator;
 
+import dev.tidewater.core.coordinator.view.RejectedView;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
 import dev.tidewater.core.message.WorkerMessage;
@@ -79,6 +80,8 @@ final class StatusViews {
                 state.autopilot(),
                 exchanges,
                 upgrades,
+                RejectedView.of(
+                        lanes.stream().map(lane -> lane.ledger().rejections()).toList()),
                 store,
                 problems);
     }

@@ -63,6 +63,7 @@ final class Cursor implements AutoCloseable {
     /// Whether the record at the position has begun to take effect.
     private boolean isMidRecord;
 
+    private boolean settlesSoon;
     private boolean mayDefer;
     private boolean hasFreshEventsWaiting;
     private boolean isLogCongested;
@@ -110,7 +111,8 @@ final class Cursor implements AutoCloseable {
                 && timeMs() - frontierMs() < LONGEST_DEFERRAL_MS;
         allowance.grant(items);
         try {
-            read(reader, limit);
+            read(reader, settlesSoon ? Math.min(limit, position + 1) : limit);
+            settlesSoon = false;
             scoutIfCold(presentMs);
         } catch (LogGapException e) {
             gap = e.getMessage();
@@ -269,6 +271,12 @@ final class Cursor implements AutoCloseable {
     /// Says whether so much output is unacknowledged that timers which events can pass should wait.
     void setLogCongested(boolean isCongested) {
         isLogCongested = isCongested;
+    }
+
+    /// Has its next slice end after the present record. If it went straight on to wait at the next, as in a run of bad
+    /// records, no checkpoint would ever find it settled.
+    void settleSoon() {
+        settlesSoon = true;
     }
 
     /// Ends its pacing, since output waits for it or it has only to keep up with the lane.

@@ -115,7 +115,11 @@ final class Cursors implements AutoCloseable {
     }
 
     private static boolean canMerge(Cursor cursor) {
-        return cursor.isWarm() && cursor.gap() == null && !cursor.members().isEmpty();
+        return cursor.isWarm() && cursor.gap() == null && !cursor.members().isEmpty() && !isApart(cursor);
+    }
+
+    private static boolean isApart(Cursor cursor) {
+        return cursor.members().size() == 1 && cursor.members().iterator().next().isApart;
     }
 
     private @Nullable Cursor nearestAhead(Cursor cursor) {

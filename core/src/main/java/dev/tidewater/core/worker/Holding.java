@@ -50,6 +50,10 @@ final class Holding implements Consumer<Output> {
     boolean isAssigned;
     /// The offset of the current checkpoint. Whatever earlier records caused is acknowledged.
     long checkpointOffset;
+    /// The furthest that an earlier copy had come when it was dropped during a tenure.
+    long reachedMs;
+    /// Whether it waits at a suspect, on a cursor that no other bin shares.
+    boolean isApart;
     /// Events, and events with timers, applied since the last census.
     long events;
 
@@ -120,6 +124,12 @@ final class Holding implements Consumer<Output> {
         }
     }
 
+    /// The one that has started, or that waits for its check.
+    @Nullable
+    Ownership tenure() {
+        return check != null ? check.tenure : ownership;
+    }
+
     boolean isSending() {
         return ownership != null && !ownership.isStopped();
     }
@@ -136,6 +146,7 @@ final class Holding implements Consumer<Output> {
 
     void unload() {
         if (ownership != null) {
+            reachedMs = Math.max(reachedMs, frontierMs());
             ownership.onUnload(frontierMs());
         }
         if (copy != null) {

@@ -38,6 +38,7 @@ final class LaneWorker implements AutoCloseable {
     private final Checkpointer checkpointer;
     private final Holdings holdings;
     private final Tenures tenures;
+    private final Rejecter rejecter;
     private final @Nullable Bridge bridge;
 
     private final boolean isTicked;
@@ -60,6 +61,7 @@ final class LaneWorker implements AutoCloseable {
         this.loader = new Loader(host, id, ledger, this::newCursor);
         this.holdings = new Holdings(host, id, outlet, loader);
         this.tenures = new Tenures(host, id, ledger, outlet, scribe, loader, holdings);
+        this.rejecter = new Rejecter(host, id, ledger, runner, holdings, loader, scribe);
         this.checkpointer = new Checkpointer(host, id, ledger, cursors, outlet);
         this.bridge = stage.kind() == Stage.Kind.BRIDGE ? new Bridge(host, id, ledger, outlet, scribe) : null;
         this.isTicked = stage.kind() == Stage.Kind.SOURCE && !host.layout().hasSourceTime(stage);
@@ -84,6 +86,7 @@ final class LaneWorker implements AutoCloseable {
         worked |= cursors.advance();
         worked |= bridge != null && bridge.doWork(holding(Stage.HOUSEKEEPING_BIN), nowMs);
         tenures.advanceHandoffs(nowMs);
+        worked |= rejecter.advance(nowMs);
         scribe.record(checkpointer.advance(nowMs));
         if (nowMs - lastTickMs >= TICK_INTERVAL_MS && untilTickMs() <= 0) {
             lastTickMs = nowMs;
@@ -97,6 +100,7 @@ final class LaneWorker implements AutoCloseable {
         for (LedgerReader.Entry entry;
                 count < LEDGER_RECORDS_PER_CYCLE && !isEvicted() && (entry = ledgerReader.next()) != null;
                 count++) {
+            rejecter.onRecord(entry);
             if (isInformed && !isEvicted()) {
                 tenures.reconcile(entry.verdict().bins());
                 if (entry.record() instanceof LedgerRecord.Published published) {
@@ -109,6 +113,7 @@ final class LaneWorker implements AutoCloseable {
         }
         if (!isInformed && ledgerReader.hasCaughtUp()) {
             isInformed = true;
+            rejecter.onInformed();
             tenures.reconcile(ledger.all());
         }
         return count > 0;
@@ -157,6 +162,7 @@ final class LaneWorker implements AutoCloseable {
         confirmation.retry();
         cursors.all().forEach(Cursor::checkWarmth);
         holdings.checkSome(thoroughly);
+        rejecter.tend();
         if (thoroughly && isFollowing()) {
             cursors.countMissingBytes();
             prepareToSend();
@@ -187,6 +193,7 @@ final class LaneWorker implements AutoCloseable {
                         cursors.problems(id),
                         tenures.problems(),
                         holdings.problems(),
+                        rejecter.problems(),
                         Stream.ofNullable(bridge).flatMap(Bridge::problems))
                 .flatMap(Function.identity())
                 .toList();
@@ -241,6 +248,7 @@ final class LaneWorker implements AutoCloseable {
         holdings.close();
         loader.close();
         tenures.close();
+        rejecter.close();
         cursors.close();
         ledgerReader.pause();
     }

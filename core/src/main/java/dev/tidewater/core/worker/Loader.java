@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +37,11 @@ final class Loader implements AutoCloseable {
     private static final long FIRST_RETRY_MS = 500;
     private static final long LAST_RETRY_MS = 5_000;
 
-    private record Source(Checkpoint checkpoint, StateBackend.Urgency urgency) {}
+    /// @param apart the one bin that it is for, if that is to share no cursor
+    private record Source(
+            Checkpoint checkpoint,
+            StateBackend.Urgency urgency,
+            @Nullable Holding apart) {}
 
     private record Load(Source source, List<Holding> holdings, CompletableFuture<List<StateBackend.Restored>> result) {}
 
@@ -114,6 +119,19 @@ final class Loader implements AutoCloseable {
         return holding.copy == null || holding.copy.cursor.position() < checkpoint.offset();
     }
 
+    /// Has a follower start again from the current checkpoint instead of its own. Returns false if it cannot.
+    boolean skipToCurrent(Holding holding) {
+        BinStatus status = ledger.status(holding.number);
+        Checkpoint first = sourceOf(holding).checkpoint();
+        if (first.equals(status.current())) {
+            load(holding);
+        } else if (first.equals(status.pins().get(host.writer().id()))
+                && !status.isHeadedBy(host.writer().id())) {
+            fail(holding, first.id(), 2);
+        }
+        return holding.copy == null;
+    }
+
     private void fail(Holding holding, CheckpointId checkpoint, int weight) {
         Failures failed = failures.computeIfAbsent(holding, _ -> new Failures());
         failed.counts.merge(checkpoint, weight, Integer::sum);
@@ -151,11 +169,15 @@ final class Loader implements AutoCloseable {
                 : requireNonNull(status.pins().get(me));
         Failures failed = failures.get(holding);
         Checkpoint checkpoint = List.of(first, status.current(), status.previous()).stream()
+                .filter(candidate -> ledger.rejections().suffice(holding.number, candidate))
                 .filter(candidate -> failed == null || failed.counts.getOrDefault(candidate.id(), 0) < 2)
                 .filter(candidate -> gainsFrom(holding, candidate))
                 .findFirst()
                 .orElse(ledger.origin());
-        return new Source(checkpoint, holding.isAssigned ? StateBackend.Urgency.NOW : StateBackend.Urgency.PACED);
+        return new Source(
+                checkpoint,
+                holding.isAssigned ? StateBackend.Urgency.NOW : StateBackend.Urgency.PACED,
+                holding.isApart ? holding : null);
     }
 
     private void start(Source source, List<Holding> holdings) {
@@ -221,6 +243,9 @@ final class Loader implements AutoCloseable {
     private void install(Holding holding, Bin bin, Cursor cursor, CheckpointId base) {
         holding.copy = new Holding.Copy(bin, cursor, base);
         cursor.add(holding);
+        if (holding.isApart) {
+            cursor.makePrompt();
+        }
         if (holding.isAssigned) {
             host.state().hurry(bin.cells());
         }

@@ -123,6 +123,11 @@ final class Ownership {
         return !stopped && !hasEnd();
     }
 
+    /// Whether the bin has produced all that has been sent to a channel.
+    boolean hasReplayed(Bin bin, int channel) {
+        return bin.produced(channel) >= next[channel];
+    }
+
     /// Marks the tenure as superseded, and returns whether that is news.
     boolean beginHandoff() {
         boolean news = !handingOff;

@@ -2,6 +2,7 @@ package dev.tidewater.core.bin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.state.BinState.Lookup;
 import java.nio.ByteBuffer;
@@ -15,7 +16,7 @@ class StepCellsTest {
     private static final int STATE = 7;
 
     private final MapCells stored = new MapCells();
-    private final StepCells cells = new StepCells();
+    private final StepCells cells = new StepCells(Guard.ofThisThread());
 
     @BeforeEach
     void begin() {

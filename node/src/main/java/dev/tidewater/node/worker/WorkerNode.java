@@ -1,5 +1,6 @@
 package dev.tidewater.node.worker;
 
+import dev.tidewater.api.guard.Limits;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.worker.WorkerSettings;
 import dev.tidewater.node.Cluster;
@@ -53,7 +54,10 @@ public final class WorkerNode {
                 .ifPresent(port ->
                         HealthServer.start(new InetSocketAddress(config.get(Setting.LISTEN), port), this::isReady));
         for (int thread = 0; thread < loops.size(); thread++) {
-            Thread.ofPlatform().name("writer-" + thread).start(loops.get(thread));
+            Thread.ofPlatform()
+                    .name("writer-" + thread)
+                    .stackSize(Limits.USUAL.stackBytes())
+                    .start(loops.get(thread));
         }
     }
 

@@ -4,6 +4,7 @@ import dev.tidewater.core.coordinator.view.KeyView;
 import dev.tidewater.core.coordinator.view.LatencySample;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.PlanView;
+import dev.tidewater.core.coordinator.view.RejectedView;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
 import dev.tidewater.core.model.BinSet;
@@ -73,6 +74,9 @@ final class ScriptedLeader {
                 autopilot,
                 List.of(new StatusView.ExchangeView(1, usersText, NOW_MS - 5_000)),
                 new StatusView.UpgradesView(List.of(), 0, 0),
+                new RejectedView(
+                        1,
+                        List.of(new RejectedView.Input(usersText, usersText, NOW_MS, usersText, List.of(usersText)))),
                 new StatusView.StoreView(0, 0, 0, 0),
                 List.of("worker-2, lane 0: " + usersText));
     }

@@ -6,8 +6,10 @@ import static dev.tidewater.sim.world.Scheduler.SECOND;
 import dev.tidewater.core.coordinator.Needs;
 import dev.tidewater.core.ledger.LedgerCursor;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.state.StoreFindings;
 import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.workload.Poison;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -41,7 +43,8 @@ public final class Janitor {
                 world.scheduler().after(world.network().delayNs(), () -> {
                     StoreFindings findings =
                             world.store().sweep(lane, needed.checkpoints(), suspects.getOrDefault(lane, Set.of()));
-                    world.input(lane).trim(needs.onSwept(lane, needed, findings));
+                    long spareBefore = needs.onSwept(lane, needed, findings);
+                    world.input(lane).trim(isRetained(lane) ? 0 : spareBefore);
                     onDeletion.accept(lane);
                 });
             }
@@ -51,6 +54,12 @@ public final class Janitor {
                 trim(world.brokers().partition(ledger), offset);
             }
         });
+    }
+
+    /// Whether an input may be rejected depends on what exchanges still hold, which is a day of records by default.
+    private boolean isRetained(LaneId lane) {
+        return world.layout().stage(lane.stage()).kind() == Stage.Kind.EXCHANGE
+                && Poison.isIn(world.layout().graph());
     }
 
     /// Where ledgers are summarised often, it leaves so little to spare that even readers that keep up are overtaken.

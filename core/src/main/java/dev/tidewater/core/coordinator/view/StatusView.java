@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /// @param handoffs how many steps have completed since the job was created
 /// @param handoffsFellBack how many of them did not cut at the agreed time
 /// @param store null from a leader that does not check the store
+/// @param rejected the inputs that it took a decision to reject
 /// @param problems in words for an operator
 public record StatusView(
         String job,
@@ -28,6 +29,7 @@ public record StatusView(
         boolean autopilot,
         List<ExchangeView> exchanges,
         UpgradesView upgrades,
+        RejectedView rejected,
         @Nullable StoreView store,
         List<String> problems) {
     /// One worker, over all its threads. A drain is done when `bins` is 0.

@@ -1,0 +1,169 @@
+package dev.tidewater.core.bin;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.guard.Failure;
+import dev.tidewater.api.guard.InputId;
+import dev.tidewater.api.guard.LimitExceeded;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.model.Stage;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/// The inputs of one lane that do not simply run: those that wait for a decision, and those that one has rejected.
+///
+/// To its bin a [Suspect] looks like a cold cell. It changes nothing, and is tried again later.
+public final class Suspects {
+    /// For how much of a lane's time a bin is not rehearsed, once a rehearsal has had to be stopped.
+    private static final long UNREHEARSED_MS = 60_000;
+
+    private record Decision(int bin, String reason) {}
+
+    private final Stage stage;
+    private final int lane;
+    private final Step step;
+    private final ByteWriter cause = new ByteWriter();
+    private final Map<InputId, Suspect> waiting = new LinkedHashMap<>();
+    private final Map<InputId, Decision> rejected = new HashMap<>();
+    /// For each bin that has one, the time of its latest such input.
+    private final Map<Integer, Long> latestByBin = new HashMap<>();
+
+    private long latestMs = Long.MIN_VALUE;
+
+    Suspects(Stage stage, int lane, Step step) {
+        this.stage = stage;
+        this.lane = lane;
+        this.step = step;
+    }
+
+    /// Whether the step that has begun may be one of these inputs. If so it has to go through [#run].
+    boolean mayInclude() {
+        return step.timeMs <= latestMs && step.timeMs <= latestByBin.getOrDefault(binOfStep(), Long.MIN_VALUE);
+    }
+
+    /// Runs the step that has begun, unless it waits or is rejected. Returns why it is rejected, or null.
+    @Nullable
+    String run(Runnable call) {
+        if (step.isRehearsal) {
+            return null; // It has no true time or cause to be known by, and may be one that never ends.
+        }
+        InputId id = idOfStep();
+        Decision decision = rejected.get(id);
+        if (decision != null) {
+            return decision.reason();
+        }
+        Suspect suspect = waiting.get(id);
+        if (suspect == null) {
+            return judge(step.guard.run(call), call);
+        }
+        if (!suspect.isRetryDue) {
+            return holdUp(suspect);
+        }
+        Failure failure = Failure.ofGenerous(step.guard, afresh(call), step::release);
+        if (!step.isCold) {
+            suspect.isRetryDue = false;
+            if (failure == null || failure.blame() == Failure.Blame.CERTAIN) {
+                waiting.remove(id);
+            }
+        }
+        return conclude(failure);
+    }
+
+    /// Takes what the step's first call threw, or null. Returns why it is rejected, or null.
+    @Nullable
+    String judge(@Nullable Throwable thrown, Runnable call) {
+        if (thrown instanceof LimitExceeded || thrown instanceof OutOfMemoryError) {
+            step.release();
+            if (step.isRehearsal) {
+                watch(binOfStep(), step.timeMs + UNREHEARSED_MS);
+            }
+        }
+        boolean counts = thrown != null && !step.isCold && !step.isRehearsal && step.failure == null;
+        return conclude(counts ? Failure.of(thrown, step.guard, afresh(call), step::release) : null);
+    }
+
+    private Runnable afresh(Runnable call) {
+        return () -> {
+            step.undo();
+            call.run();
+        };
+    }
+
+    private @Nullable String conclude(@Nullable Failure failure) {
+        if (step.failure != null) {
+            throw step.failure;
+        }
+        if (failure == null || step.isCold) {
+            return null;
+        }
+        if (failure.blame() == Failure.Blame.CERTAIN) {
+            return failure.reason();
+        }
+        step.release();
+        Suspect suspect = waiting.computeIfAbsent(
+                idOfStep(),
+                id -> new Suspect(
+                        stage.index(),
+                        binOfStep(),
+                        id,
+                        cause.toArray(),
+                        step.keyBytes.toArray(),
+                        failure,
+                        step.cells.bin()));
+        suspect.failure = failure;
+        watch(suspect.bin, step.timeMs);
+        return holdUp(suspect);
+    }
+
+    private @Nullable String holdUp(Suspect suspect) {
+        suspect.metBy = step.cells.bin();
+        step.isCold = true;
+        return null;
+    }
+
+    private InputId idOfStep() {
+        cause.truncate(0);
+        step.cause.accept(cause);
+        return InputId.of(step.timeMs, cause.toArray());
+    }
+
+    private int binOfStep() {
+        Slice key = step.keyBytes;
+        int hash = KeyHash.of(key.array(), key.offset(), key.length());
+        return stage.laneOf(hash) == lane ? stage.binOf(hash) : Stage.HOUSEKEEPING_BIN;
+    }
+
+    private void watch(int bin, long throughMs) {
+        latestByBin.merge(bin, throughMs, Math::max);
+        latestMs = Math.max(latestMs, throughMs);
+    }
+
+    /// Has an input rejected from now on, without a call of the job's code. Returns its suspect, if it was waiting.
+    public @Nullable Suspect reject(int bin, InputId input, String reason) {
+        rejected.put(input, new Decision(bin, reason));
+        watch(bin, input.timeMs());
+        return waiting.remove(input);
+    }
+
+    public int rejectedCount() {
+        return rejected.size();
+    }
+
+    /// Forgets the decisions that pass a test of their bin and input.
+    public void forgetIf(BiPredicate<Integer, InputId> isSpent) {
+        rejected.entrySet().removeIf(entry -> isSpent.test(entry.getValue().bin(), entry.getKey()));
+    }
+
+    public boolean isWaiting(Suspect suspect) {
+        return suspect.equals(waiting.get(suspect.id));
+    }
+
+    /// One that is removed runs as usual if it comes again.
+    public Collection<Suspect> waiting() {
+        return waiting.values();
+    }
+}

@@ -1,0 +1,109 @@
+package dev.tidewater.core.worker;
+
+import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.bin.Suspect;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.model.Channel;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/// Finds whether anything has left a bin that counts on a [Suspect] having succeeded. If so it cannot be rejected.
+final class SentCheck implements AutoCloseable {
+    enum Answer {
+        NOT_SENT,
+        SENT,
+        NOT_KNOWN_YET
+    }
+
+    private final Host host;
+    private final Stage stage;
+    private final LaneLedger ledger;
+    private final BinRunner runner;
+    private final Map<Suspect, List<ExchangeScan>> scans = new HashMap<>();
+    /// For each lane of an exchange.
+    private final Map<LaneId, ExchangeScan> latestScans = new HashMap<>();
+
+    /// When the lane's latest tenure began, by the log's clock, or some time after that.
+    private long successionMs;
+
+    SentCheck(Host host, LaneId lane, LaneLedger ledger, BinRunner runner) {
+        this.host = host;
+        this.stage = host.layout().stage(lane.stage());
+        this.ledger = ledger;
+        this.runner = runner;
+    }
+
+    /// Notes that tenures may have begun by this time.
+    void onSuccession(long timeMs) {
+        successionMs = Math.max(successionMs, timeMs);
+    }
+
+    /// Asks for a bin whose copy stands at the suspect, in a tenure that has started.
+    Answer ask(Suspect suspect, Holding holding, Holding.Copy copy, Ownership ownership) {
+        long timeMs = suspect.id.timeMs();
+        // Events may have passed a source's timer, but only with output that no timer has a part in.
+        boolean isPassable = suspect.isTimer() && stage.kind() == Stage.Kind.SOURCE;
+        int[] channels = IntStream.range(0, stage.channels().size())
+                .filter(channel -> !isPassable || runner.isTimed(channel))
+                .toArray();
+        if (copy.cursor.position() < holding.checkpointOffset
+                || timeMs < holding.reachedMs
+                || (!isPassable && timeMs < ledger.lastCut(suspect.bin).timeMs())
+                || IntStream.of(channels).anyMatch(channel -> !ownership.hasReplayed(copy.bin, channel))) {
+            return Answer.SENT;
+        }
+        if (timeMs > successionMs + ExchangeScan.SKEW_MS) {
+            return Answer.NOT_SENT;
+        }
+        List<ExchangeScan> own = scans.computeIfAbsent(suspect, _ -> open(suspect, channels));
+        if (own.stream().anyMatch(ExchangeScan::isPassed)) {
+            return Answer.SENT;
+        }
+        return own.stream().allMatch(ExchangeScan::isOver) ? Answer.NOT_SENT : Answer.NOT_KNOWN_YET;
+    }
+
+    private List<ExchangeScan> open(Suspect suspect, int[] channels) {
+        List<ExchangeScan> opened = new ArrayList<>();
+        for (int channel : channels) {
+            if (stage.channels().get(channel) instanceof Channel.Exchange(int to)) {
+                for (int index = 0; index < host.layout().stage(to).lanes(); index++) {
+                    LaneId lane = new LaneId(to, index);
+                    ExchangeScan latest = latestScans.get(lane);
+                    if (latest == null || !latest.clears(suspect, successionMs)) {
+                        opened.add(new ExchangeScan(host, lane, stage.index(), suspect, successionMs));
+                        latestScans.put(lane, opened.getLast());
+                    }
+                }
+            }
+        }
+        return opened;
+    }
+
+    /// Reads on, and returns whether it got anywhere.
+    boolean advance() {
+        boolean worked = false;
+        for (List<ExchangeScan> own : scans.values()) {
+            for (ExchangeScan scan : own) {
+                worked |= scan.advance();
+            }
+        }
+        return worked;
+    }
+
+    void forget(Suspect suspect) {
+        List<ExchangeScan> own = scans.remove(suspect);
+        if (own != null) {
+            own.forEach(ExchangeScan::close);
+        }
+    }
+
+    @Override
+    public void close() {
+        List.copyOf(scans.keySet()).forEach(this::forget);
+    }
+}

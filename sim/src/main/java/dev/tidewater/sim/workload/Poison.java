@@ -1,0 +1,112 @@
+package dev.tidewater.sim.workload;
+
+import dev.tidewater.api.Context;
+import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.State;
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.Node;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.sim.world.Dice;
+import dev.tidewater.testkit.Reference;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/// Makes any job's functions fail with an error, after they have done their work, for some events, timers and exchange
+/// records. Some fail wherever they run. Others fail only on some runs by a worker, as an input does that is near a
+/// limit, and the reference gets through those unless the ledger says otherwise.
+public final class Poison {
+    /// In the reason of a failure that happens wherever the input runs.
+    public static final String ALWAYS = "a class that is always missing";
+
+    /// A tenure retries ever more rarely, so a cluster settles only once these failures have stopped.
+    private static final int MOST_CHANCE_FAILURES = 60;
+
+    private final Dice dice;
+    private final double alwaysShare;
+    private final double sometimesShare;
+    private int chanceFailures;
+
+    private Poison(Dice dice) {
+        this.dice = dice;
+        this.alwaysShare = dice.oneOf(0, 1, 5, 30) / 100.0;
+        this.sometimesShare = dice.oneOf(0, 2, 10) / 100.0;
+    }
+
+    /// The same traffic, for a poisoned job. The result serves one run.
+    public static Traffic add(Traffic traffic, Dice dice) {
+        Poison poison = new Poison(dice);
+        Graph graph = traffic.layout().graph();
+        List<Node> nodes = graph.nodes().stream()
+                .map(node -> node instanceof Node.Keyed keyed
+                        ? new Node.Keyed(keyed.id(), keyed.input(), keyed.name(), poison.wrap(keyed))
+                        : node)
+                .toList();
+        return new Traffic(
+                new Layout(new Graph(graph.name(), nodes), traffic.layout().spec()),
+                traffic.values(),
+                traffic.keys(),
+                traffic.perSecond(),
+                traffic.oddShare(),
+                traffic.lullShare());
+    }
+
+    public static boolean isIn(Graph graph) {
+        return graph.nodes().stream()
+                .anyMatch(node -> node instanceof Node.Keyed keyed && keyed.function() instanceof Poisoned);
+    }
+
+    /// Events may pass timers only where a function has no `onTimer` of its own.
+    private KeyedFunction<Object, Object, Object> wrap(Node.Keyed keyed) {
+        boolean hasTimers = Arrays.stream(keyed.function().getClass().getMethods())
+                .anyMatch(method -> method.getName().equals("onTimer") && !method.isDefault());
+        return hasTimers ? new WithTimers(keyed) : new Poisoned(keyed);
+    }
+
+    private void strike(int place, Context<Object, Object> context) {
+        long key = context.key() instanceof String text ? text.hashCode() : 0;
+        double draw = new SplittableRandom((context.timeMs() * 1_000_003 + key) * 1_009 + place).nextDouble();
+        if (draw < alwaysShare) {
+            throw new NoClassDefFoundError(ALWAYS);
+        }
+        boolean isWorker = !context.getClass().getPackage().equals(Reference.class.getPackage());
+        if (draw < alwaysShare + sometimesShare
+                && isWorker
+                && chanceFailures < MOST_CHANCE_FAILURES
+                && dice.chance(0.4)) {
+            chanceFailures++;
+            throw new Error("an input near a limit");
+        }
+    }
+
+    private class Poisoned implements KeyedFunction<Object, Object, Object> {
+        final Node.Keyed node;
+
+        Poisoned(Node.Keyed node) {
+            this.node = node;
+        }
+
+        @Override
+        public List<State> states() {
+            return node.function().states();
+        }
+
+        @Override
+        public void onEvent(Object value, Context<Object, Object> context) {
+            node.function().onEvent(value, context);
+            strike(node.id(), context);
+        }
+    }
+
+    private final class WithTimers extends Poisoned {
+        WithTimers(Node.Keyed node) {
+            super(node);
+        }
+
+        @Override
+        public void onTimer(long tag, Context<Object, Object> context) {
+            node.function().onTimer(tag, context);
+            strike(-node.id(), context);
+        }
+    }
+}
