@@ -6,6 +6,7 @@ final class Broker {
 
     final String host;
     final int port;
+    final Addresses addresses;
     final Pool produce;
     /// For the appenders that are kept apart.
     final Pool express;
@@ -27,6 +28,7 @@ final class Broker {
     Broker(Network network, String host, int port, int produceConnections) {
         this.host = host;
         this.port = port;
+        this.addresses = network.addresses(host, port);
         this.produce = new Pool(network, this, produceConnections);
         this.express = new Pool(network, this, produceConnections);
         this.fetch = new Pool(network, this, Integer.MAX_VALUE);

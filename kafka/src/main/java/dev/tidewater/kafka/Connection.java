@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletionException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.network.Send;
@@ -28,6 +29,8 @@ final class Connection {
     private final Network network;
     private final Pool pool;
     private final LoopTime time;
+    private final Addresses.Choice choice;
+    private boolean hasDialled;
     private @Nullable ApiVersionsResponseData versions;
     private @Nullable Call<?> call;
     /// Of the request that awaits its answer.
@@ -46,6 +49,7 @@ final class Connection {
         this.pool = pool;
         this.time = network.time;
         this.sinceNs = time.nowNs();
+        this.choice = pool.broker.addresses.choose();
     }
 
     boolean isFree() {
@@ -79,6 +83,9 @@ final class Connection {
             }
             return false;
         }
+        if (!hasDialled && choice.address().isDone()) {
+            dial();
+        }
         if (versions == null && header == null && network.isReady(this)) {
             write(Api.VERSIONS, Api.VERSIONS.newest(), new ApiVersionsRequestData());
         }
@@ -93,6 +100,17 @@ final class Connection {
             fail("no answer in time");
         }
         return true;
+    }
+
+    private void dial() {
+        hasDialled = true;
+        try {
+            network.dial(this, choice.address().join());
+        } catch (CompletionException e) {
+            fail(String.valueOf(requireNonNull(e.getCause()).getMessage()));
+        } catch (IOException e) {
+            fail(e.toString());
+        }
     }
 
     void onResponse(ByteBuffer payload) {
@@ -124,6 +142,9 @@ final class Connection {
             return;
         }
         close();
+        if (versions == null) {
+            pool.broker.addresses.onUnreachable(choice);
+        }
         // Brokers close idle connections as a matter of course.
         if (call != null || versions == null) {
             network.onTrouble(pool.broker, reason);

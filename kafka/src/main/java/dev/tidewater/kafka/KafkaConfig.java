@@ -101,15 +101,15 @@ public record KafkaConfig(
         return "Kafka at " + bootstrap;
     }
 
-    /// Where to connect for the broker that has this address.
+    /// Where to connect for the broker that has this address. The name is not looked up.
     InetSocketAddress route(String host, int port) {
         String prefix = host + ":" + port + "=";
         return Arrays.stream(properties.getOrDefault(ROUTES, "").split("\\s*,\\s*"))
                 .filter(route -> route.startsWith(prefix))
                 .map(route -> URI.create("//" + route.substring(prefix.length())))
-                .map(proxy -> new InetSocketAddress(proxy.getHost(), proxy.getPort()))
+                .map(proxy -> InetSocketAddress.createUnresolved(proxy.getHost(), proxy.getPort()))
                 .findFirst()
-                .orElseGet(() -> new InetSocketAddress(host, port));
+                .orElseGet(() -> InetSocketAddress.createUnresolved(host, port));
     }
 
     long lingerNs() {

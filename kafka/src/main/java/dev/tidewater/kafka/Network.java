@@ -153,25 +153,26 @@ final class Network implements AutoCloseable {
         warn("broker " + broker + ": " + reason);
     }
 
-    @Nullable
+    Addresses addresses(String host, int port) {
+        return new Addresses(config.route(host, port), this::wakeup);
+    }
+
+    /// Its socket is opened once its address is known.
     Connection connect(Pool pool) {
-        String id = Long.toString(connectionsOpened++);
-        InetSocketAddress address = config.route(pool.broker.host, pool.broker.port);
-        try {
-            selector.connect(id, address, Selectable.USE_DEFAULT_BUFFER_SIZE, Selectable.USE_DEFAULT_BUFFER_SIZE);
-            // Otherwise the system goes on trying to deliver a request for minutes after it has been given up.
-            ((SocketChannel) selector.channel(id).selectionKey().channel())
-                    .setOption(StandardSocketOptions.SO_LINGER, 0);
-        } catch (IOException e) {
-            selector.close(id);
-            onTrouble(pool.broker, e.toString());
-            return null;
-        }
-        Connection connection = new Connection(id, this, pool);
+        Connection connection = new Connection(Long.toString(connectionsOpened++), this, pool);
         connections.add(connection);
-        connectionsById.put(id, connection);
+        connectionsById.put(connection.id, connection);
         time.wakeAt(time.nowNs());
         return connection;
+    }
+
+    void dial(Connection connection, InetSocketAddress address) throws IOException {
+        selector.connect(
+                connection.id, address, Selectable.USE_DEFAULT_BUFFER_SIZE, Selectable.USE_DEFAULT_BUFFER_SIZE);
+        // Otherwise the system goes on trying to deliver a request for minutes after it has been given up.
+        ((SocketChannel) selector.channel(connection.id).selectionKey().channel())
+                .setOption(StandardSocketOptions.SO_LINGER, 0);
+        time.wakeAt(time.nowNs());
     }
 
     boolean isReady(Connection connection) {

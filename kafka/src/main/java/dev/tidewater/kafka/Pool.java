@@ -47,14 +47,9 @@ final class Pool {
         if (connections.size() >= limit) {
             return null;
         }
-        Connection opened = network.connect(this);
-        if (opened == null) {
-            onFailure();
-        } else {
-            connections.add(opened);
-            changes++;
-        }
-        return opened;
+        connections.add(network.connect(this));
+        changes++;
+        return connections.getLast();
     }
 
     /// Queues a call for the next free connection. It is lost if any connection of this pool fails first.

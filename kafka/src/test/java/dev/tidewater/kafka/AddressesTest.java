@@ -1,0 +1,30 @@
+package dev.tidewater.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class AddressesTest extends OnSharedBrokers {
+    @Test
+    void everyAddressOfANameIsTried() {
+        rig.write(rig.open(named(TestNames.DOUBLE)), rig.partition(), "value");
+    }
+
+    @Test
+    void aNameIsNotLookedUpOnTheLogsThread() {
+        rig.open(named(TestNames.WATCHED));
+        assertThat(TestNames.ASKER.join()).isNotSameAs(Thread.currentThread());
+    }
+
+    @Test
+    void anUnknownNameIsReported() {
+        assertThatThrownBy(() -> KafkaLog.open(named(TestNames.UNKNOWN), Duration.ofSeconds(1)))
+                .hasMessageContaining("its name is unknown: " + TestNames.UNKNOWN);
+    }
+
+    private KafkaConfig named(String host) {
+        return new KafkaConfig(brokers.config.bootstrap().replace("127.0.0.1", host));
+    }
+}
