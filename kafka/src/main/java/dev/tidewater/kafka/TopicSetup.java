@@ -13,10 +13,13 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -26,6 +29,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -40,8 +44,15 @@ public final class TopicSetup {
 
     private final Topics kafka;
     private final Admin admin;
+    private final Duration patience;
 
     public TopicSetup(Topics kafka) {
+        this(kafka, TIMEOUT);
+    }
+
+    /// @param patience how long to wait for a broker that is down
+    TopicSetup(Topics kafka, Duration patience) {
+        this.patience = patience;
         this.kafka = kafka;
         this.admin = kafka.admin();
     }
@@ -74,7 +85,7 @@ public final class TopicSetup {
     /// Creates the topics that do not exist, checks all, and returns when every partition's leader answers.
     public void create(List<Topic> topics, Durability durability) {
         try {
-            createMissing(topics, durability, REPLICAS);
+            retrying(patience, () -> createMissing(topics, durability, REPLICAS));
             retrying(TIMEOUT, () -> checkSettings(topics, durability));
         } catch (TopicAuthorizationException e) {
             throw (TopicAuthorizationException)
@@ -101,12 +112,30 @@ public final class TopicSetup {
         Map<String, TopicIdentity> identities = new TreeMap<>();
         names.forEach(name -> identities.put(name, kafka.identify(name)));
         retrying(NEWS_TIMEOUT, () -> checkSettings(layout.topics(), durability));
+        warnOfMissingReplicas(layout.topics());
         return identities;
     }
 
-    /// Only the controller's refusal shows that a cluster is small. A count of live brokers would also be low during
-    /// an outage, and the topic would lack a replica for good.
-    private void createMissing(List<Topic> topics, Durability durability, int replicas) {
+    /// The cluster may have grown since. Only its operator knows when there is room to copy whole partitions.
+    private void warnOfMissingReplicas(List<Topic> topics) {
+        int possible = Math.min(REPLICAS, brokers().size());
+        List<String> lacking = topics.stream()
+                .map(Topic::name)
+                .filter(name -> kafka.describe(name).partitions().stream()
+                        .anyMatch(partition -> partition.replicas().size() < possible))
+                .toList();
+        if (!lacking.isEmpty()) {
+            LOG.warn(
+                    "The topics {} have fewer than {} replicas. Add some with kafka-reassign-partitions.sh, and set"
+                            + " their min.insync.replicas to 2",
+                    lacking,
+                    possible);
+        }
+    }
+
+    /// A count of live brokers would be low during an outage, and the topic would lack a replica for good. So it asks
+    /// for fewer only if the controller refuses, and nothing shows that the cluster has more.
+    private List<Topic> createMissing(List<Topic> topics, Durability durability, int replicas) {
         List<NewTopic> requests = topics.stream()
                 .map(topic -> new NewTopic(topic.name(), topic.partitions(), (short) replicas)
                         .configs(TopicSettings.of(topic.use(), durability, replicas)))
@@ -128,9 +157,28 @@ public final class TopicSetup {
                 if (replicas == 1) {
                     throw e;
                 }
-                createMissing(topics, durability, replicas - 1);
-                return;
+                checkFewerBrokersThan(replicas);
+                return createMissing(topics, durability, replicas - 1);
             }
+        }
+        return topics;
+    }
+
+    /// A controller leaves out a broker that is shutting down or, under ZooKeeper, is down. The topics still name it.
+    private void checkFewerBrokersThan(int replicas) {
+        Set<Integer> known = new TreeSet<>();
+        brokers().forEach(broker -> known.add(broker.id()));
+        Set<String> names = join(
+                admin.listTopics(new ListTopicsOptions().listInternal(true)).names());
+        join(admin.describeTopics(names).allTopicNames()).values().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .flatMap(partition -> partition.replicas().stream())
+                .forEach(replica -> known.add(replica.id()));
+        if (known.size() >= replicas) {
+            throw new NotEnoughReplicasException(
+                    ("the cluster has the brokers %s, but cannot place %d replicas now. Start the broker that is down,"
+                                    + " or move all replicas off one that has gone for good, and try again")
+                            .formatted(known, replicas));
         }
     }
 

@@ -8,6 +8,7 @@ import dev.tidewater.core.log.Log.Isolation;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.Topic;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -158,6 +159,13 @@ class BrokerFailureTest {
                 .get();
         assertThat(described.get(partition.topic()).partitions().getFirst().replicas())
                 .hasSize(3);
+
+        // Now the controller leaves it out, as ZooKeeper's does with any broker that is down.
+        brokers.admin.unregisterBroker(2).all().get();
+        List<Topic> next = List.of(new Topic("not-with-two", 1, Topic.Use.SOURCE));
+        assertThatThrownBy(() -> new TopicSetup(brokers.topics, Duration.ZERO).create(next, Durability.SYNCED))
+                .hasMessageContaining("the brokers [0, 1, 2], but cannot place 3 replicas");
+        assertThat(brokers.topics.names()).doesNotContain("not-with-two");
     }
 
     private static Path segment(int broker, Partition partition) {
