@@ -29,7 +29,7 @@ final class KafkaAppender implements Appender {
     private final LoopTime time;
     private final Deque<OutgoingBatch> batches = new ArrayDeque<>();
     private @Nullable OutgoingBatch newest;
-    private @Nullable SinkGuard guard;
+    private @Nullable SendGuard guard;
     private long appended;
     private long acknowledged;
     private long backlogBytes;
@@ -114,7 +114,14 @@ final class KafkaAppender implements Appender {
 
     @Override
     public void guard(Supplier<CompletableFuture<Void>> confirm) {
-        guard = new SinkGuard(this, producer.sources, confirm);
+        guard = new SendGuard(this, producer.sources, confirm);
+    }
+
+    @Override
+    public void neverRepeat() {
+        if (guard == null) {
+            guard = new SendGuard(this, producer.sources, null);
+        }
     }
 
     /// Does what comes before sending.

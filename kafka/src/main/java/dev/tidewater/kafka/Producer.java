@@ -30,7 +30,7 @@ final class Producer {
 
     final BurstWindow burst = new BurstWindow();
     final BrokerClock brokerClock = new BrokerClock();
-    final SinkGuard.Sources sources;
+    final SendGuard.Sources sources;
     final SentWatch sent;
 
     private final Network network;
@@ -51,7 +51,7 @@ final class Producer {
             Fetcher fetcher,
             SentWatch sent) {
         this.sent = sent;
-        this.sources = new SinkGuard.Sources(routes, offsets, fetcher, network.time);
+        this.sources = new SendGuard.Sources(routes, offsets, fetcher, network.time);
         this.network = network;
         this.routes = routes;
         this.time = network.time;

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// One broker that forgets producers long before it closes their connections.
 class ForgetfulBrokerTest {
@@ -62,13 +62,18 @@ class ForgetfulBrokerTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"REQUESTS", "ANSWERS"})
-    void aBatchInDoubtIsInTheSinkOnceThoughItsProducerWasForgotten(LossyLink.Direction lost) throws IOException {
+    @CsvSource({"REQUESTS,true", "ANSWERS,true", "REQUESTS,false", "ANSWERS,false"})
+    void aBatchInDoubtLandsOnceThoughItsProducerWasForgotten(LossyLink.Direction lost, boolean isSink)
+            throws IOException {
         Partition partition = rig.partition();
         KafkaLog other = rig.open();
         try (LossyLink link = new LossyLink(brokers.config)) {
             KafkaLog writer = rig.open(link.config);
-            var _ = new Standing(writer.appender(partition));
+            if (isSink) {
+                var _ = new Standing(writer.appender(partition));
+            } else {
+                writer.appender(partition).neverRepeat();
+            }
             rig.write(writer, partition, "first");
             rig.write(other, partition, "other");
             link.lose(lost);

@@ -4,7 +4,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /// Appends to one partition under the log's producer id. The partition always holds a prefix of what was appended
-/// here, with no gap or repeat: an unknown outcome is retried with the same bytes until it is known.
+/// here, with no gap: an unknown outcome is retried with the same bytes until it is known. Only a broker that has
+/// forgotten the producer meanwhile takes the batch twice.
 public interface Appender {
     /// Copies a record into the next batch. It never refuses, so callers watch [#backlogBytes].
     void append(Slice key, Slice value, Header... headers);
@@ -18,7 +19,11 @@ public interface Appender {
     /// The size of the records not yet acknowledged.
     long backlogBytes();
 
-    /// For a sink: sends only under a [Lease], since brokers forget fences. It is called once, before any append.
+    /// Looks for a batch of unknown outcome before it sends it again, so that not even a forgetful broker repeats it.
+    /// It comes before any append.
+    default void neverRepeat() {}
+
+    /// For a sink: never repeats, and sends only under a [Lease]. It is called once, before any append.
     ///
     /// @param confirm gives a future that completes if this writer had not been evicted at the time of the call,
     ///     and otherwise never

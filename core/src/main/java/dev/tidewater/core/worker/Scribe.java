@@ -19,6 +19,7 @@ final class Scribe {
         this.lane = lane;
         this.toLane = host.log().appender(host.layout().stage(lane.stage()).partition(lane.index()));
         this.toLedger = host.log().appender(host.layout().ledger(lane));
+        toLedger.neverRepeat();
     }
 
     /// Appends a record to the ledger, if there is one, and returns whether there was.

@@ -31,6 +31,7 @@ public record BatchClient(KafkaConfig kafka) implements Client {
                 Appender appender = appenders.get(partition);
                 if (appender == null) {
                     appender = log.appender(new Partition(topic, partition));
+                    appender.neverRepeat();
                     appenders.put(partition, appender);
                 }
                 appender.append(key, value);

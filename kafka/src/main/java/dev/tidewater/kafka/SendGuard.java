@@ -5,25 +5,28 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/// Keeps a sink right although its brokers forget producers, and with them both fences and which batches they have.
+/// Keeps a partition right although its brokers forget producers, and with them both fences and which batches they
+/// have. See `journal/forgotten-fences.md`.
 ///
-/// A batch is sent only under a [Lease]. One whose answer was lost is sent again only if the partition does not hold
-/// it, so that nothing rests on the broker knowing a repeat. See `journal/forgotten-fences.md`.
-final class SinkGuard {
+/// A batch whose answer was lost is sent again only if the partition does not hold it, so that nothing rests on the
+/// broker knowing a repeat. To a sink, a batch is sent only under a [Lease].
+final class SendGuard {
     /// Its dealings with the brokers.
     record Sources(Routes routes, OffsetQueries offsets, Fetcher fetcher, LoopTime time) {}
 
     private final KafkaAppender appender;
     private final Route route;
     private final Sources sources;
-    private final Supplier<CompletableFuture<Void>> confirm;
+    /// Null where the writer is never fenced.
+    private final @Nullable Supplier<CompletableFuture<Void>> confirm;
+
     private final Lease lease;
     private @Nullable Inquiry inquiry;
     private int leaderEpoch = -1;
     /// No proof from before this counts: the leader has changed since, or an answer was lost.
     private long notBeforeNs;
-    /// An offset that the partition has reached.
-    private long reached;
+    /// An offset that the partition has reached, or -1 until one is known.
+    private long reached = -1;
     /// The batch that was sent last is not before this offset.
     private long searchStart;
 
@@ -32,7 +35,7 @@ final class SinkGuard {
     /// Whether its answer was lost, and it has been neither found nor sent again.
     private boolean isInDoubt;
 
-    SinkGuard(KafkaAppender appender, Sources sources, Supplier<CompletableFuture<Void>> confirm) {
+    SendGuard(KafkaAppender appender, Sources sources, @Nullable Supplier<CompletableFuture<Void>> confirm) {
         this.appender = appender;
         this.route = appender.route;
         this.sources = sources;
@@ -41,11 +44,18 @@ final class SinkGuard {
     }
 
     boolean allows(Connection connection) {
-        return lease.allows(Math.max(notBeforeNs, connection.establishedNs()));
+        return !needsLease() || lease.allows(Math.max(notBeforeNs, connection.establishedNs()));
     }
 
     void prepare(Connection connection) {
-        lease.prepare(Math.max(notBeforeNs, connection.establishedNs()));
+        if (needsLease()) {
+            lease.prepare(Math.max(notBeforeNs, connection.establishedNs()));
+        }
+    }
+
+    /// Without fences, it is needed only for what its confirmation finds out.
+    private boolean needsLease() {
+        return confirm != null || isInDoubt || reached < 0;
     }
 
     void onSent(long producer, int firstSequence) {
@@ -103,7 +113,7 @@ final class SinkGuard {
         }
     }
 
-    /// One confirmation of the lease, under one leader of the sink.
+    /// One confirmation of the lease, under one leader of the partition.
     private final class Inquiry {
         final CompletableFuture<Void> answer = new CompletableFuture<>();
         private final long askedNs = sources.time().exactNs();
@@ -120,7 +130,7 @@ final class SinkGuard {
                 if (route.leader == null || !sources.routes().hasToldLeaders(route.leader, askedNs)) {
                     return false;
                 }
-                standing = confirm.get();
+                standing = confirm == null ? CompletableFuture.completedFuture(null) : confirm.get();
                 end = searches
                         ? sources.offsets().leadersEnd(route)
                         : sources.offsets().end(route);
