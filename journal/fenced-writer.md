@@ -46,7 +46,7 @@ Each was reproduced first. The tests carry these numbers.
 | 1 | `EndTxn` answers before the marker is written. Old data landed after the answer in 133 of 200 rounds. | A fence completes only when a fetch shows its marker. |
 | 2 | A marker that only the leader has is lost with it. | Fetches show only replicated batches. The marker is asked for until it is read. |
 | 3 | With no state for a producer, a broker takes any sequence as the first: batch 0 failed and 1 to 4 landed. | One batch in flight per partition, always. |
-| 4 | Brokers forget a fence, by default after a day. | They close idle connections sooner, and a writer confirms its ownership on each new one. |
+| 4 | Brokers forget a fence, by default after a day. | A writer sends only under [a short lease](forgotten-fences.md), and the leader renews fences that would expire too soon. |
 | 5 | Old timestamps expire a producer's state, and a retry is appended twice. | Batches carry the wall clock, and topics must use `LogAppendTime`. |
 | 6 | Once its transactional id expires, a writer cannot be fenced by a transaction, yet the requests succeed. | Writers renew the id hourly. The fencer checks the producer id, tries a direct marker, and otherwise fails and says why. |
 | 7 | Rival fencers all succeed. | The ledger decides ownership. A fence only stops the old writer. |

@@ -74,7 +74,7 @@ unfenced, and undrained workers as drained.
 
 Only two things lived in old records alone. Ended tenures go, and `verify` and `owners --history` say so. The times of
 fences, which the leader repeats for a week, were already unknown to a coordinator that started from a summary; a
-writer's `Confirmation` is what safety rests on there. A summary still grows by a number for each writer that the lane
+writer's [lease](forgotten-fences.md) is what safety rests on there. A summary still grows by a number for each writer that the lane
 has had, because an evicted writer must find its own eviction however late it wakes.
 
 **On real brokers.** A cluster of the first release ran for 90 s under load, and was then upgraded one node at a time,
