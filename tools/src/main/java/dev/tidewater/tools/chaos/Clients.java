@@ -71,11 +71,15 @@ final class Clients implements AutoCloseable {
     private void send(
             Producer<byte[], byte[]> producer, Partition partition, byte @Nullable [] key, byte @Nullable [] value) {
         sent.incrementAndGet();
+        long sentMs = System.currentTimeMillis();
         var _ = producer.send(
-                new ProducerRecord<>(partition.topic(), partition.index(), key, value), (receipt, failure) -> {
+                new ProducerRecord<>(partition.topic(), partition.index(), sentMs, key, value), (receipt, failure) -> {
                     if (failure == null) {
+                        // For a batch that was sent again, the receipt has the batch's latest time even in such a
+                        // topic.
+                        long timeMs = subject.keepsProducersTimes(partition.topic()) ? sentMs : receipt.timestamp();
                         Recording.of(recording.acknowledged(), partition)
-                                .add(receipt.offset(), receipt.timestamp(), key, value, null);
+                                .add(receipt.offset(), timeMs, key, value, null);
                     } else {
                         Recording.of(recording.doubtful(), partition).add(0, 0, key, value, null);
                     }

@@ -76,6 +76,11 @@ final class OperatorsSubject implements Subject {
     }
 
     @Override
+    public boolean keepsProducersTimes(String topic) {
+        return topic.equals(OperatorsJob.PARCELS);
+    }
+
+    @Override
     public Feed feed(Layout layout, long seed) {
         Random random = new Random(seed);
         return (_, dueUs, out) -> {

@@ -42,6 +42,11 @@ interface Subject {
     /// Creates the topics that must exist before the job.
     default void createTopics(Config cluster) {}
 
+    /// Whether an input topic's records keep the timestamps that they were sent with, as Kafka's do by default.
+    default boolean keepsProducersTimes(String topic) {
+        return false;
+    }
+
     Feed feed(Layout layout, long seed);
 
     /// The sinks whose every partition has output all the time. The last one's waits for every bin upstream.
