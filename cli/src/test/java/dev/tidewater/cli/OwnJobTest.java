@@ -32,6 +32,7 @@ import java.util.function.Predicate;
 import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -49,13 +50,13 @@ import org.junit.jupiter.api.io.TempDir;
 class OwnJobTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final String PARCELS = "warehouse.parcels";
-    private static final int PARCEL_PARTITIONS = 3;
     private static final int LANES = 2;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path dir;
 
     private final AtomicInteger sent = new AtomicInteger();
+    private final AtomicInteger parcelPartitions = new AtomicInteger(3);
     private Cluster cluster;
 
     @Test
@@ -65,7 +66,7 @@ class OwnJobTest {
         try (var brokers = LocalBrokers.start(dir.resolve("kafka"), 1)) {
             Map<String, Object> kafka = Map.of("bootstrap.servers", brokers.bootstrap());
             try (Admin admin = Admin.create(kafka)) {
-                admin.createTopics(List.of(new NewTopic(PARCELS, PARCEL_PARTITIONS, (short) 1)))
+                admin.createTopics(List.of(new NewTopic(PARCELS, parcelPartitions.get(), (short) 1)))
                         .all()
                         .get();
             }
@@ -85,6 +86,7 @@ class OwnJobTest {
                 Random random = new Random(1);
                 var _ = feeder.scheduleWithFixedDelay(() -> send(producer, random), 0, 10, TimeUnit.MILLISECONDS);
                 refuseMistakes(brokers.bootstrap());
+                addPartitions(kafka);
                 upgradeAmidFaults(local);
             }
             tidewater("verify", "--patience", "2m");
@@ -112,6 +114,19 @@ class OwnJobTest {
                 "--kafka=" + bootstrap,
                 "--base-port=" + Ports.free().base());
         assertThat(twin.err()).contains("belongs to the job 'shop'");
+    }
+
+    private void addPartitions(Map<String, Object> kafka) throws Exception {
+        try (Admin admin = Admin.create(kafka)) {
+            admin.createPartitions(Map.of(
+                            PARCELS,
+                            NewPartitions.increaseTo(parcelPartitions.get() + 1),
+                            "counts",
+                            NewPartitions.increaseTo(LANES + 1)))
+                    .all()
+                    .get();
+        }
+        parcelPartitions.incrementAndGet();
     }
 
     private void upgradeAmidFaults(LocalCluster local) throws IOException {
@@ -162,7 +177,7 @@ class OwnJobTest {
         for (String sink : List.of("spent", "new-shops", "late", "sessions", "shop.rejects")) {
             assertThat(read(kafka, sink, LANES)).as(sink).isNotEmpty();
         }
-        assertThat(read(kafka, PARCELS, PARCEL_PARTITIONS)).hasSize(sent.get());
+        assertThat(read(kafka, PARCELS, parcelPartitions.get())).hasSize(sent.get());
     }
 
     private static String labelOf(ConsumerRecord<String, String> output) {
@@ -177,7 +192,7 @@ class OwnJobTest {
         var _ = producer.send(new ProducerRecord<>(
                 "orders", random.nextInt(LANES), "c" + random.nextInt(30), number % 50 == 0 ? "not JSON" : order));
         var _ = producer.send(new ProducerRecord<>(
-                PARCELS, random.nextInt(PARCEL_PARTITIONS), "c" + random.nextInt(30), "p" + number));
+                PARCELS, random.nextInt(parcelPartitions.get()), "c" + random.nextInt(30), "p" + number));
     }
 
     private static List<ConsumerRecord<String, String>> read(Map<String, Object> kafka, String topic, int partitions) {

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// One partition of a [Merge]: its next record with that one's time, and since when it is known to have had no other.
 ///
@@ -34,6 +35,7 @@ final class Inflow implements AutoCloseable {
     /// All that the partition held at this time has been passed.
     private long drainedMs;
 
+    private @Nullable LogRecord head;
     private long headMs;
     private long arrivedMs;
 
@@ -59,7 +61,8 @@ final class Inflow implements AutoCloseable {
         }
         headMs = dating.next(records, record.timestampMs(), presentMs);
         arrivedMs = Math.max(headMs, drainedMs);
-        return records.peek() != null;
+        head = records.peek();
+        return head != null;
     }
 
     private void takeAnswers() {
@@ -76,10 +79,11 @@ final class Inflow implements AutoCloseable {
     }
 
     LogRecord head() {
-        return requireNonNull(records.peek());
+        return requireNonNull(head);
     }
 
     void passHead() {
+        head = null;
         records.advance();
     }
 

@@ -5,6 +5,7 @@ import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.log.SimPartition;
 import java.util.HashMap;
@@ -44,6 +45,9 @@ public final class CheckpointsCoverTheirPast implements Invariant {
 
     @Override
     public void onDeletion(LaneId lane) {
+        if (layout.stage(lane.stage()).kind() == Stage.Kind.BRIDGE) {
+            return; // Somebody else decides what that topic keeps.
+        }
         SimPartition input = brokers.partition(layout.stage(lane.stage()).partition(lane.index()));
         for (int bin : ledgers.of(lane).all().toArray()) {
             for (Checkpoint kept : ledgers.kept(lane, bin)) {

@@ -12,27 +12,34 @@ import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.sim.log.Brokers;
+import dev.tidewater.sim.log.Cleaner;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.log.Stored.Payload;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /// Each record in a wrong lane or a bridged topic is copied to its home unchanged, and first copies keep their order.
+/// Only a record that its topic no longer holds may be left out.
 public final class ForwardsHaveNoGap implements Invariant {
     private record Route(LaneId from, LaneId home) {}
 
     private final Layout layout;
+    private final Brokers brokers;
     private final Signer signer;
+    private final Set<Partition> watched = new HashSet<>();
     private final Map<Route, Queue<Stored>> waiting = new HashMap<>();
     private final Map<Route, Long> copiedOffsets = new HashMap<>();
 
     public ForwardsHaveNoGap(Layout layout, Brokers brokers) {
         this.layout = layout;
+        this.brokers = brokers;
         this.signer = new Signer(layout.spec());
         for (LaneId lane : layout.lanes()) {
             Stage stage = layout.stage(lane.stage());
@@ -43,15 +50,23 @@ public final class ForwardsHaveNoGap implements Invariant {
         layout.spec()
                 .startOffsets()
                 .forEach((topic, starts) -> IntStream.range(0, starts.size())
-                        .forEach(index -> watchBridged(brokers.partition(new Partition(topic, index)))));
+                        .forEach(index -> brokers.partition(new Partition(topic, index))));
+        watchBridged();
     }
 
-    private void watchBridged(SimPartition partition) {
-        int index = partition.name().index();
+    /// Takes in the bridged partitions that it has not seen yet.
+    private void watchBridged() {
         for (Stage stage : layout.stages()) {
-            if (stage.topic().equals(partition.name().topic())) {
-                BridgeShare share = BridgeShare.of(layout, new LaneId(stage.index(), index % stage.lanes()));
-                partition.observe(stored -> onBridged(share, index, stored));
+            if (stage.kind() != Stage.Kind.BRIDGE) {
+                continue;
+            }
+            for (SimPartition partition : brokers.partitions(stage.topic())) {
+                if (watched.add(partition.name())) {
+                    int index = partition.name().index();
+                    BridgeShare share = BridgeShare.of(layout, new LaneId(stage.index(), index % stage.lanes()));
+                    partition.records().forEach(stored -> onBridged(share, index, stored));
+                    partition.observe(stored -> onBridged(share, index, stored));
+                }
             }
         }
     }
@@ -104,7 +119,11 @@ public final class ForwardsHaveNoGap implements Invariant {
         Route route = new Route(origin.lane(), home);
         if (origin.offset() > copiedOffsets.getOrDefault(route, -1L)) {
             copiedOffsets.put(route, origin.offset());
+            watchBridged();
             Stored next = waiting(route).poll();
+            while (next != null && next.offset() < origin.offset() && isRemoved(route, next)) {
+                next = waiting(route).poll();
+            }
             if (next == null
                     || next.offset() != origin.offset()
                     || !Arrays.equals(next.payload().key(), payload.key())
@@ -116,7 +135,16 @@ public final class ForwardsHaveNoGap implements Invariant {
 
     /// How many records have yet to be copied.
     public int outstanding() {
-        return waiting.values().stream().mapToInt(Queue::size).sum();
+        watchBridged();
+        return (int) waiting.entrySet().stream()
+                .flatMap(route -> route.getValue().stream().filter(stored -> !isRemoved(route.getKey(), stored)))
+                .count();
+    }
+
+    private boolean isRemoved(Route route, Stored stored) {
+        Stage stage = layout.stage(route.from().stage());
+        SimPartition partition = brokers.partition(stage.partition(route.from().index()));
+        return stage.kind() == Stage.Kind.BRIDGE && Cleaner.hasRemoved(partition, stored);
     }
 
     private Queue<Stored> waiting(Route route) {

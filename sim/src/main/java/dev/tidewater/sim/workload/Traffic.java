@@ -24,6 +24,7 @@ import dev.tidewater.testkit.workload.OperatorsJob;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /// Producers with uneven keys, who send in bursts, leave lanes idle, and sometimes send what they should not.
@@ -34,6 +35,8 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
         implements Workload {
     /// The runs with enough keys for crowds of timers. They take ten times as long as the others.
     private static final double BUSY_SHARE = 0.03;
+
+    private static final long CENTURY_MS = TimeUnit.DAYS.toMillis(36_500);
 
     /// Makes a valid value for one of a job's sources.
     @FunctionalInterface
@@ -92,6 +95,12 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
                     .filter(lane -> layout.stage(lane.stage()).kind() != Stage.Kind.BRIDGE)
                     .forEach(lane -> echo(world, world.input(lane), dice.split()));
         }
+        // A job of the first format counts the rejects of a bridged partition, which it cannot if they are removed.
+        boolean mayRemove = layout.spec().hasSourceTime() || oddShare == 0;
+        layout.spec()
+                .startOffsets()
+                .keySet()
+                .forEach(topic -> new BridgedTopic(world, topic).keepUp(dice.split(), durationNs, mayRemove));
         for (long atNs = 0; atNs < durationNs; ) {
             int burst = (int) dice.scale(1, 8);
             world.scheduler().after(atNs, () -> {
@@ -122,12 +131,17 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
     private void produce(World world, Stage stage, Dice dice) {
         byte[] key = ("k" + dice.scale(1, keys)).getBytes(UTF_8);
         byte[] value = values.next(dice, world.scheduler().wallMs());
-        SimPartition home = world.input(new LaneId(stage.index(), stage.laneOf(KeyHash.of(key, 0, key.length))));
+        BridgedTopic bridged = stage.kind() == Stage.Kind.BRIDGE ? new BridgedTopic(world, stage.topic()) : null;
+        SimPartition home = bridged != null
+                ? bridged.partitionOf(key)
+                : world.input(new LaneId(stage.index(), stage.laneOf(KeyHash.of(key, 0, key.length))));
         if (!dice.chance(oddShare)) {
             home.produce(new Payload(key, value, Map.of()));
             return;
         }
-        SimPartition any = world.input(new LaneId(stage.index(), dice.below(stage.lanes())));
+        SimPartition any = bridged != null
+                ? dice.pick(bridged.partitions())
+                : world.input(new LaneId(stage.index(), dice.below(stage.lanes())));
         switch (dice.below(14)) {
             case 0 -> any.produce(new Payload(null, value, Map.of()));
             case 1 -> any.produce(new Payload(new byte[0], value, Map.of()));
@@ -139,7 +153,17 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
             case 7 -> replayInto(dice.chance(0.7) ? home : any, home.records(), dice);
             case 8 -> any.skip(dice.between(1, 5));
             case 9 -> any.produce(new Payload(new byte[] {(byte) 0xff, key[1]}, value, Map.of()));
-            default -> any.produce(new Payload(key, value, Map.of()));
+            default -> {
+                Payload payload = new Payload(key, value, Map.of());
+                if (bridged != null && layout.spec().hasSourceTime()) {
+                    any.replay(
+                            0,
+                            world.scheduler().wallMs() + dice.pick(List.of(-2_000L, -100L, 500L, CENTURY_MS)),
+                            payload);
+                } else {
+                    any.produce(payload);
+                }
+            }
         }
     }
 

@@ -85,6 +85,13 @@ final class MemoryLogs implements Logs {
     }
 
     @Override
+    public int partitions(String topic, int atFirst) {
+        return (int) partitions.keySet().stream()
+                .filter(each -> each.topic().equals(topic))
+                .count();
+    }
+
+    @Override
     public Cursor open(Partition partition, long offset) {
         return new Cursor() {
             private int next = (int) offset;

@@ -1,0 +1,113 @@
+package dev.tidewater.tools.verify;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Params;
+import dev.tidewater.core.ledger.LedgerCodec;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.log.Header;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.wire.Origin;
+import dev.tidewater.core.wire.OutputPosition;
+import dev.tidewater.core.wire.Signer;
+import dev.tidewater.tools.Shard;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// A job that echoes a bridged topic, which began with one partition and has gained another.
+class BridgeCheckTest {
+    private static final long COPIED_MS = 9_000_000;
+    private static final LaneId HOME = new LaneId(0, 0);
+
+    private record Echo(String name) implements Job {
+        @Override
+        public void define(Flow flow, Params params) {
+            flow.bridge("in", Codecs.strings(), Codecs.strings()).sink("out", Codecs.strings());
+        }
+    }
+
+    private final Layout layout = new Layout(
+            Flow.graphOf(new Echo("job"), Map.of()), new JobSpec(1, 1, 1, 1, "secret", Map.of("in", List.of(0L))));
+    private final MemoryLogs logs = new MemoryLogs();
+    private final List<MemoryLogs.Entry> sink = logs.entries(new Partition("out", 0));
+
+    @TempDir
+    Path scratch;
+
+    @BeforeEach
+    void run() {
+        for (LaneId lane : layout.lanes()) {
+            LedgerCodec.append(logs.appender(layout.ledger(lane), 0), new LedgerRecord.Term(1));
+            LedgerCodec.append(
+                    logs.appender(layout.ledger(lane), 0),
+                    new LedgerRecord.Assign(1, BinSet.of(0), new Tenure(1, new Writer(1, "worker-0", 0), 0), null));
+        }
+        pass(0, 1_000);
+        pass(1, 2_000);
+        pass(0, 3_000);
+    }
+
+    @Test
+    void outputsAtTheSourcesTimesPass() throws InterruptedException {
+        assertThat(check().findings()).isEmpty();
+    }
+
+    @Test
+    void anOutputAtTheCopysTimeFails() throws InterruptedException {
+        MemoryLogs.Entry last = sink.removeLast();
+        emit(last.key(), COPIED_MS);
+        assertThat(check().passed()).isFalse();
+    }
+
+    @Test
+    void aCopyWhoseOriginalHasGonePasses() throws InterruptedException {
+        logs.starts.put(new Partition("in", 0), 1L);
+        assertThat(check().findings()).isEmpty();
+    }
+
+    @Test
+    void aRecordOfTheAddedPartitionWithoutACopyIsLost() throws InterruptedException {
+        logs.appender(new Partition("in", 1), 4_000).append(Slice.of(new byte[1]), Slice.of(new byte[1]));
+        assertThat(check().findings()).extracting(Finding::kind).containsExactly(Finding.Kind.LOST);
+    }
+
+    private void pass(int partition, long timeMs) {
+        Partition from = new Partition("in", partition);
+        Slice text = Slice.of(("at " + timeMs).getBytes(UTF_8));
+        ByteWriter origin = new ByteWriter();
+        new Origin(new LaneId(1, partition), logs.entries(from).size(), timeMs)
+                .write(origin, new Signer(layout.spec()), HOME, text, text);
+        logs.appender(from, timeMs).append(text, text);
+        logs.appender(layout.stage(0).partition(0), COPIED_MS)
+                .append(text, text, new Header(Origin.HEADER, new Slice().set(origin)));
+        emit(text.toArray(), timeMs);
+    }
+
+    private void emit(byte[] text, long timeMs) {
+        sink.add(new MemoryLogs.Entry(
+                COPIED_MS, text, text, FinishedRun.header(new OutputPosition(0, 0, 1, sink.size(), timeMs))));
+    }
+
+    private Verdict check() throws InterruptedException {
+        try (Spool spool = new FileSpool(scratch)) {
+            return new Verifier(layout, logs, spool, Shard.ALL, Duration.ofMillis(300)).check();
+        }
+    }
+}
