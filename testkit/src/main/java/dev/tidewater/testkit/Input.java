@@ -15,7 +15,15 @@ public record Input(
         boolean control,
         @Nullable Origin origin) {
     /// A record's place in a source or a bridged topic.
-    public record Origin(Lane lane, long offset) {}
+    ///
+    /// @param bin that gets the copy. A bin takes a bridged partition's records only in order of offset, so a
+    ///     copy that has been overtaken is no event. That happens if its original had been removed by the time
+    ///     that another writer went on with the bridge.
+    public record Origin(Lane lane, long offset, int bin) {
+        public Origin(Lane lane, long offset) {
+            this(lane, offset, 0);
+        }
+    }
 
     /// A record from an ordinary producer.
     public static Input event(long offset, long timestampMs, byte @Nullable [] key, byte @Nullable [] value) {

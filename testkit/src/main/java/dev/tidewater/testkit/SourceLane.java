@@ -19,6 +19,9 @@ public final class SourceLane {
     /// One bit for each origin whose copy has been seen, in pages that are named by their first origin.
     private final Map<Input.Origin, BitSet> copied = new HashMap<>();
 
+    /// The last offset that each bin has taken from each bridged partition, under the origin of offset 0.
+    private final Map<Input.Origin, Long> bridged = new HashMap<>();
+
     private long timeMs = Long.MIN_VALUE;
     private long lastOffset = -1;
     private int version;
@@ -84,6 +87,12 @@ public final class SourceLane {
     }
 
     private boolean isFirstCopy(Input.Origin origin) {
+        if (origin.lane().stage() != lane.stage()) {
+            Input.Origin route = new Input.Origin(origin.lane(), 0, origin.bin());
+            boolean isNext = origin.offset() > bridged.getOrDefault(route, -1L);
+            bridged.merge(route, origin.offset(), Math::max);
+            return isNext;
+        }
         long pageStart = origin.offset() >> PAGE_BITS << PAGE_BITS;
         BitSet page = copied.computeIfAbsent(new Input.Origin(origin.lane(), pageStart), _ -> new BitSet());
         int bit = (int) (origin.offset() - pageStart);

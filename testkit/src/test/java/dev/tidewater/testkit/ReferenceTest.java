@@ -47,6 +47,17 @@ class ReferenceTest {
     }
 
     @Test
+    void aBridgedCopyThatWasOvertakenInItsBinIsNoEvent() {
+        start(in -> in);
+        Lane bridge = new Lane(1, 0);
+        for (Input.Origin origin : List.of(
+                new Input.Origin(bridge, 7, 0), new Input.Origin(bridge, 5, 0), new Input.Origin(bridge, 6, 1))) {
+            reference.accept(ONE, new Input(offset++, 2, bytes("a"), bytes("" + origin.offset()), false, origin));
+        }
+        assertThat(outputs).containsExactly("7@2", "6@2");
+    }
+
+    @Test
     void aRejectUndoesStateTimersAndOutput() {
         start(in -> in.process(
                 "p",

@@ -120,7 +120,9 @@ public final class OutputEqualsReference implements Invariant {
                 payload.key(),
                 payload.value(),
                 payload.headers().containsKey(Control.HEADER),
-                origin == null ? null : new Input.Origin(laneOf(origin.lane()), origin.offset()));
+                origin == null
+                        ? null
+                        : new Input.Origin(laneOf(origin.lane()), origin.offset(), binOf(lane, payload.key())));
         if (payload.key() != null || !input.control()) {
             total = -1;
         }
@@ -186,6 +188,12 @@ public final class OutputEqualsReference implements Invariant {
 
     public long matched() {
         return matched;
+    }
+
+    private int binOf(LaneId lane, byte @Nullable [] key) {
+        return key == null || key.length == 0
+                ? Stage.HOUSEKEEPING_BIN
+                : layout.stage(lane.stage()).binOf(KeyHash.of(key, 0, key.length));
     }
 
     private Lane laneOf(LaneId lane) {

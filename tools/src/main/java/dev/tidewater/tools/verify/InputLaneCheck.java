@@ -129,7 +129,8 @@ final class InputLaneCheck {
                             : new Input.Origin(
                                     new Lane(
                                             origin.lane().stage(), origin.lane().index()),
-                                    origin.offset())));
+                                    origin.offset(),
+                                    Homes.bin(scope.layout().stage(lane.stage()), lane.index(), key))));
             if (control instanceof Control.Upgrade(JobVersion version)) {
                 reference.upgrade(
                         version.number(), version.fromMs(), scope.versions().apply(version.id()));
