@@ -102,7 +102,7 @@ class BridgeCheckTest {
 
     private void emit(byte[] text, long timeMs) {
         sink.add(new MemoryLogs.Entry(
-                COPIED_MS, text, text, FinishedRun.header(new OutputPosition(0, 0, 1, sink.size(), timeMs))));
+                COPIED_MS, text, text, FinishedRun.header(new OutputPosition(0, 0, 1, sink.size(), timeMs, 0))));
     }
 
     private Verdict check() throws InterruptedException {
