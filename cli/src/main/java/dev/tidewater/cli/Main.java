@@ -40,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             AutopilotCommand.class,
             UpgradeCommand.class,
             VersionsCommand.class,
+            AcceptLossCommand.class,
             OwnersCommand.class,
             MovesCommand.class,
             KeyCommand.class,

@@ -9,6 +9,7 @@ import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.ledger.History;
+import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.plan.Plan;
@@ -94,6 +95,15 @@ public final class Operator {
     public JobVersion upgrade(int number, String id, long atMs) {
         return client.call(
                 post("/api/upgrade").with("number", number).with("id", id).with("atMs", atMs), JobVersion.class);
+    }
+
+    public List<Loss> losses() {
+        return List.of(client.call(get("/api/losses"), Loss[].class));
+    }
+
+    /// Has the job go on after the losses that have been found, and returns all that there have been.
+    public List<Loss> acceptLosses() {
+        return List.of(client.call(post("/api/losses/accept"), Loss[].class));
     }
 
     public List<PlanView> plans() {

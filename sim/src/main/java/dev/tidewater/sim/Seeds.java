@@ -2,11 +2,13 @@ package dev.tidewater.sim;
 
 import dev.tidewater.sim.Simulation.Tally;
 import dev.tidewater.sim.world.Violation;
+import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /// Runs a range of seeds side by side, or replays one with its story. `sim/run` starts it.
 public final class Seeds {
@@ -49,10 +51,18 @@ public final class Seeds {
 
     private void runOne(long seed) {
         try {
-            onPassed(new Simulation(Scenario.draw(seed), null).run());
+            onPassed(play(seed, null));
         } catch (RuntimeException | Error e) {
             onFailed(new Failure(seed, e));
         }
+    }
+
+    private static Tally play(long seed, @Nullable PrintStream trace) {
+        if (Rewinding.isFor(seed)) {
+            new Rewinding(seed, trace).run();
+            return Tally.NONE;
+        }
+        return new Simulation(Scenario.draw(seed), trace).run();
     }
 
     private synchronized void onPassed(Tally run) {
@@ -82,7 +92,7 @@ public final class Seeds {
         }
         long first = Long.parseLong(args[0]);
         if (args.length == 1) {
-            System.out.println(new Simulation(Scenario.draw(first), System.out).run());
+            System.out.println(play(first, System.out));
             return;
         }
         int threads = args.length > 2

@@ -21,6 +21,7 @@ import dev.tidewater.sim.invariant.ForwardsHaveNoGap;
 import dev.tidewater.sim.invariant.FrontiersStopAtHandoffs;
 import dev.tidewater.sim.invariant.Invariant;
 import dev.tidewater.sim.invariant.Ledgers;
+import dev.tidewater.sim.invariant.LossesAreTrue;
 import dev.tidewater.sim.invariant.OneSender;
 import dev.tidewater.sim.invariant.OutputEqualsReference;
 import dev.tidewater.sim.invariant.OutputHasNoGapOrRepeat;
@@ -120,6 +121,7 @@ public final class Simulation {
         OutputEqualsReference outputs = new OutputEqualsReference(layout, world.brokers());
         ForwardsHaveNoGap forwards = new ForwardsHaveNoGap(layout, world.brokers());
         Counter counter = new Counter();
+        LossesAreTrue.watch(world);
         ledgers.watch(counter);
         ledgers.watch(new TenuresTile());
         ledgers.watch(new CutsAreTrue(layout, ledgers));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.Log;
@@ -41,6 +42,7 @@ public final class Ferry implements AutoCloseable {
     private final Signer signer;
     private final BridgeShare share;
     private final Progress start;
+    private final Rewinds rewinds;
     private final Consumer<Skip> onSkip;
     private final Merge merge;
     private final Appender[] homes;
@@ -57,12 +59,20 @@ public final class Ferry implements AutoCloseable {
     private long probedMs = Long.MIN_VALUE / 2;
     private long announcedMs = Long.MIN_VALUE / 2;
 
-    public Ferry(Log log, Layout layout, Signer signer, LaneId lane, Progress start, Consumer<Skip> onSkip) {
+    public Ferry(
+            Log log,
+            Layout layout,
+            Signer signer,
+            LaneId lane,
+            Progress start,
+            Rewinds rewinds,
+            Consumer<Skip> onSkip) {
         this.log = log;
         this.spec = layout.spec();
         this.signer = signer;
         this.share = BridgeShare.of(layout, lane);
         this.start = start;
+        this.rewinds = rewinds;
         this.onSkip = onSkip;
         long sources = layout.graph().nodes().stream()
                 .filter(Node.Source.class::isInstance)
@@ -110,7 +120,10 @@ public final class Ferry implements AutoCloseable {
         int home = Copies.shape(key, value, share.home());
         if (share.feeds(home)) {
             toldMs[home] = share.hasSourceTime() ? timeMs : 0;
-            new Origin(new LaneId(share.stage().index(), partition), record.offset(), toldMs[home])
+            new Origin(
+                            new LaneId(share.stage().index(), partition),
+                            rewinds.originOffset(partition, record.offset()),
+                            toldMs[home])
                     .write(origin, signer, new LaneId(share.home().index(), home), key, value);
             originBytes.set(origin);
             homes[home].append(key, value, headers);

@@ -2,6 +2,7 @@ package dev.tidewater.core.coordinator;
 
 import dev.tidewater.core.ledger.LedgerReader;
 import dev.tidewater.core.log.Log;
+import dev.tidewater.core.logbook.LogbookStore;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -20,4 +21,6 @@ record Base(
         SortedMap<LaneId, LedgerReader> readers,
         Roster roster,
         FenceRepeater.Recent fences,
-        StoreHealth store) {}
+        StoreHealth store,
+        LogbookStore logbook,
+        Footings footings) {}

@@ -3,10 +3,12 @@ package dev.tidewater.core.coordinator;
 import dev.tidewater.core.ledger.LedgerReader;
 import dev.tidewater.core.ledger.LedgerRecord.Fenced;
 import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.message.WorkerMessage.Heartbeat;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +69,9 @@ final class Candidate {
             stepDown();
             return false;
         }
+        if (leader != null && leader.losses().forgottenTerm() > leader.term()) {
+            election.claimAfter(leader.losses().forgottenTerm());
+        }
         try {
             boolean worked = readClusterLedger();
             worked |= election.doWork();
@@ -107,6 +112,7 @@ final class Candidate {
     void stepDown() {
         ledger.abandon();
         if (leader != null) {
+            base.log().landmarks().losses().forEach(leader.losses()::onOwnLoss);
             leader.close();
             leader = null;
         }
@@ -150,8 +156,13 @@ final class Candidate {
         return claim.term() == 0 ? null : claim.name();
     }
 
+    /// After a loss in a ledger, what it has read or is waiting to read back may be gone.
     @Nullable
     String failure() {
+        List<Sighting> losses = base.log().landmarks().losses();
+        if (!losses.isEmpty()) {
+            return losses.getFirst().lossText();
+        }
         return gap != null ? gap : base.log().failure();
     }
 

@@ -3,6 +3,7 @@ package dev.tidewater.core.coordinator;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerCursor;
 import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.model.Layout;
 import java.util.ArrayDeque;
@@ -93,6 +94,11 @@ final class ClusterLedger {
                             RefusedException.Kind.NOT_LEADER,
                             "the coordinator stopped leading before the command was confirmed; check, and try again"));
         }
+    }
+
+    @Nullable
+    Landmark landmark() {
+        return cursor.landmark();
     }
 
     long summarizedTo() {

@@ -8,6 +8,8 @@ import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.ledger.LedgerReader;
 import dev.tidewater.core.log.Log;
+import dev.tidewater.core.logbook.LogbookStore;
+import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
@@ -38,6 +40,7 @@ public final class Coordinator implements AutoCloseable {
             Log log,
             Outbox outbox,
             ExchangeBoard board,
+            LogbookStore logbook,
             Clock clock,
             Background background) {
         Clock awake = new AwakeClock(clock);
@@ -56,7 +59,9 @@ public final class Coordinator implements AutoCloseable {
                 readers,
                 roster,
                 new FenceRepeater.Recent(),
-                new StoreHealth(readers.size(), awake));
+                new StoreHealth(readers.size(), awake),
+                logbook,
+                new Footings());
         candidate = new Candidate(name, base);
         needs = new Needs(base);
     }
@@ -193,6 +198,16 @@ public final class Coordinator implements AutoCloseable {
     /// has checked that it fits the state of the version before.
     public CompletableFuture<JobVersion> upgrade(int number, String id, long atMs) {
         return leading().upgrader().upgrade(number, id, atMs);
+    }
+
+    /// Every log that has been found to go back, the accepted losses first.
+    public List<Loss> losses() {
+        return leading().losses().list();
+    }
+
+    /// Has the lanes that losses have halted go on with what is left, and answers as [#losses] does.
+    public CompletableFuture<List<Loss>> acceptLosses() {
+        return leading().losses().accept();
     }
 
     private Leader leading() {

@@ -76,11 +76,18 @@ final class Election {
         long quietMs = nowMs - lifeMs;
         if (claimed <= term
                 && (vacant || (quietMs > timeoutMs && (log.stalledMs() < DOUBT_MS || quietMs > STALL_MS)))) {
-            claimed = term + 1;
-            ledger.claim(new ClusterRecord.Claim(claimed, name, log.producerId()));
+            claimAfter(term);
             return true;
         }
         return false;
+    }
+
+    /// Claims the term after one, unless it has claimed a later one already.
+    void claimAfter(long earlier) {
+        if (claimed <= earlier) {
+            claimed = earlier + 1;
+            ledger.claim(new ClusterRecord.Claim(claimed, name, log.producerId()));
+        }
     }
 
     private boolean maybePulse(long nowMs) {

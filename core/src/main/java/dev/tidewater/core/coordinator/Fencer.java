@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /// Fences evicted writers on a lane's sinks, and records that once every fence has been read back.
@@ -19,15 +21,18 @@ final class Fencer {
     /// A writer's fence on one lane's sinks.
     record Fence(LaneId lane, long writer) {}
 
-    private record Attempt(Lane lane, long startedMs, List<CompletableFuture<Long>> markers) {}
+    private record Attempt(Lane lane, long startedMs, List<CompletableFuture<Long>> markers, BooleanSupplier isClear) {}
 
     private final Layout layout;
     private final Log log;
     private final Clock clock;
+    private final Function<Lane, BooleanSupplier> clearance;
     private final Map<Fence, Attempt> attempts = new LinkedHashMap<>();
     private final Map<Fence, String> failures = new LinkedHashMap<>();
 
-    Fencer(Layout layout, Log log, Clock clock) {
+    /// @param clearance starts a look for losses in a lane, and tells when its next owners may start
+    Fencer(Layout layout, Log log, Clock clock, Function<Lane, BooleanSupplier> clearance) {
+        this.clearance = clearance;
         this.layout = layout;
         this.log = log;
         this.clock = clock;
@@ -41,7 +46,7 @@ final class Fencer {
     }
 
     private Attempt attempt(Lane lane, Fence fence) {
-        return new Attempt(lane, clock.nowMs(), place(fence));
+        return new Attempt(lane, clock.nowMs(), place(fence), clearance.apply(lane));
     }
 
     /// Gives the offset of each marker.
@@ -58,7 +63,7 @@ final class Fencer {
             Map.Entry<Fence, Attempt> entry = each.next();
             Fence fence = entry.getKey();
             Attempt attempt = entry.getValue();
-            if (!isDone(attempt.markers())) {
+            if (!isDone(attempt.markers()) || !attempt.isClear().getAsBoolean()) {
                 continue;
             }
             Optional<CompletableFuture<Long>> failed = attempt.markers().stream()

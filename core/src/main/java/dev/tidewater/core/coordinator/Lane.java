@@ -1,6 +1,7 @@
 package dev.tidewater.core.coordinator;
 
 import dev.tidewater.core.ledger.BinStatus;
+import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerReader;
@@ -14,6 +15,8 @@ import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.ledger.Transfer;
 import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Landmark;
+import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import java.util.ArrayDeque;
@@ -23,12 +26,22 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// A leader's hold on one lane's ledger: who has what there, and which decisions are still on their way.
 ///
 /// Decisions are made only while it is settled, so each is made on a ledger that shows all earlier ones.
 final class Lane {
+    /// Why no bin is placed, moved or followed.
+    enum Hold {
+        NONE,
+        /// Its partitions have not been looked at for losses in this term.
+        UNSEEN,
+        /// One of them has lost records.
+        HALTED
+    }
+
     private final LaneId id;
     private final long term;
     private final LedgerReader reader;
@@ -43,6 +56,7 @@ final class Lane {
     private boolean claimed;
     private boolean open;
     private boolean stale;
+    private Hold hold = Hold.NONE;
     private int generation;
 
     Lane(LaneId id, long term, LedgerReader reader, Appender appender, Roster roster, Consumer<Member> redirect) {
@@ -62,12 +76,30 @@ final class Lane {
         return reader.ledger();
     }
 
+    @Nullable
+    Landmark landmark() {
+        return reader.landmark();
+    }
+
     /// Whether the leader's term has been read back, so that the holdings are known.
     boolean isOpen() {
         return open;
     }
 
     boolean isSettled() {
+        return hold == Hold.NONE && isQuiet();
+    }
+
+    Hold hold() {
+        return hold;
+    }
+
+    void setHold(Hold newHold) {
+        hold = newHold;
+    }
+
+    /// Whether the ledger shows all that has been decided.
+    boolean isQuiet() {
         return open && !stale && unread.isEmpty() && ledger().term() == term;
     }
 
@@ -189,12 +221,31 @@ final class Lane {
         decide(new Evicted(term, member.id(), reason));
     }
 
+    /// Evicts some of a halted lane's writers, and gives their bins to nobody. Returns whether it decided anything.
+    boolean evictHolders(Predicate<Member> which) {
+        if (!isQuiet()) {
+            return false;
+        }
+        String reason = "lane " + id + " is halted by a loss";
+        for (Member holder : List.copyOf(holders())) {
+            if (which.test(holder) && !ledger().isEvicted(holder.id())) {
+                roster.doom(holder, reason);
+                evict(holder, reason);
+            }
+        }
+        return !isQuiet();
+    }
+
     void fenced(long writer, List<Long> offsets) {
         decide(new Fenced(writer, offsets));
     }
 
     void raiseFormat(int format) {
         decide(new LedgerRecord.FormatRaised(format));
+    }
+
+    void resume(Footing footing, List<Long> fenceOffsets, List<Sighting> losses) {
+        decide(new LedgerRecord.Resumed(term, footing, fenceOffsets, losses));
     }
 
     private void decide(LedgerRecord record) {

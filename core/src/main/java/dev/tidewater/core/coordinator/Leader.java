@@ -43,6 +43,7 @@ final class Leader {
     private final Muster muster;
     private final FailureDetector detector;
     private final Placer placer;
+    private final Losses losses;
     private final Fencer fencer;
     private final FenceRepeater repeater;
     private final Loads loads;
@@ -97,7 +98,12 @@ final class Leader {
         muster = new Muster(base.settings(), roster, clock);
         detector = new FailureDetector(base.settings(), roster, base.log(), clock);
         placer = new Placer(layout, roster, muster);
-        fencer = new Fencer(layout, base.log(), clock);
+        losses = new Losses(
+                base,
+                List.copyOf(lanes.values()),
+                this::onHoldChanged,
+                () -> upgrader().announceAgain());
+        fencer = new Fencer(layout, base.log(), clock, losses::clear);
         repeater = new FenceRepeater(fencer, base.log(), clock, base.fences());
         loads = new Loads(layout, clock);
         vitals = new Vitals(roster, loads, clock);
@@ -138,6 +144,7 @@ final class Leader {
         if (isNew) {
             lanes.values().forEach(lane -> lane.checkEviction(member));
         }
+        losses.onHeartbeat(member);
         director.review(member);
         base.store().suspect(requireNonNullElse(member.heartbeat().suspects(), List.of()));
         movesDue |= !member.heartbeat().followed().isEmpty() && mover.isCopying();
@@ -145,7 +152,8 @@ final class Leader {
 
     /// Has a writer that is too old for the job read a ledger, where it stops and says that it needs an upgrade.
     void refuse(Heartbeat outdated) {
-        base.outbox().send(outdated.writer().id(), new Directions(term, List.of(lanes.firstKey()), false, 0, 0, null));
+        base.outbox()
+                .send(outdated.writer().id(), new Directions(term, List.of(lanes.firstKey()), false, 0, 0, null, null));
     }
 
     void onReport(WorkerMessage message) {
@@ -173,6 +181,7 @@ final class Leader {
 
     boolean doWork() {
         boolean worked = refreshLanes();
+        worked |= losses.doWork();
         worked |= fencer.doWork();
         base.ledger().maybeSummarize(base.settings().summaryInterval());
         long nowMs = clock.nowMs();
@@ -205,13 +214,22 @@ final class Leader {
                     mover.resume(lane);
                 }
                 fencer.onSettled(lane);
-                toPlace.add(lane.id());
-                toFollow.add(lane.id());
-                movesDue = true;
+                onSettled(lane);
                 worked = true;
             }
         }
         return worked;
+    }
+
+    private void onHoldChanged(Lane lane) {
+        lane.holders().forEach(director::review);
+        onSettled(lane);
+    }
+
+    private void onSettled(Lane lane) {
+        toPlace.add(lane.id());
+        toFollow.add(lane.id());
+        movesDue = true;
     }
 
     private void everySecond() {
@@ -299,11 +317,13 @@ final class Leader {
                 evicted,
                 mover.writerBytesPerSecond(member),
                 base.board().intervalMs(),
+                losses.notice(read),
                 member.writer().thread() == 0 ? base.store().notice() : null);
     }
 
     long idleMs() {
-        return muster.isComplete() && (movesDue || scheduleDue || !drafts.isIdle()) ? MOVES_MS : SWEEP_MS;
+        boolean isMoving = muster.isComplete() && (movesDue || scheduleDue || !drafts.isIdle());
+        return isMoving || losses.isAwaited() ? MOVES_MS : SWEEP_MS;
     }
 
     /// Refuses while plans would be made from a partial picture.
@@ -324,6 +344,10 @@ final class Leader {
         return planViews;
     }
 
+    Losses losses() {
+        return losses;
+    }
+
     Upgrader upgrader() {
         return upgrader;
     }
@@ -339,6 +363,7 @@ final class Leader {
     StatusView status() {
         ExchangeBoard.Notice notice = base.board().notice();
         Stream<String> problems = Stream.of(
+                        losses.problems(),
                         Stream.ofNullable(muster.waitingFor()).map(what -> "the leader waits for " + what),
                         fencer.problems(),
                         base.store().problems(),
@@ -352,6 +377,7 @@ final class Leader {
     void close() {
         drafts.close();
         lookups.close();
+        losses.close();
         roster.forgetTerm();
     }
 }

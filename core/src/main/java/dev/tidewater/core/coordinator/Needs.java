@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /// What recovery may still need of the store, the lanes and the ledgers. A janitor may delete the rest.
 ///
-/// Any prefix of a ledger is a safe guide, so the answers hold whether or not this coordinator leads.
+/// Any prefix of a ledger is a safe guide, so an answer still holds after this coordinator is deposed.
 public final class Needs {
     /// What one prefix of a lane's ledger needs: checkpoints, and the input from the oldest of them on.
     public record Recovery(Retained checkpoints, long inputFrom) {}
@@ -26,16 +26,15 @@ public final class Needs {
         this.base = base;
     }
 
-    /// Null until the lane's ledger has been read.
+    /// Null until the lane's ledger has been read and its page of the logbook written, and while a loss halts it.
     public @Nullable Recovery recovery(LaneId lane) {
         LedgerReader reader = reader(lane);
         if (!reader.hasCaughtUp()) {
             return null;
         }
         NeededInput needed = input.computeIfAbsent(lane, _ -> new NeededInput());
-        return new Recovery(
-                reader.ledger().retained(),
-                needed.firstOffset(reader.ledger(), base.clock().nowMs()));
+        long inputFrom = needed.firstOffset(reader.ledger(), base.clock().nowMs());
+        return base.footings().widen(lane, new Recovery(reader.ledger().retained(), inputFrom));
     }
 
     /// Takes in what the store holds of those checkpoints, and returns the offset before which the lane may be trimmed.

@@ -52,6 +52,12 @@ final class Upgrader {
         return ledger.decide(new ClusterRecord.Upgraded(version), () -> version);
     }
 
+    /// For when lanes may have lost what was announced.
+    void announceAgain() {
+        announced = 0;
+        announce();
+    }
+
     /// Appends the upgrades that the cluster's ledger has gained. They go in order, so no lane skips one.
     void announce() {
         List<JobVersion> upgrades = ledger.state().upgrades();

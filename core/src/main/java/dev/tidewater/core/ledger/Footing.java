@@ -18,6 +18,9 @@ public record Footing(
         Rewinds rewinds,
         Progress bridged,
         Rejections.Stored rejections) {
+    /// More than can have been assigned since the newest ledger or page that is left.
+    private static final int FORGOTTEN_GENERATIONS = 10_000;
+
     /// Bins with the same checkpoints.
     public record Start(BinSet bins, Checkpoint current, Checkpoint previous) {}
 
@@ -36,11 +39,12 @@ public record Footing(
 
     /// The same after one of the partitions that the lane reads has gone back to an offset.
     public Footing rewound(int partition, long offset) {
+        int last = generation + FORGOTTEN_GENERATIONS;
         return new Footing(
-                generation,
+                last,
                 starts,
                 writers,
-                rewinds.plus(partition, offset),
+                rewinds.plus(new Rewinds.Rewind(partition, offset, last)),
                 bridged.noFurtherThan(partition, offset),
                 rejections);
     }

@@ -13,11 +13,17 @@ public record Rewinds(List<Rewind> all) {
     private static final int OFFSET_BITS = 48;
 
     /// One of the input's partitions went back to an offset.
-    public record Rewind(int partition, long offset) {}
+    ///
+    /// @param generation no tenure from before the loss has a higher one, and all later ones do
+    public record Rewind(int partition, long offset, int generation) {}
 
-    Rewinds plus(int partition, long offset) {
-        return new Rewinds(Stream.concat(all.stream(), Stream.of(new Rewind(partition, offset)))
-                .toList());
+    /// Whether a tenure may have sent the output of input that is lost, which no replay gives again.
+    public boolean outdates(int generation) {
+        return !all.isEmpty() && generation <= all.getLast().generation();
+    }
+
+    Rewinds plus(Rewind rewind) {
+        return new Rewinds(Stream.concat(all.stream(), Stream.of(rewind)).toList());
     }
 
     /// The offset that a copy of a record gives as its origin's.

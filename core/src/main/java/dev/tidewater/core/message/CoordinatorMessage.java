@@ -14,6 +14,7 @@ public sealed interface CoordinatorMessage {
     /// @param lanes whose ledgers name the writer, or are about to
     /// @param evicted the writer should retire
     /// @param frontierIntervalMs the least time between two frontier reports
+    /// @param losses null until the leader has read the logbook
     /// @param store only for each worker's first thread, since they share a disk
     record Directions(
             long term,
@@ -21,8 +22,15 @@ public sealed interface CoordinatorMessage {
             boolean evicted,
             long copyBytesPerSecond,
             long frontierIntervalMs,
+            @Nullable LossNotice losses,
             @Nullable StoreNotice store)
             implements CoordinatorMessage {}
+
+    /// What a writer has to know of logs that have gone back.
+    ///
+    /// @param acceptances how often losses have been accepted
+    /// @param halted those of its lanes that stop until the next time
+    record LossNotice(int acceptances, List<LaneId> halted) {}
 
     /// Asks a key's owner for its value states. It answers with [WorkerMessage.KeyState].
     record Inspect(long request, int stage, String keyBase64) implements CoordinatorMessage {}

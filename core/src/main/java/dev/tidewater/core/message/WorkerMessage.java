@@ -1,6 +1,7 @@
 package dev.tidewater.core.message;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Writer;
@@ -43,7 +44,21 @@ public sealed interface WorkerMessage {
     ///
     /// @param lane null if it concerns the whole writer
     /// @param bins those that cannot make progress on this writer
-    record Problem(@Nullable LaneId lane, BinSet bins, String text) {}
+    /// @param loss if that is the problem
+    record Problem(
+            @Nullable LaneId lane,
+            BinSet bins,
+            String text,
+            @Nullable Witnessed loss) {
+        public Problem(@Nullable LaneId lane, BinSet bins, String text) {
+            this(lane, bins, text, null);
+        }
+    }
+
+    /// Something that the writer had read or sent is no longer in the log.
+    ///
+    /// @param acceptances the count in the first [CoordinatorMessage.LossNotice] that it was given
+    record Witnessed(Sighting lost, int acceptances) {}
 
     /// Goes to the leader every second, and covers that second.
     ///

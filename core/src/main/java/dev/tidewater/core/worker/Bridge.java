@@ -75,7 +75,8 @@ final class Bridge implements AutoCloseable {
 
     private boolean run(Holding holding, long nowMs) {
         if (ferry == null) {
-            ferry = new Ferry(host.log(), host.layout(), host.signer(), lane, ledger.bridged(), this::onSkip);
+            ferry = new Ferry(
+                    host.log(), host.layout(), host.signer(), lane, ledger.bridged(), ledger.rewinds(), this::onSkip);
             savedMs = nowMs;
         }
         Skip skip = holding.copy == null ? null : holding.copy.cursor.takeSkip();

@@ -13,6 +13,7 @@ import java.util.Objects;
 final class Heartbeats {
     private final Host host;
     private final Link link;
+    private final Witness witness;
     private final boolean isFirst;
     private List<BinSet> announcedReady = List.of();
     private boolean isFollowing;
@@ -20,7 +21,8 @@ final class Heartbeats {
     private long stalledMs;
     private volatile boolean isLeaving;
 
-    Heartbeats(Host host, Link link, boolean isFirst) {
+    Heartbeats(Host host, Link link, Witness witness, boolean isFirst) {
+        this.witness = witness;
         this.host = host;
         this.link = link;
         this.isFirst = isFirst;
@@ -62,7 +64,7 @@ final class Heartbeats {
     }
 
     private List<WorkerMessage.Problem> problems(List<LaneWorker> lanes) {
-        List<WorkerMessage.Problem> problems = new ArrayList<>();
+        List<WorkerMessage.Problem> problems = new ArrayList<>(witness.problems());
         String trouble = host.state().trouble();
         if (trouble != null) {
             problems.add(new WorkerMessage.Problem(null, BinSet.EMPTY, trouble));

@@ -198,7 +198,10 @@ final class SinkScan implements AutoCloseable {
         if (header != null) {
             OutputPosition position = OutputPosition.read(header);
             int bin = position.bin() - firstBinNumber;
-            if (position.stage() == lane.stage() && bin >= 0 && bins.contains(bin)) {
+            if (position.stage() == lane.stage()
+                    && bin >= 0
+                    && bins.contains(bin)
+                    && !ledger.rewinds().outdates(position.generation())) {
                 action.accept(requireNonNull(found[bin]), position);
             }
         }

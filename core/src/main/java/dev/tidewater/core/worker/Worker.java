@@ -32,6 +32,7 @@ public final class Worker implements AutoCloseable {
     private final FrontierReporter frontiers;
     private final LoadMeter meter;
     private final Stride stride;
+    private final Witness witness;
     private final Heartbeats heartbeats;
     private final Inspector inspector;
     private final Retirement retirement;
@@ -70,7 +71,8 @@ public final class Worker implements AutoCloseable {
         this.frontiers = new FrontierReporter(link);
         this.meter = new LoadMeter(host);
         this.stride = new Stride(clock);
-        this.heartbeats = new Heartbeats(host, link, isFirst);
+        this.witness = new Witness(host);
+        this.heartbeats = new Heartbeats(host, link, witness, isFirst);
         this.inspector = new Inspector(layout, link, known);
         this.retirement = new Retirement(clock);
         this.sinks = new GuardedSinks(log, lanes);
@@ -90,7 +92,7 @@ public final class Worker implements AutoCloseable {
             }
         }
         String failure = host.log().failure();
-        if (failure != null) {
+        if (failure != null && !witness.hasSeenLoss()) {
             retirement.resign(failure, lanes);
         }
         boolean worked = host.state().doWork();
@@ -141,6 +143,9 @@ public final class Worker implements AutoCloseable {
     }
 
     private boolean giveTurn(LaneWorker lane, long nowMs) {
+        if (witness.stops(lane.id)) {
+            return false;
+        }
         boolean worked;
         try {
             worked = lane.doWork(nowMs);
@@ -160,6 +165,9 @@ public final class Worker implements AutoCloseable {
     private void follow(CoordinatorMessage.Directions directions) {
         if (directions.evicted()) {
             retirement.begin("evicted by the coordinator");
+        }
+        if (directions.losses() != null && witness.heed(directions.losses())) {
+            retirement.resign("a loss in the log has been accepted", lanes);
         }
         if (directions.term() < term) {
             return;

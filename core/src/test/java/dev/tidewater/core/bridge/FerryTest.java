@@ -7,6 +7,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
+import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.MemoryLog;
@@ -65,7 +66,7 @@ class FerryTest {
 
     FerryTest() {
         IntStream.range(0, 3).forEach(partition -> topics.of(new Partition("in", partition)));
-        ferry = new Ferry(log, layout, signer, new LaneId(1, 0), Progress.NONE, skips::add);
+        ferry = new Ferry(log, layout, signer, new LaneId(1, 0), Progress.NONE, Rewinds.NONE, skips::add);
     }
 
     @Test
@@ -101,7 +102,7 @@ class FerryTest {
         for (int i = 0; i < 10; i++) {
             written.add(write(i % 3, "r" + i, time.wallMs - HOUR_MS));
             run(1_000);
-            ferry = new Ferry(log, layout, signer, new LaneId(1, 0), ferry.progress(), skips::add);
+            ferry = new Ferry(log, layout, signer, new LaneId(1, 0), ferry.progress(), Rewinds.NONE, skips::add);
             run(1_000);
         }
         assertThat(copies()).isEqualTo(written);

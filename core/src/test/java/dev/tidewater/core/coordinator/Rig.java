@@ -30,6 +30,7 @@ final class Rig {
 
     final Fixtures.HandClock clock = new Fixtures.HandClock();
     final MemoryLog.Topics topics = new MemoryLog.Topics();
+    final MemoryLogbook logbook = new MemoryLogbook();
     final Layout layout;
     final Map<Coordinator, MemoryLog> coordinators = new LinkedHashMap<>();
     final SortedMap<Long, StubWriter> writers = new TreeMap<>();
@@ -68,8 +69,8 @@ final class Rig {
                 writer.directions = next;
             }
         };
-        Coordinator coordinator =
-                new Coordinator(name, layout, settings, log, outbox, new ExchangeBoard(), clock, planning::add);
+        Coordinator coordinator = new Coordinator(
+                name, layout, settings, log, outbox, new ExchangeBoard(), logbook, clock, planning::add);
         coordinators.put(coordinator, log);
         return coordinator;
     }

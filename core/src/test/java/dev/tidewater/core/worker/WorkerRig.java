@@ -49,7 +49,7 @@ final class WorkerRig {
         layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, 1, 1, 1, "secret", Map.of()));
         worker = new Worker(SELF, true, layout, _ -> null, WorkerSettings.DEFAULT, log, state, leader, time);
         record(new LedgerRecord.Term(1));
-        leader.messages.add(new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0, null));
+        leader.messages.add(new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0, null, null));
     }
 
     void record(LedgerRecord record) {

@@ -13,6 +13,7 @@ import dev.tidewater.node.config.Tls;
 import dev.tidewater.node.config.Token;
 import dev.tidewater.node.http.ApiHandler;
 import dev.tidewater.node.http.ApiServer;
+import dev.tidewater.node.job.StoredLogbook;
 import dev.tidewater.node.job.VersionStore;
 import dev.tidewater.node.link.LinkServer;
 import dev.tidewater.state.SystemClock;
@@ -41,6 +42,7 @@ public final class CoordinatorNode {
                 config,
                 new ApiHandler(
                         name, config, token, loop::leads, new Endpoints(cluster, () -> versions, loop).routes()));
+        StoredLogbook logbook = new StoredLogbook(cluster.openStore());
         ExchangeBoard board = new ExchangeBoard();
         Executor planner = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name("planner").daemon().factory());
@@ -60,6 +62,7 @@ public final class CoordinatorNode {
                                 log,
                                 link::send,
                                 board,
+                                logbook,
                                 new SystemClock(),
                                 planner::execute)));
     }

@@ -66,6 +66,8 @@ final class Endpoints {
                 post("/api/undrain", this::undrain, "worker"),
                 get("/api/versions", _ -> versions.get().list(upgrades())),
                 post("/api/upgrade", this::upgrade, "number", "id", "atMs"),
+                get("/api/losses", _ -> loop.view(Coordinator::losses)),
+                post("/api/losses/accept", _ -> loop.command(Coordinator::acceptLosses)),
                 post("/api/autopilot", this::autopilot, "on"));
     }
 

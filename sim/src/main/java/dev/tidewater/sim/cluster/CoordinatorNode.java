@@ -54,6 +54,7 @@ public final class CoordinatorNode implements Node {
                 log,
                 (writer, message) -> cluster.send(this, writer, message),
                 board,
+                world.logbook().connect(actor),
                 machine,
                 task -> actor.postAfter(world.dice().scale(Scheduler.MS, 100 * Scheduler.MS), task));
         process = new Running(actor, coordinator, aggregator);

@@ -5,6 +5,7 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.state.RealStore;
+import dev.tidewater.sim.state.SimLogbook;
 import dev.tidewater.sim.state.SimStore;
 import dev.tidewater.sim.state.Store;
 import dev.tidewater.sim.world.Dice;
@@ -14,7 +15,14 @@ import dev.tidewater.sim.world.Scheduler;
 
 /// All that a job's processes share.
 public record World(
-        Layout layout, Setup setup, Scheduler scheduler, Dice dice, Network network, Brokers brokers, Store store) {
+        Layout layout,
+        Setup setup,
+        Scheduler scheduler,
+        Dice dice,
+        Network network,
+        Brokers brokers,
+        Store store,
+        SimLogbook logbook) {
 
     public static World of(Layout layout, Setup setup, Scheduler scheduler, Dice dice) {
         Network network = new Network(scheduler, dice.split(), setup.delayUs());
@@ -27,7 +35,7 @@ public record World(
                         layout.lanes().size(),
                         new Machine("janitor", scheduler, new Dice(0)))
                 : new SimStore(network, dice.split(), setup.state());
-        return new World(layout, setup, scheduler, dice, network, brokers, store);
+        return new World(layout, setup, scheduler, dice, network, brokers, store, new SimLogbook(network, store));
     }
 
     public SimPartition input(LaneId lane) {

@@ -20,7 +20,9 @@ public record Finding(Kind kind, long timeMs, String where, String detail) {
         /// A record written outside its writer's tenure, or tenures that overlap.
         TWO_OWNERS,
         /// A release whose agreed time no record in the lane supports.
-        FALSE_HANDOFF
+        FALSE_HANDOFF,
+        /// A partition has lost records that it had shown or acknowledged.
+        GONE_BACK
     }
 
     @Override

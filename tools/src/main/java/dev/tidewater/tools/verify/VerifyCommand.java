@@ -11,6 +11,7 @@ import dev.tidewater.tools.Converters;
 import dev.tidewater.tools.Shard;
 import dev.tidewater.tools.StockKafka;
 import dev.tidewater.tools.Tasks;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -64,21 +65,32 @@ public final class VerifyCommand implements Callable<Integer> {
     private boolean json;
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws InterruptedException, IOException {
         if (shard.count() > 1 && run == null) {
             throw new IllegalArgumentException("--shard needs --run NAME, the same on every shard.");
         }
         Hosting.ISOLATED.install();
         Cluster cluster = where.open();
+        Verdict.Builder losses = new Verdict.Builder();
+        LossCheck.run(cluster).forEach(losses::add);
+        // What is left of the logs is no reference. One may also go back while they are being compared.
+        Verdict verdict = losses.build().passed() ? compare(cluster) : losses.build();
+        if (verdict.passed()) {
+            LossCheck.run(cluster).forEach(losses::add);
+            verdict = losses.build().passed() ? verdict : losses.build();
+        }
+        System.out.println(json ? new String(Json.write(verdict), UTF_8) : verdict.report());
+        return verdict.passed() ? 0 : 1;
+    }
+
+    private Verdict compare(Cluster cluster) throws InterruptedException {
         try (StockKafka kafka = new StockKafka(cluster.kafka().clientProperties());
                 Spool spool = run == null
                         ? new FileSpool(Path.of(System.getProperty("java.io.tmpdir")))
                         : new KafkaSpool(kafka, cluster.layout(), Values.name(run))) {
             Verifier verifier = new Verifier(
                     cluster.layout(), cluster.versions()::graph, new KafkaLogs(kafka), spool, shard, patience);
-            Verdict verdict = follow == null ? verifier.check() : follow(verifier, follow);
-            System.out.println(json ? new String(Json.write(verdict), UTF_8) : verdict.report());
-            return verdict.passed() ? 0 : 1;
+            return follow == null ? verifier.check() : follow(verifier, follow);
         }
     }
 

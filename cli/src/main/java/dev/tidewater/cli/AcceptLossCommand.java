@@ -1,0 +1,48 @@
+package dev.tidewater.cli;
+
+import dev.tidewater.core.logbook.Loss;
+import dev.tidewater.node.Operator;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "accept-loss",
+        description = {
+            "Lists the logs that have gone back, and with --yes has the stopped bins go on without what was lost.",
+            "State keeps the effects of lost input that a checkpoint has. Output may lack records, and that since the"
+                    + " last checkpoint may come twice. `verify` fails from then on."
+        })
+final class AcceptLossCommand extends ClusterAction {
+    @Option(names = "--yes", description = "Accepts every loss that has been found. It cannot be undone.")
+    boolean yes;
+
+    @Override
+    void run(Operator operator) {
+        List<Loss> losses = yes ? operator.acceptLosses() : operator.losses();
+        if (json) {
+            sayJsonLines(losses);
+        } else if (losses.isEmpty()) {
+            say("No log has been found to go back.");
+        } else {
+            say(table(losses) + "\n" + conclusion(losses));
+        }
+    }
+
+    private static Table table(List<Loss> losses) {
+        Table table = new Table("TOPIC", "PARTITION", "A LOST OFFSET", "FOUND", "ACCEPTED");
+        losses.forEach(loss -> table.row(
+                loss.topic(),
+                loss.partition(),
+                loss.offset(),
+                Times.text(loss.foundMs()),
+                Times.text(loss.acceptedMs())));
+        return table;
+    }
+
+    private static String conclusion(List<Loss> losses) {
+        return losses.stream().allMatch(loss -> loss.acceptedMs() != null)
+                ? "Every loss has been accepted, and stops no bin."
+                : "Nothing has been changed. To go on without the lost records, add --yes.";
+    }
+}

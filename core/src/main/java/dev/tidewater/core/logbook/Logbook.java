@@ -1,0 +1,172 @@
+package dev.tidewater.core.logbook;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidewater.core.ledger.Footing;
+import dev.tidewater.core.log.Landmark;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.LaneId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// How far the job's partitions have been seen to reach, which have lost records, and which losses were accepted.
+///
+/// Evidence says how many acceptances there had been when it was gathered. It no longer counts once a later one has
+/// named its partition.
+public final class Logbook {
+    /// One file.
+    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+    public sealed interface Entry {
+        String name();
+    }
+
+    /// Landmarks, and what it takes to go on if a ledger loses its own. Each page replaces the one before.
+    public sealed interface Page extends Entry {
+        int acceptances();
+
+        List<Sighting> sightings();
+    }
+
+    /// A lane's partitions and its ledger. The store keeps the checkpoints of `footing` until there is a newer page.
+    ///
+    /// @param ledger how far the ledger had been read for `footing`, or null if the log has no landmarks
+    /// @param holders the writers that had bins there
+    public record LanePage(
+            LaneId lane,
+            int acceptances,
+            List<Sighting> sightings,
+            @Nullable Landmark ledger,
+            Footing footing,
+            List<Long> holders)
+            implements Page {
+        @Override
+        public String name() {
+            return nameOf(lane);
+        }
+
+        private static String nameOf(LaneId lane) {
+            return "lane-" + lane.stage() + "-" + lane.index();
+        }
+    }
+
+    /// The cluster's ledger. Of all that it holds, only the job's versions bear on results.
+    public record ClusterPage(int acceptances, List<Sighting> sightings, List<JobVersion> upgrades) implements Page {
+        private static final String NAME = "cluster";
+
+        @Override
+        public String name() {
+            return NAME;
+        }
+    }
+
+    /// A partition has lost a landmark.
+    public record Found(int acceptances, long wallMs, Sighting lost) implements Entry {
+        @Override
+        public String name() {
+            Partition partition = lost.partition();
+            return "found-%d-%08x-%d".formatted(acceptances, partition.topic().hashCode(), partition.index());
+        }
+    }
+
+    /// An operator has had the job go on after these losses.
+    ///
+    /// @param number counts from 1
+    public record Accepted(int number, long wallMs, List<Found> losses) implements Entry {
+        @Override
+        public String name() {
+            return "accepted-" + number;
+        }
+
+        private boolean names(Partition partition) {
+            return losses.stream().anyMatch(found -> found.lost().partition().equals(partition));
+        }
+    }
+
+    private final Map<String, Page> pages = new TreeMap<>();
+    private final SortedMap<Integer, Accepted> accepted = new TreeMap<>();
+    private final List<Found> open = new ArrayList<>();
+
+    public Logbook(List<Entry> entries) {
+        entries.stream().sorted(Comparator.comparing(Entry::name)).forEach(this::add);
+    }
+
+    public void add(Entry entry) {
+        switch (entry) {
+            case Page page -> pages.put(page.name(), page);
+            case Found found -> {
+                if (isNews(found.lost().partition(), found.acceptances())) {
+                    open.add(found);
+                }
+            }
+            case Accepted acceptance -> {
+                accepted.put(acceptance.number(), acceptance);
+                open.removeIf(found -> isAccepted(found.lost().partition(), found.acceptances()));
+            }
+        }
+    }
+
+    /// Whether evidence of a loss would tell of one that is neither open nor accepted.
+    public boolean isNews(Partition partition, int acceptances) {
+        return lossIn(partition) == null && !isAccepted(partition, acceptances);
+    }
+
+    private boolean isAccepted(Partition partition, int acceptances) {
+        return accepted.tailMap(acceptances + 1).values().stream().anyMatch(later -> later.names(partition));
+    }
+
+    /// How many times losses have been accepted.
+    public int acceptances() {
+        return accepted.isEmpty() ? 0 : accepted.lastKey();
+    }
+
+    /// The losses that have not been accepted, at most one for each partition.
+    public List<Found> open() {
+        return List.copyOf(open);
+    }
+
+    /// A loss that has not been accepted.
+    public @Nullable Sighting lossIn(Partition partition) {
+        return open.stream()
+                .map(Found::lost)
+                .filter(lost -> lost.partition().equals(partition))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /// Every loss that there has been, the accepted ones first.
+    public List<Loss> losses() {
+        return Stream.concat(
+                        accepted.values().stream()
+                                .flatMap(each -> each.losses().stream().map(found -> Loss.of(found, each.wallMs()))),
+                        open.stream().map(found -> Loss.of(found, null)))
+                .toList();
+    }
+
+    /// The pages' landmarks that the logs ought to hold.
+    public List<Sighting> expected() {
+        return pages.values().stream()
+                .flatMap(page -> page.sightings().stream().filter(seen -> isNews(seen.partition(), page.acceptances())))
+                .distinct()
+                .toList();
+    }
+
+    public @Nullable LanePage page(LaneId lane) {
+        return pages.get(LanePage.nameOf(lane)) instanceof LanePage page ? page : null;
+    }
+
+    /// The job's later versions, oldest first, as the cluster's ledger last showed them.
+    public List<JobVersion> upgrades() {
+        return pages.get(ClusterPage.NAME) instanceof ClusterPage page ? page.upgrades() : List.of();
+    }
+
+    public boolean has(Page page) {
+        return page.equals(pages.get(page.name()));
+    }
+}

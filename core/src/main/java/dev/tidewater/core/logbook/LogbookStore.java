@@ -1,0 +1,15 @@
+package dev.tidewater.core.logbook;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/// Keeps a [Logbook]'s entries. No call blocks, and each waits while the store is away, until it is cancelled.
+///
+/// Callers poll the futures, and attach nothing to them.
+public interface LogbookStore {
+    /// Leaves out entries that are damaged.
+    CompletableFuture<List<Logbook.Entry>> read();
+
+    /// Completes when the entry is durable. It replaces any other of its [Logbook.Entry#name].
+    CompletableFuture<?> write(Logbook.Entry entry);
+}

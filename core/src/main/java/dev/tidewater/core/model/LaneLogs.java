@@ -1,0 +1,50 @@
+package dev.tidewater.core.model;
+
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.Partition;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/// The partitions that a lane's bins stand on: their input, their ledger and their sinks.
+public record LaneLogs(Layout layout, LaneId lane) {
+    public Stage stage() {
+        return layout.stage(lane.stage());
+    }
+
+    /// The input that the bins read themselves, and that their checkpoints' offsets are in, if there is such.
+    public boolean isOwnInput(Partition partition) {
+        return partition.equals(stage().partition(lane.index()))
+                && (stage().kind() != Stage.Kind.BRIDGE || !layout.spec().hasSourceTime());
+    }
+
+    /// That, or a partition that a bridge's lane merges.
+    public boolean isInput(Partition partition) {
+        return isOwnInput(partition)
+                || (stage().kind() == Stage.Kind.BRIDGE
+                        && partition.topic().equals(stage().topic())
+                        && BridgeShare.of(layout, lane).merges(partition.index()));
+    }
+
+    public boolean contains(Partition partition) {
+        return isInput(partition)
+                || partition.equals(layout.ledger(lane))
+                || stage().sinks(lane.index()).contains(partition);
+    }
+
+    /// All of them, as far as the log knows of partitions that a bridged topic has gained.
+    public List<Partition> all(Log log) {
+        Stage stage = stage();
+        List<Long> atFirst = layout.spec().startOffsets().getOrDefault(stage.topic(), List.of());
+        IntStream indexes = stage.kind() == Stage.Kind.BRIDGE
+                ? IntStream.range(0, Math.max(atFirst.size(), log.partitions(stage.topic())))
+                : IntStream.of(lane.index());
+        return Stream.of(
+                        indexes.mapToObj(stage::partition).filter(this::isInput),
+                        Stream.of(layout.ledger(lane)),
+                        stage.sinks(lane.index()).stream())
+                .flatMap(Function.identity())
+                .toList();
+    }
+}

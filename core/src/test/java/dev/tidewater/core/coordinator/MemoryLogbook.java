@@ -1,0 +1,24 @@
+package dev.tidewater.core.coordinator;
+
+import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.logbook.LogbookStore;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/// A store that answers at once.
+final class MemoryLogbook implements LogbookStore {
+    private final Map<String, Logbook.Entry> entries = new TreeMap<>();
+
+    @Override
+    public CompletableFuture<List<Logbook.Entry>> read() {
+        return CompletableFuture.completedFuture(List.copyOf(entries.values()));
+    }
+
+    @Override
+    public CompletableFuture<?> write(Logbook.Entry entry) {
+        entries.put(entry.name(), entry);
+        return CompletableFuture.completedFuture(entry);
+    }
+}

@@ -1,0 +1,112 @@
+package dev.tidewater.node.job;
+
+import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.logbook.LogbookStore;
+import dev.tidewater.core.model.Json;
+import dev.tidewater.node.Retries;
+import dev.tidewater.state.CheckpointStore;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// The logbook in the checkpoint store. Each entry is a file of gzipped JSON, which gives it a checksum.
+public final class StoredLogbook implements LogbookStore {
+    private static final Logger LOG = LoggerFactory.getLogger(StoredLogbook.class);
+    private static final String FOLDER = "logbook";
+    /// The format's version.
+    private static final String SUFFIX = ".1";
+
+    private static final int READS_AT_ONCE = 32;
+
+    private final CheckpointStore store;
+
+    public StoredLogbook(CheckpointStore store) {
+        this.store = store;
+    }
+
+    /// Blocks, and tries only once.
+    ///
+    /// @throws UncheckedIOException if the store is away
+    public List<Logbook.Entry> readNow() {
+        try {
+            return store.list(FOLDER).stream()
+                    .filter(name -> name.endsWith(SUFFIX))
+                    .gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::readEntry))
+                    .flatMap(Optional::stream)
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Optional<Logbook.Entry> readEntry(String name) {
+        byte[] packed;
+        try {
+            packed = store.get(FOLDER, name);
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(packed))) {
+            return Optional.of(Json.read(in.readAllBytes(), Logbook.Entry.class));
+        } catch (IOException e) {
+            LOG.warn("{}/{} is damaged, and is left out: {}", FOLDER, name, e.toString());
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public CompletableFuture<List<Logbook.Entry>> read() {
+        return persist(this::readNow);
+    }
+
+    @Override
+    public CompletableFuture<?> write(Logbook.Entry entry) {
+        return persist(() -> writeNow(entry));
+    }
+
+    private Logbook.Entry writeNow(Logbook.Entry entry) {
+        ByteArrayOutputStream packed = new ByteArrayOutputStream();
+        try {
+            try (OutputStream out = new GZIPOutputStream(packed)) {
+                out.write(Json.write(entry));
+            }
+            store.put(FOLDER, entry.name() + SUFFIX, packed::writeTo);
+            return entry;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /// Repeats a call on a thread of its own, until it succeeds or the result is cancelled.
+    private static <T> CompletableFuture<T> persist(Supplier<T> call) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        Thread.ofVirtual().name("logbook").start(() -> {
+            for (int tries = 0; !result.isDone(); tries++) {
+                try {
+                    result.complete(call.get());
+                } catch (UncheckedIOException e) {
+                    if (tries == 0) {
+                        LOG.warn("The logbook waits for the store: {}", e.getMessage());
+                    }
+                    Retries.pause();
+                }
+            }
+        });
+        return result;
+    }
+}

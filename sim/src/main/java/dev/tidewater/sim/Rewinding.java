@@ -1,0 +1,288 @@
+package dev.tidewater.sim;
+
+import static dev.tidewater.sim.world.Scheduler.MS;
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.coordinator.Needs;
+import dev.tidewater.core.coordinator.RefusedException;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.LaneLogs;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.sim.cluster.Cluster;
+import dev.tidewater.sim.cluster.Node;
+import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.cluster.World;
+import dev.tidewater.sim.fault.Operator;
+import dev.tidewater.sim.invariant.Invariant;
+import dev.tidewater.sim.invariant.LossesAreTrue;
+import dev.tidewater.sim.invariant.OutputGoesOn;
+import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.workload.Counting;
+import dev.tidewater.sim.world.Dice;
+import dev.tidewater.sim.world.Scheduler;
+import java.io.PrintStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/// A run in which one partition, or every one, goes back while producers go on. The loss has to be noticed, to halt
+/// the lanes that use the partition and no others, and to be overcome by one command.
+public final class Rewinding implements Invariant {
+    /// One seed in so many is of this kind.
+    public static final int EVERY = 25;
+
+    public static final int FIRST_SEED = 13;
+
+    /// By then a record has been read by its writers, and in any case has a landmark in the store.
+    private static final long READ_WITHIN_NS = SECOND;
+
+    private static final long STORED_WITHIN_NS = 5 * SECOND;
+    private static final long PATIENCE_NS = 30 * SECOND;
+
+    /// Who is there afterwards.
+    private enum Survivors {
+        ALL,
+        /// One worker sleeps from just before the loss until after its acceptance.
+        ALL_WITH_A_SLEEPER,
+        COORDINATORS,
+        /// Only the store knows better.
+        NONE
+    }
+
+    private final Dice dice;
+    private final Counting workload;
+    private final Layout layout;
+    private final World world;
+    private final Scheduler scheduler;
+    private final Cluster cluster;
+
+    public static boolean isFor(long seed) {
+        return seed % EVERY == FIRST_SEED;
+    }
+
+    /// Tells the story of the run to `trace`, if there is one.
+    public Rewinding(long seed, @Nullable PrintStream trace) {
+        dice = new Dice(seed).split();
+        workload = new Counting(dice);
+        layout = workload.layout();
+        scheduler = new Scheduler(trace);
+        world = World.of(layout, Setup.standard(dice.between(2, 3), dice.between(1, 2)), scheduler, dice.split());
+        cluster = new Cluster(world);
+    }
+
+    /// Throws what an invariant, or the code under test, throws.
+    public void run() {
+        try {
+            play();
+        } finally {
+            cluster.nodes().forEach(Node::kill);
+        }
+    }
+
+    private void play() {
+        LossesAreTrue.watch(world);
+        scheduler.every(300 * MS, this::collect);
+        workload.feed(world, 100 * PATIENCE_NS);
+        Survivors survivors = dice.pick(List.of(Survivors.values()));
+        long knownWithinNs = survivors == Survivors.ALL ? READ_WITHIN_NS : STORED_WITHIN_NS;
+        long firstNs = dice.scale(SECOND, 12 * SECOND);
+        long doomedNs = dice.scale(300 * MS, 15 * SECOND);
+        if (dice.chance(0.5)) {
+            new Operator(cluster, false).start(firstNs + doomedNs);
+        }
+
+        scheduler.runFor(firstNs);
+        Map<SimPartition, Long> backup = ends();
+        if (dice.chance(0.3)) {
+            restartLeader(); // The cluster's ledger then has a term to lose.
+        }
+        scheduler.runFor(doomedNs);
+        await("the job runs", this::isRunning);
+        Map<SimPartition, Long> known = ends();
+        scheduler.runFor(knownWithinNs);
+
+        List<SimPartition> grown = backup.keySet().stream()
+                .filter(partition -> requireNonNull(known.get(partition)) > requireNonNull(backup.get(partition)))
+                .toList();
+        List<SimPartition> victims = dice.chance(0.25) ? List.copyOf(backup.keySet()) : List.of(dice.pick(grown));
+        scheduler.note(() -> "FAULT: %s go back; survivors: %s; %s".formatted(victims, survivors, workload));
+        Runnable wake = strike(
+                survivors,
+                () -> victims.forEach(victim -> world.brokers().goBack(victim, requireNonNull(backup.get(victim)))));
+        long lostNs = scheduler.nowNs();
+
+        awaitHalt(
+                victims.stream().filter(grown::contains).map(SimPartition::name).toList());
+        accept();
+        long acceptedNs = scheduler.nowNs();
+        scheduler.runFor(dice.scale(MS, 3 * SECOND));
+        wake.run();
+        await("the job goes on", this::isRunning);
+        if (dice.chance(0.5)) {
+            restart(dice.pick(cluster.workers()));
+        }
+        scheduler.runFor(3 * SECOND);
+        workload.end();
+        scheduler.runFor(10 * SECOND);
+        await("the job runs with no problem", this::isRunning);
+        judge(victims.stream().map(SimPartition::name).toList(), lostNs, acceptedNs);
+    }
+
+    /// Input is not trimmed, as if it were within its retention.
+    private void collect() {
+        cluster.leaders()
+                .forEach(node -> node.run(leader -> {
+                    for (LaneId lane : layout.lanes()) {
+                        Needs.Recovery needed = leader.needs().recovery(lane);
+                        if (needed != null) {
+                            var _ = world.store().sweep(lane, needed.checkpoints(), Set.of());
+                        }
+                    }
+                }));
+    }
+
+    private Map<SimPartition, Long> ends() {
+        Map<SimPartition, Long> ends = new LinkedHashMap<>();
+        world.brokers().partitions().stream()
+                .filter(partition -> !partition.name().equals(layout.pulse()))
+                .forEach(partition -> ends.put(partition, partition.end()));
+        return ends;
+    }
+
+    /// Returns what wakes the sleeper.
+    private Runnable strike(Survivors survivors, Runnable loss) {
+        Node sleeper = cluster.workers().getFirst();
+        List<? extends Node> dead = switch (survivors) {
+            case ALL, ALL_WITH_A_SLEEPER -> List.of();
+            case COORDINATORS -> cluster.workers();
+            case NONE -> cluster.nodes();
+        };
+        if (survivors == Survivors.ALL_WITH_A_SLEEPER) {
+            sleeper.machine().pause();
+        }
+        dead.forEach(Node::kill);
+        loss.run();
+        // The longer, the more likely that the input has grown past where it was.
+        scheduler.after(dice.scale(MS, 25 * SECOND), () -> dead.forEach(Node::start));
+        return survivors == Survivors.ALL_WITH_A_SLEEPER ? sleeper.machine()::resume : () -> {};
+    }
+
+    private void awaitHalt(List<Partition> lost) {
+        await("every node is back", () -> cluster.nodes().stream().allMatch(Node::isRunning));
+        await("status names " + lost, () -> names(lost));
+        if (dice.chance(0.3)) {
+            restartLeader();
+        }
+        scheduler.runFor(8 * SECOND);
+        Map<SimPartition, Integer> before = outputs();
+        scheduler.runFor(3 * SECOND);
+        if (!outputs().equals(before) || !names(lost)) {
+            throw broken("lanes go on though " + lost + " lost records");
+        }
+    }
+
+    private boolean names(List<Partition> lost) {
+        Coordinator leader = cluster.leader();
+        return leader != null
+                && lost.stream()
+                        .allMatch(partition -> leader.status().problems().stream()
+                                .anyMatch(problem -> problem.startsWith(partition + " has lost records")));
+    }
+
+    /// How many records the halted lanes' sinks hold.
+    private Map<SimPartition, Integer> outputs() {
+        return layout.lanes().stream()
+                .filter(this::isHalted)
+                .flatMap(lane -> layout.stage(lane.stage()).sinks(lane.index()).stream())
+                .distinct()
+                .map(world.brokers()::partition)
+                .collect(Collectors.toMap(sink -> sink, sink -> sink.records().size()));
+    }
+
+    private boolean isHalted(LaneId lane) {
+        return logbook().open().stream()
+                .map(found -> found.lost().partition())
+                .anyMatch(lost -> lost.equals(layout.clusterLedger()) || new LaneLogs(layout, lane).contains(lost));
+    }
+
+    private Logbook logbook() {
+        return new Logbook(world.logbook().entries());
+    }
+
+    /// The leader may die while it carries the command out, which is then given again.
+    private void accept() {
+        if (dice.chance(0.3)) {
+            command();
+            scheduler.runFor(dice.scale(MS, 60 * MS));
+            restartLeader();
+        }
+        await("the loss is accepted", () -> {
+            command();
+            return logbook().acceptances() > 0;
+        });
+    }
+
+    private void command() {
+        cluster.leaders()
+                .forEach(node -> node.run(leader -> {
+                    try {
+                        var _ = leader.acceptLosses();
+                    } catch (RefusedException e) {
+                        scheduler.note(() -> "the acceptance is refused: " + e.getMessage());
+                    }
+                }));
+    }
+
+    private void judge(List<Partition> lost, long lostNs, long acceptedNs) {
+        Predicate<Partition> isLedger =
+                partition -> partition.topic().equals(layout.clusterLedger().topic());
+        boolean lostInput = lost.stream()
+                .anyMatch(partition ->
+                        layout.lanes().stream().anyMatch(lane -> new LaneLogs(layout, lane).isInput(partition)));
+        OutputGoesOn output = new OutputGoesOn(workload, world.brokers());
+        output.demand(input -> input.atNs() > acceptedNs, 1);
+        output.demand(input -> input.atNs() > lostNs, lostInput ? 2 : 1);
+        if (lost.stream().allMatch(isLedger)) {
+            output.demand(_ -> true, 1);
+        }
+        output.demandCounts(lostInput);
+    }
+
+    private void restartLeader() {
+        cluster.leaders().forEach(Rewinding::restart);
+    }
+
+    private static void restart(Node node) {
+        node.kill();
+        node.start();
+    }
+
+    private boolean isRunning() {
+        Coordinator leader = cluster.leader();
+        return leader != null
+                && leader.status().running()
+                && leader.status().problems().stream().noneMatch(problem -> problem.contains("lane"));
+    }
+
+    private void await(String what, BooleanSupplier isDone) {
+        long deadlineNs = scheduler.nowNs() + PATIENCE_NS;
+        for (; !isDone.getAsBoolean(); scheduler.runFor(200 * MS)) {
+            if (scheduler.nowNs() > deadlineNs) {
+                Coordinator leader = cluster.leader();
+                throw broken("waited in vain until %s; problems: %s"
+                        .formatted(
+                                what,
+                                leader == null ? "no leader" : leader.status().problems()));
+            }
+        }
+    }
+}

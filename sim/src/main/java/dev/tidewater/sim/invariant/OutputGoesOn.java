@@ -1,0 +1,63 @@
+package dev.tidewater.sim.invariant;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.sim.log.Brokers;
+import dev.tidewater.sim.workload.Counting;
+import dev.tidewater.sim.workload.Counting.Input;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/// What holds of [Counting]'s output although logs have gone back.
+public final class OutputGoesOn implements Invariant {
+    private record Output(String sink, int number) {}
+
+    private final List<Input> inputs;
+    private final Map<Output, Integer> copies = new HashMap<>();
+    private final Map<String, Long> counts = new HashMap<>();
+
+    /// Takes the sinks as they are now.
+    public OutputGoesOn(Counting workload, Brokers brokers) {
+        inputs = workload.inputs();
+        inputs.stream()
+                .flatMap(input -> input.sinks().stream())
+                .distinct()
+                .forEach(sink -> brokers.partitions(sink).stream()
+                        .flatMap(partition -> partition.records().stream())
+                        .forEach(record -> {
+                            String[] words =
+                                    new String(requireNonNull(record.payload().value()), UTF_8).split(" ", 2);
+                            int number = Integer.parseInt(words[0]);
+                            copies.merge(new Output(sink, number), 1, Integer::sum);
+                            counts.merge(inputs.get(number).key(), Long.parseLong(words[1]), Math::max);
+                        }));
+    }
+
+    /// Each of these inputs has its output in each of its sinks, and no more often than `mostCopies`.
+    public void demand(Predicate<Input> which, int mostCopies) {
+        for (Input input : inputs.stream().filter(which).toList()) {
+            for (String sink : input.sinks()) {
+                int found = copies.getOrDefault(new Output(sink, input.number()), 0);
+                if (found < 1 || found > mostCopies) {
+                    throw broken("%s has %d outputs for %s".formatted(sink, found, input));
+                }
+            }
+        }
+    }
+
+    /// No input is counted twice, and every one is counted unless input may have been lost.
+    public void demandCounts(boolean mayLackInput) {
+        inputs.stream()
+                .collect(Collectors.groupingBy(Input::key, Collectors.counting()))
+                .forEach((key, sent) -> {
+                    long counted = counts.getOrDefault(key, 0L);
+                    if (counted > sent || (counted < sent && !mayLackInput)) {
+                        throw broken("key %s had %d inputs, and has counted %d".formatted(key, sent, counted));
+                    }
+                });
+    }
+}

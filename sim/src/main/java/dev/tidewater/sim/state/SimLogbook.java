@@ -1,0 +1,78 @@
+package dev.tidewater.sim.state;
+
+import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.logbook.LogbookStore;
+import dev.tidewater.core.model.Json;
+import dev.tidewater.sim.world.Actor;
+import dev.tidewater.sim.world.Network;
+import dev.tidewater.sim.world.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/// The logbook's files. They are away whenever the rest of the store is.
+public final class SimLogbook {
+    private static final long RETRY_NS = 500 * Scheduler.MS;
+
+    private final Network network;
+    private final Store store;
+    private final Map<String, byte[]> files = new TreeMap<>();
+    private final List<Consumer<Logbook.Entry>> observers = new ArrayList<>();
+
+    public SimLogbook(Network network, Store store) {
+        this.network = network;
+        this.store = store;
+    }
+
+    public List<Logbook.Entry> entries() {
+        return files.values().stream()
+                .map(json -> Json.read(json, Logbook.Entry.class))
+                .toList();
+    }
+
+    /// Tells of each entry at the moment when it becomes durable.
+    public void observe(Consumer<Logbook.Entry> observer) {
+        observers.add(observer);
+    }
+
+    /// A client for one thread.
+    public LogbookStore connect(Actor actor) {
+        return new LogbookStore() {
+            @Override
+            public CompletableFuture<List<Logbook.Entry>> read() {
+                return call(actor, SimLogbook.this::entries, new CompletableFuture<>());
+            }
+
+            @Override
+            public CompletableFuture<?> write(Logbook.Entry entry) {
+                return call(actor, () -> put(entry), new CompletableFuture<>());
+            }
+        };
+    }
+
+    private Logbook.Entry put(Logbook.Entry entry) {
+        files.put(entry.name(), Json.write(entry));
+        observers.forEach(observer -> observer.accept(entry));
+        return entry;
+    }
+
+    private <T> CompletableFuture<T> call(Actor actor, Supplier<T> request, CompletableFuture<T> answer) {
+        Runnable retry = () -> {
+            var _ = call(actor, request, answer);
+        };
+        Runnable serve = () -> {
+            T result = request.get();
+            if (!network.send(store, actor.machine(), () -> actor.post(() -> answer.complete(result)))) {
+                actor.postAfter(RETRY_NS, retry);
+            }
+        };
+        if (!answer.isDone() && !network.send(actor.machine(), store, serve)) {
+            actor.postAfter(RETRY_NS, retry);
+        }
+        return answer;
+    }
+}

@@ -1,0 +1,60 @@
+package dev.tidewater.tools.verify;
+
+import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.logbook.Loss;
+import dev.tidewater.kafka.KafkaLog;
+import dev.tidewater.node.Cluster;
+import dev.tidewater.node.job.StoredLogbook;
+import dev.tidewater.state.CheckpointStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/// Compares the logs with the store's logbook. Logs that have gone back together agree with each other, so nothing
+/// that is in Kafka can show it. It needs no coordinator.
+final class LossCheck {
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+    private LossCheck() {}
+
+    /// One finding for each loss that is on record, accepted or not, and for each that nobody has noticed yet.
+    static List<Finding> run(Cluster cluster) throws IOException {
+        Logbook logbook;
+        try (CheckpointStore store = cluster.openStore()) {
+            logbook = new Logbook(new StoredLogbook(store).readNow());
+        }
+        try (KafkaLog log = KafkaLog.open(cluster.kafka())) {
+            Map<Sighting, CompletableFuture<Boolean>> areLost = new LinkedHashMap<>();
+            logbook.expected().forEach(seen -> areLost.put(seen, log.landmarks().isLost(seen)));
+            log.await(
+                    "the records that the store names",
+                    PATIENCE,
+                    () -> areLost.values().stream().allMatch(CompletableFuture::isDone));
+            areLost.forEach((seen, isLost) -> {
+                if (isLost.join()) {
+                    logbook.add(new Logbook.Found(logbook.acceptances(), System.currentTimeMillis(), seen));
+                }
+            });
+        }
+        return logbook.losses().stream().map(LossCheck::finding).toList();
+    }
+
+    private static Finding finding(Loss loss) {
+        Long acceptedMs = loss.acceptedMs();
+        return new Finding(
+                Finding.Kind.GONE_BACK,
+                loss.foundMs(),
+                loss.topic() + "-" + loss.partition(),
+                "offset %d had been read or acknowledged, and is lost; %s"
+                        .formatted(
+                                loss.offset(),
+                                acceptedMs == null
+                                        ? "see `tidewater accept-loss`"
+                                        : "that was accepted at " + Instant.ofEpochMilli(acceptedMs)));
+    }
+}
