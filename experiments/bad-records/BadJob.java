@@ -62,6 +62,9 @@ public final class BadJob implements Job {
                 List<long[]> all = new ArrayList<>();
                 while (true) all.add(new long[100]);
             }
+            case "large" -> {
+                for (int i = 0; i < 11_000; i++) context.emit("x".repeat(500) + " large");
+            }
             case "vast" -> {
                 while (true) context.emit("x".repeat(1000) + " vast");
             }

@@ -14,7 +14,7 @@ public record Limits(Duration time, Duration leastTime, long stackBytes, double 
 
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
     /// A buffer of this size takes three times as much while it grows, and is then copied for sending.
-    private static final long EFFECT_BYTES = Math.clamp(HEAP_BYTES / 12, LEAST_EFFECT_BYTES, 256 << 20);
+    private static final long EFFECT_BYTES = Math.clamp(HEAP_BYTES / 8, LEAST_EFFECT_BYTES, 256 << 20);
 
     public static final Limits USUAL =
             new Limits(Duration.ofSeconds(10), Duration.ofMillis(250), 16 << 20, 0.7, EFFECT_BYTES);
@@ -22,7 +22,7 @@ public record Limits(Duration time, Duration leastTime, long stackBytes, double 
     /// For an input that may have succeeded elsewhere, and so must succeed here. The stack leaves room for code that
     /// was compiled there and is interpreted here.
     public static final Limits GENEROUS =
-            new Limits(Duration.ofSeconds(20), Duration.ofSeconds(20), 256 << 20, 0.9, 3 * EFFECT_BYTES);
+            new Limits(Duration.ofSeconds(20), Duration.ofSeconds(20), 256 << 20, 0.9, 2 * EFFECT_BYTES);
 
     /// What an output, a timer or a change of state counts as beside its bytes.
     static final long BYTES_PER_EFFECT = 32;

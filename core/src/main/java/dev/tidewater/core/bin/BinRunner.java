@@ -259,6 +259,24 @@ public final class BinRunner {
         }
     }
 
+    /// Makes the call that a source's event will get, to no effect but that it may become a [Suspect]. The bin must
+    /// have
+    /// applied all that comes before it for its key.
+    public void tryEvent(Bin bin, LogRecord record, long timeMs) {
+        Origin origin = originOf(record);
+        if (!isKeyless(record.key()) && homeOf(record).equals(lane) && (origin == null || bin.isFirstCopy(origin))) {
+            committer.offset = record.offset();
+            step.begin(bin.cells, timeMs, record.key());
+            step.cause = eventCause;
+            programs.at(timeMs).runRecord(record.value());
+        }
+    }
+
+    /// The same for each key's first timer or waiting record, among up to `limit` that are due by `dueMs`.
+    public void tryDue(Bin bin, long dueMs, int limit) {
+        dueRunner.runAhead(bin, dueMs, limit, programs.suspects::hasRoom);
+    }
+
     /// A key's value states as text, or null if a cell is cold.
     public @Nullable Map<String, String> describe(Bin bin, Slice key, long timeMs) {
         step.begin(bin.cells, 0, key);

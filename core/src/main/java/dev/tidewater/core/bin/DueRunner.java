@@ -6,6 +6,7 @@ import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.wire.ByteReader;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -89,8 +90,16 @@ final class DueRunner {
         }
     }
 
-    /// See [BinRunner#rehearseDue]. Only a key's first entry runs, since the next would miss what that changes.
+    /// See [BinRunner#rehearseDue].
     int rehearse(Bin bin, long throughMs, int limit) {
+        step.isRehearsal = true;
+        int done = runAhead(bin, throughMs, limit, () -> true);
+        step.isRehearsal = false;
+        return done;
+    }
+
+    /// Runs entries to no effect. Only a key's first one runs, since the next would miss what that changes.
+    int runAhead(Bin bin, long throughMs, int limit, BooleanSupplier mayRun) {
         Set<Integer> keys = new HashSet<>();
         int done = 0;
         for (Moment moment : bin.agenda.whole(throughMs)) {
@@ -98,10 +107,9 @@ final class DueRunner {
             for (int index = 0; moment.isSorted() && index < moment.size() && done < limit; index++, done++) {
                 entry.read(moment.entry(index));
                 if (moment.earlyOutput(index) == null
-                        && keys.add(KeyHash.of(entry.key.array(), entry.key.offset(), entry.key.length()))) {
-                    step.isRehearsal = true;
+                        && keys.add(KeyHash.of(entry.key.array(), entry.key.offset(), entry.key.length()))
+                        && mayRun.getAsBoolean()) {
                     run(bin, moment.timeMs, moment.entry(index));
-                    step.isRehearsal = false;
                 }
             }
             if (!moment.isSorted() || done == limit) {

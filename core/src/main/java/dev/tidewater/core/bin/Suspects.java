@@ -21,6 +21,11 @@ public final class Suspects {
     /// For how much of a lane's time a bin is not rehearsed, once a rehearsal has had to be stopped.
     private static final long UNREHEARSED_MS = 60_000;
 
+    /// Searches for more suspects stop at so many that wait, or so many decisions that are still kept.
+    private static final int MOST_WAITING = 512;
+
+    private static final int MOST_REJECTED = 16_000;
+
     private record Decision(int bin, String reason) {}
 
     private final Stage stage;
@@ -33,6 +38,9 @@ public final class Suspects {
     private final Map<Integer, Long> latestByBin = new HashMap<>();
 
     private long latestMs = Long.MIN_VALUE;
+    private boolean hasNew;
+    /// Whether the last failure took little time and memory.
+    private boolean wasCheap;
 
     Suspects(Stage stage, int lane, Step step) {
         this.stage = stage;
@@ -104,6 +112,9 @@ public final class Suspects {
             return failure.reason();
         }
         step.release();
+        hasNew = true;
+        wasCheap = failure.blame() == Failure.Blame.LIKELY
+                && !(failure.thrown() instanceof LimitExceeded || failure.thrown() instanceof VirtualMachineError);
         Suspect suspect = waiting.computeIfAbsent(
                 idOfStep(),
                 id -> new Suspect(
@@ -147,6 +158,20 @@ public final class Suspects {
         rejected.put(input, new Decision(bin, reason));
         watch(bin, input.timeMs());
         return waiting.remove(input);
+    }
+
+    /// Whether an input has failed since the last search for more, in a way that makes another search worth its cost.
+    public boolean callForSearch() {
+        return hasNew && hasRoom();
+    }
+
+    /// Whether a search may go on.
+    public boolean hasRoom() {
+        return wasCheap && waiting.size() < MOST_WAITING && rejected.size() < MOST_REJECTED;
+    }
+
+    public void endSearch() {
+        hasNew = false;
     }
 
     public int rejectedCount() {

@@ -11,6 +11,7 @@ import dev.tidewater.core.state.Prefetcher;
 final class Courier {
     private final Stage stage;
     private final BinRunner runner;
+    private final Upgrades upgrades;
     private final Members members;
     private final Timetable timetable;
     private final Allowance allowance;
@@ -28,6 +29,7 @@ final class Courier {
             Prefetcher prefetcher) {
         this.stage = stage;
         this.runner = runner;
+        this.upgrades = upgrades;
         this.members = members;
         this.timetable = timetable;
         this.allowance = allowance;
@@ -80,6 +82,7 @@ final class Courier {
     /// In a backlog, where cost counts for more than delay, one detour is enough.
     private void awaitCell(Holding holding, LogReader records, long offset, boolean isFresh) {
         detour.take(records, holding, offset, timetable.timeMs());
+        SuspectSearch.inEvents(runner, members, upgrades, records, timetable.timeMs());
         if (isFresh) {
             detour.rehearseNewer(records, holding);
         }

@@ -87,13 +87,17 @@ final class Detour {
         }
     }
 
+    /// The lane's time at a record ahead of the cursor, or [Long#MAX_VALUE] if nothing may be run from there on.
+    static long timeAt(LogRecord record, long beforeMs, Upgrades upgrades) {
+        long atMs = Math.max(beforeMs, record.timestampMs());
+        // A record without a key may be a handoff or an upgrade, which must find that no later record has been applied.
+        boolean isBarred = record.key().isNull() || (atMs != Long.MAX_VALUE && !upgrades.isLoadedThrough(atMs));
+        return isBarred ? Long.MAX_VALUE : atMs;
+    }
+
     private void pass(LogRecord record, long position) {
         seenThrough = record.offset();
-        timeMs = Math.max(timeMs, record.timestampMs());
-        // A record without a key may be a handoff or an upgrade, which must find that no later record has been applied.
-        if (record.key().isNull() || (timeMs != Long.MAX_VALUE && !upgrades.isLoadedThrough(timeMs))) {
-            timeMs = Long.MAX_VALUE;
-        }
+        timeMs = timeAt(record, timeMs, upgrades);
         Holding holding = members.get(runner.binOf(record));
         if (holding == null || hasApplied(holding, record)) {
             return;

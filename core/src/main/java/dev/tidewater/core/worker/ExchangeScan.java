@@ -26,12 +26,12 @@ final class ExchangeScan implements AutoCloseable {
 
     private static final byte[] CONTROL_HEADER = Control.HEADER.getBytes(UTF_8);
     private static final int FIRST_STEP_BACK = 256;
-    private static final int MARKS = 1 << 13;
+    private static final int MARKS = 1 << 15;
 
     private final long untilMs;
     private final int stage;
+    final LaneId lane;
     private final Host host;
-    private final LaneId lane;
     private final Partition partition;
     private final Suspect suspect;
     private final ByteReader in = new ByteReader();

@@ -42,6 +42,7 @@ final class Rejecter implements AutoCloseable {
 
     private static final int DECISIONS_PER_MS_OF_WAIT = 100;
     private static final long LOG_INTERVAL_MS = 1_000;
+    private static final int MOST_PROBLEMS = 5;
     private static final int NO_GENERATION = -1;
 
     /// What has been done about one suspect.
@@ -95,17 +96,24 @@ final class Rejecter implements AutoCloseable {
     /// Takes in all that the ledger knows, before any bin is loaded.
     void onInformed() {
         sentCheck.onSuccession(lastRecordMs);
+        sentCheck.onScanned(lastRecordMs);
         ledger.rejections().kept().forEach(this::onRejected);
     }
 
     /// Takes in each record that is read from the ledger.
     void onRecord(LedgerReader.Entry entry) {
         lastRecordMs = Math.max(lastRecordMs, entry.timestampMs());
-        if (entry.record() instanceof LedgerRecord.Scanned || entry.record() instanceof LedgerRecord.Released) {
-            sentCheck.onSuccession(lastRecordMs);
-        } else if (entry.record() instanceof LedgerRecord.Rejected rejected
-                && entry.verdict().valid()) {
-            onRejected(rejected.rejection());
+        if (!entry.verdict().valid()) {
+            return;
+        }
+        switch (entry.record()) {
+            case LedgerRecord.Rejected rejected -> onRejected(rejected.rejection());
+            case LedgerRecord.Released _ -> sentCheck.onSuccession(lastRecordMs);
+            case LedgerRecord.Scanned scanned -> {
+                sentCheck.onSuccession(lastRecordMs);
+                scanned.cuts().forEach(cut -> sentCheck.onScanned(cut.timeMs()));
+            }
+            default -> {}
         }
     }
 
@@ -266,6 +274,7 @@ final class Rejecter implements AutoCloseable {
         return cases.entrySet().stream()
                 .filter(entry -> nowMs - entry.getValue().openedMs >= PATIENCE_MS)
                 .filter(entry -> entry.getValue().proposedIn == NO_GENERATION)
+                .limit(MOST_PROBLEMS)
                 .map(entry -> problemOf(entry.getKey(), entry.getValue()));
     }
 

@@ -3,6 +3,7 @@ package dev.tidewater.core.worker;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.Suspect;
 import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.Transfer;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
@@ -25,11 +26,13 @@ final class SentCheck implements AutoCloseable {
     private final LaneLedger ledger;
     private final BinRunner runner;
     private final Map<Suspect, List<ExchangeScan>> scans = new HashMap<>();
-    /// For each lane of an exchange.
+    /// For each lane of an exchange, the last one that found nothing.
     private final Map<LaneId, ExchangeScan> latestScans = new HashMap<>();
 
     /// When the lane's latest tenure began, by the log's clock, or some time after that.
     private long successionMs;
+    /// No scan has given a later cut.
+    private long scannedMs;
 
     SentCheck(Host host, LaneId lane, LaneLedger ledger, BinRunner runner) {
         this.host = host;
@@ -43,6 +46,11 @@ final class SentCheck implements AutoCloseable {
         successionMs = Math.max(successionMs, timeMs);
     }
 
+    /// Notes that a scan may have given a cut at this time.
+    void onScanned(long cutMs) {
+        scannedMs = Math.max(scannedMs, cutMs);
+    }
+
     /// Asks for a bin whose copy stands at the suspect, in a tenure that has started.
     Answer ask(Suspect suspect, Holding holding, Holding.Copy copy, Ownership ownership) {
         long timeMs = suspect.id.timeMs();
@@ -53,7 +61,7 @@ final class SentCheck implements AutoCloseable {
                 .toArray();
         if (copy.cursor.position() < holding.checkpointOffset
                 || timeMs < holding.reachedMs
-                || (!isPassable && timeMs < ledger.lastCut(suspect.bin).timeMs())
+                || (timeMs < ledger.lastCut(suspect.bin).timeMs() && (!isPassable || hasFiredTimers(suspect.bin)))
                 || IntStream.of(channels).anyMatch(channel -> !ownership.hasReplayed(copy.bin, channel))) {
             return Answer.SENT;
         }
@@ -67,6 +75,19 @@ final class SentCheck implements AutoCloseable {
         return own.stream().allMatch(ExchangeScan::isOver) ? Answer.NOT_SENT : Answer.NOT_KNOWN_YET;
     }
 
+    /// Whether an owner fired all the timers before a bin's cut. A scan's cut is only the time of the latest output,
+    /// and
+    /// an owner that gets no further passes that on.
+    private boolean hasFiredTimers(int bin) {
+        long cutMs = ledger.lastCut(bin).timeMs();
+        Transfer move = ledger.transfer(bin);
+        return cutMs > scannedMs
+                || (move != null
+                        && move.fate() == Transfer.Fate.RELEASED
+                        && move.agreedMs() == cutMs
+                        && move.cutMs() == cutMs);
+    }
+
     private List<ExchangeScan> open(Suspect suspect, int[] channels) {
         List<ExchangeScan> opened = new ArrayList<>();
         for (int channel : channels) {
@@ -76,7 +97,6 @@ final class SentCheck implements AutoCloseable {
                     ExchangeScan latest = latestScans.get(lane);
                     if (latest == null || !latest.clears(suspect, successionMs)) {
                         opened.add(new ExchangeScan(host, lane, stage.index(), suspect, successionMs));
-                        latestScans.put(lane, opened.getLast());
                     }
                 }
             }
@@ -89,7 +109,12 @@ final class SentCheck implements AutoCloseable {
         boolean worked = false;
         for (List<ExchangeScan> own : scans.values()) {
             for (ExchangeScan scan : own) {
-                worked |= scan.advance();
+                if (scan.advance()) {
+                    worked = true;
+                    if (scan.isOver() && !scan.isPassed()) {
+                        latestScans.put(scan.lane, scan);
+                    }
+                }
             }
         }
         return worked;

@@ -145,6 +145,7 @@ final class Timetable {
         allowance.spend(holding, done);
         headItems += done;
         setAlarm(holding);
+        SuspectSearch.inAgendas(runner, this);
         return done > 0;
     }
 

@@ -28,6 +28,10 @@ final class Metrics {
         one("moves_pending", "Steps that have neither completed nor rolled back.", status.movesPending());
         one("handoffs_total", "Steps that have completed.", status.handoffs());
         one("handoffs_fell_back_total", "Steps that did not cut at the agreed time.", status.handoffsFellBack());
+        one(
+                "inputs_broke_job_total",
+                "Inputs rejected because the job's code failed with an error or passed a limit.",
+                status.rejected().total());
         one("autopilot", "Whether autopilot is on.", bit(status.autopilot()));
         one("problems", "Problems that the status lists.", status.problems().size());
         StatusView.StoreView store = status.store();

@@ -14,14 +14,25 @@ final class HeartbeatEcho {
 
     private final byte[] frame;
     private final long sentNs;
+    /// From when [#LONGEST] counts.
+    private long excusedNs;
 
     HeartbeatEcho(byte[] frame, long sentNs) {
         this.frame = frame;
         this.sentNs = sentNs;
+        this.excusedNs = sentNs;
+    }
+
+    /// Notes that the loop is in job code which is using up its time. That will be stopped, and a successor would only
+    /// have to wait for the same call.
+    void excuse(long nowNs) {
+        excusedNs = nowNs;
     }
 
     Optional<byte[]> dueAt(long nowNs) {
         long ageNs = nowNs - sentNs;
-        return ageNs > INTERVAL.toNanos() && ageNs < LONGEST.toNanos() ? Optional.of(frame) : Optional.empty();
+        return ageNs > INTERVAL.toNanos() && nowNs - excusedNs < LONGEST.toNanos()
+                ? Optional.of(frame)
+                : Optional.empty();
     }
 }

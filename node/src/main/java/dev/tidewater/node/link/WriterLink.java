@@ -1,5 +1,6 @@
 package dev.tidewater.node.link;
 
+import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.CoordinatorMessage.Directions;
 import dev.tidewater.core.message.Link;
@@ -32,6 +33,9 @@ public final class WriterLink implements Link, AutoCloseable {
     private record Leader(Peer peer, long term, long heardNs) {}
 
     private final Queue<CoordinatorMessage> inbox = new ArrayBlockingQueue<>(INBOX_MESSAGES);
+    /// A link is made on the thread of its writer.
+    private final Guard guard = Guard.ofThisThread();
+
     private final LinkClient client;
     private final Hello hello;
     private final Runnable wakeup;
@@ -64,6 +68,9 @@ public final class WriterLink implements Link, AutoCloseable {
 
     private void echoWhileOpen() {
         if (!closed) {
+            Optional.ofNullable(echo)
+                    .filter(_ -> guard.isTimingCall())
+                    .ifPresent(last -> last.excuse(System.nanoTime()));
             Optional.ofNullable(echo)
                     .flatMap(last -> last.dueAt(System.nanoTime()))
                     .ifPresent(this::sendToAll);

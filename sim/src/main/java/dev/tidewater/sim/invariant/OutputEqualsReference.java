@@ -1,6 +1,9 @@
 package dev.tidewater.sim.invariant;
 
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Rejection;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.BridgeShare;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.KeyHash;
@@ -14,6 +17,8 @@ import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.log.Stored.Payload;
 import dev.tidewater.sim.workload.Editions;
+import dev.tidewater.sim.workload.Poison;
+import dev.tidewater.testkit.Decisions;
 import dev.tidewater.testkit.Input;
 import dev.tidewater.testkit.Lane;
 import dev.tidewater.testkit.Output;
@@ -41,7 +46,8 @@ public final class OutputEqualsReference implements Invariant {
     private final Signer signer;
     private final List<Consumer<Reference>> inputs = new ArrayList<>();
     private final List<Consumer<Reference>> exchangeUpgrades = new ArrayList<>();
-    private final Map<Stream, Integer> seen = new HashMap<>();
+    private final Map<Stream, List<Output>> seen = new HashMap<>();
+    private final Decisions decisions = new Decisions();
     private final Map<Stream, Queue<Output>> due = new LinkedHashMap<>();
     private final Map<LaneId, Long> bridgeTimesMs = new HashMap<>();
     private final Map<LaneId, Long> frontiersMs = new HashMap<>();
@@ -70,6 +76,7 @@ public final class OutputEqualsReference implements Invariant {
 
     private Reference newReference(Consumer<Output> onOutput) {
         Reference run = new Reference(layout.graph(), layout.spec().lanes(), OutputEqualsReference::home, onOutput);
+        run.follow(decisions);
         exchangeUpgrades.forEach(upgrade -> upgrade.accept(run));
         inputs.forEach(input -> input.accept(run));
         return run;
@@ -100,15 +107,41 @@ public final class OutputEqualsReference implements Invariant {
                             version.number(),
                             fromMs,
                             Editions.of(layout.graph(), version.id())));
-            due.keySet().removeIf(stream -> layout.stage(stream.lane().stage()).kind() != Stage.Kind.BRIDGE);
-            Map<Stream, Integer> toSkip = new HashMap<>(seen);
-            reference = newReference(output -> {
-                if (toSkip.merge(streamOf(output), -1, Integer::sum) < 0) {
-                    expect(output);
-                }
-            });
-            total = -1;
+            restart();
         }
+    }
+
+    /// The reference runs ahead of the workers, so it may have got through an input that they then reject.
+    @Override
+    public void onDecision(LaneId lane, LedgerRecord record, BinSet bins) {
+        if (record instanceof LedgerRecord.Rejected(int _, Rejection rejection)) {
+            decisions.add(lane.stage(), rejection.input(), rejection.reason());
+            if (!rejection.reason().contains(Poison.ALWAYS)) {
+                restart();
+            }
+        }
+    }
+
+    /// Runs the reference again, which must come to all the output that has been seen.
+    private void restart() {
+        due.keySet().removeIf(stream -> layout.stage(stream.lane().stage()).kind() != Stage.Kind.BRIDGE);
+        Map<Stream, Queue<Output>> toMatch = new HashMap<>();
+        seen.forEach((stream, outputs) -> toMatch.put(stream, new ArrayDeque<>(outputs)));
+        reference = newReference(output -> {
+            Output sent =
+                    toMatch.getOrDefault(streamOf(output), new ArrayDeque<>()).poll();
+            if (sent == null) {
+                expect(output);
+            } else if (!sent.equals(output)) {
+                throw broken(sent + " was sent, but the reference now has " + output);
+            }
+        });
+        toMatch.forEach((stream, left) -> {
+            if (!left.isEmpty() && layout.stage(stream.lane().stage()).kind() != Stage.Kind.BRIDGE) {
+                throw broken(left.element() + " was sent, but the reference no longer has it");
+            }
+        });
+        total = -1;
     }
 
     private void onInput(LaneId lane, Stored stored) {
@@ -167,7 +200,7 @@ public final class OutputEqualsReference implements Invariant {
         if (queue.isEmpty()) {
             due.remove(streamOf(actual));
         }
-        seen.merge(streamOf(actual), 1, Integer::sum);
+        seen.computeIfAbsent(streamOf(actual), _ -> new ArrayList<>()).add(actual);
         matched++;
     }
 

@@ -15,6 +15,7 @@ import dev.tidewater.testkit.Lane;
 import dev.tidewater.testkit.Output;
 import dev.tidewater.testkit.SourceLane;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,9 @@ final class InputLaneCheck {
                         Homes::lane,
                         this::onOutput,
                         notes::exchange);
+        if (reference != null) {
+            reference.follow(RecordedDecisions.of(scope, List.of(lane)));
+        }
     }
 
     /// Returns the second pass that the lane needs, if forwards can reach it.
