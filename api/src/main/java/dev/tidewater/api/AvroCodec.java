@@ -25,6 +25,7 @@ final class AvroCodec<T> implements Codec<T> {
     private static final Set<String> TRUSTED = new HashSet<>();
 
     private final String type;
+    private final String logicalTypes;
     private final DatumReader<T> reader;
     private final Schema schema;
     private final SpecificData writing;
@@ -35,8 +36,10 @@ final class AvroCodec<T> implements Codec<T> {
         this.schema = schema;
         StringBuilder logical = new StringBuilder();
         describeLogicalTypes(schema, "", new HashSet<>(), logical);
+        logicalTypes = logical.toString();
         type = "avro<%s, %016x%s>"
-                .formatted(schema.getFullName(), SchemaNormalization.parsingFingerprint64(schema), logical);
+                .formatted(
+                        schema.getFullName(), SchemaNormalization.parsingFingerprint64(schema), exact ? logical : "");
         nesting = new AvroNesting(schema);
         reader = Flow.erase(model.createDatumReader(schema));
         writing = model instanceof SpecificData specific ? specific : SpecificData.get();
@@ -100,6 +103,11 @@ final class AvroCodec<T> implements Codec<T> {
     }
 
     @Override
+    public Form storedForm() {
+        return Form.of(exact ? type : type + logicalTypes);
+    }
+
+    @Override
     public void encode(T value, ByteWriter out) {
         byte[] bytes = AvroNesting.withStack(() -> write(value));
         if (!exact) {
@@ -139,6 +147,11 @@ final class AvroCodec<T> implements Codec<T> {
             }
             return value;
         } catch (IOException | AvroRuntimeException | IllegalArgumentException e) {
+            if (!exact) {
+                throw e instanceof IllegalArgumentException own
+                        ? own
+                        : new IllegalArgumentException("not an " + type + ": " + e, e);
+            }
             String reason = "not an " + type + ": " + requireNonNullElse(e.getMessage(), e);
             throw Unreadable.because(reason, e, bytes, offset, length);
         }

@@ -3,8 +3,10 @@ package dev.tidewater.api;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericContainer;
 import org.apache.avro.io.Encoder;
 import org.apache.avro.specific.SpecificData;
 import org.apache.avro.specific.SpecificDatumWriter;
@@ -37,6 +39,9 @@ final class AvroWriter<T> extends SpecificDatumWriter<T> {
                 case INT, LONG, FLOAT, DOUBLE -> checkFits(schema.getType(), datum);
                 default -> {}
             }
+            if (datum instanceof GenericContainer given && !given.getSchema().equals(schema)) {
+                checkAlike(schema, given.getSchema());
+            }
         }
         super.writeWithoutConversion(schema, datum, out);
         depth = before;
@@ -48,6 +53,23 @@ final class AvroWriter<T> extends SpecificDatumWriter<T> {
             PlainCodecs.checkWhole(text);
         }
         super.writeString(datum, out);
+    }
+
+    /// Avro takes a record's fields by their places, and as much of a fixed as it has room for.
+    private static void checkAlike(Schema schema, Schema given) {
+        boolean differs = given.getType() == schema.getType()
+                && switch (schema.getType()) {
+                    case RECORD -> !namesOf(schema).equals(namesOf(given));
+                    case FIXED -> schema.getFixedSize() != given.getFixedSize();
+                    default -> false;
+                };
+        if (differs) {
+            throw new IllegalArgumentException("a value of " + given + " does not fit " + schema);
+        }
+    }
+
+    private static List<String> namesOf(Schema record) {
+        return record.getFields().stream().map(Schema.Field::name).toList();
     }
 
     private static void checkFits(Schema.Type type, Object datum) {

@@ -10,15 +10,18 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /// Standard Protobuf, with map entries in order.
-record ProtobufCodec<T extends Message>(Descriptor message, Parser<T> parser, ProtobufLimits limits)
+record ProtobufCodec<T extends Message>(Descriptor message, Parser<T> parser, Edition edition, ProtobufLimits limits)
         implements Codec<T> {
     ProtobufCodec(T prototype) {
+        this(prototype, Edition.ofCaller());
+    }
+
+    private ProtobufCodec(T prototype, Edition edition) {
         this(
                 prototype.getDescriptorForType(),
                 Flow.erase(prototype.getParserForType()),
-                Edition.ofCaller() == Edition.FIRST
-                        ? ProtobufLimits.NONE
-                        : ProtobufLimits.of(prototype.getDescriptorForType()));
+                edition,
+                edition == Edition.FIRST ? ProtobufLimits.NONE : ProtobufLimits.of(prototype.getDescriptorForType()));
     }
 
     @Override
@@ -51,7 +54,10 @@ record ProtobufCodec<T extends Message>(Descriptor message, Parser<T> parser, Pr
         try {
             return parser.parseFrom(bytes, offset, length);
         } catch (InvalidProtocolBufferException e) {
-            throw Unreadable.because("not a " + type() + ": " + e.getMessage(), e, bytes, offset, length);
+            String reason = "not a " + type() + ": " + e.getMessage();
+            throw edition == Edition.FIRST
+                    ? new IllegalArgumentException(reason, e)
+                    : Unreadable.because(reason, e, bytes, offset, length);
         }
     }
 }

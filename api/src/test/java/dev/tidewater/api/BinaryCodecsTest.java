@@ -10,6 +10,7 @@ import com.google.protobuf.Value;
 import java.util.HexFormat;
 import java.util.Map;
 import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,14 @@ class BinaryCodecsTest {
         refused(() -> avro("\"float\"", 1e300), "does not fit an Avro float");
         refused(() -> avro("\"string\"", "a\ud800"), "surrogate");
         refused(() -> avro("{\"type\": \"map\", \"values\": \"int\"}", Map.of("\ud800", 1)), "surrogate");
+        refused(
+                () -> avro(
+                        CHAIN,
+                        new GenericData.Record(SchemaBuilder.record("R")
+                                .fields()
+                                .optionalInt("g")
+                                .endRecord())),
+                "does not fit");
         assertThat(avro("\"long\"", 7)).isEqualTo(7L);
         assertThat(avro("\"float\"", 0.1)).isEqualTo(0.1f);
         assertThat(avro("\"double\"", Float.NaN)).isEqualTo(Double.NaN);

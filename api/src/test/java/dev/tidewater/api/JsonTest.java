@@ -239,6 +239,7 @@ class JsonTest {
     static final class Renamed {
         private long mCount;
         private long secret;
+        private long total;
         transient long cache;
 
         public long getCount() {
@@ -247,6 +248,10 @@ class JsonTest {
 
         public void setCount(long count) {
             mCount = count;
+        }
+
+        public long getTotal() {
+            return total;
         }
 
         @JsonIgnore

@@ -132,7 +132,7 @@ public final class Instances {
     private static @Nullable Object attempt(Constructor<?> constructor, @Nullable Object[] arguments) {
         try {
             return make(constructor, arguments);
-        } catch (IllegalArgumentException _) {
+        } catch (IllegalArgumentException | AssertionError _) {
             return null;
         }
     }

@@ -2,6 +2,8 @@ package dev.tidewater.api.fields;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonBackReference;
+import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.databind.JavaType;
 import dev.tidewater.api.ByteWriter;
@@ -50,6 +52,10 @@ final class ObjectStorer implements Storer {
             for (Field field : instanceFields(owner.getRawClass())) {
                 if (field.isSynthetic()) {
                     return new Unstorable(raw, "it holds on to what encloses it. Make it a static class");
+                } else if (field.isAnnotationPresent(JsonBackReference.class)
+                        || raw.isAnnotationPresent(JsonIdentityInfo.class)) {
+                    return new Unstorable(
+                            raw, "its objects may refer to each other in a circle. Refer to them by an id");
                 } else if (!field.trySetAccessible()) {
                     return new Unstorable(raw, "it extends a class of the JDK. Do without that, " + Storers.USE_MAPPED);
                 } else if (Modifier.isTransient(field.getModifiers())) {

@@ -62,8 +62,10 @@ public final class JsonCodec<T> implements Codec<T> {
         this.valueClass = valueClass;
         this.edition = edition;
         ObjectMapper mapper = Mappers.of(edition);
-        JsonFlaws flaws = new JsonFlaws(edition);
-        form = JsonForms.of(valueClass, mapper, flaws).with(flaws.in(use));
+        // What Jackson caches while it is asked about odd types changes how it treats them later.
+        ObjectMapper asked = mapper.copy();
+        JsonFlaws flaws = new JsonFlaws(asked, edition);
+        form = JsonForms.of(valueClass, asked, flaws).with(flaws.in(use));
         losses = use == null && edition == Edition.CURRENT ? flaws.losses() : List.of();
         reader = mapper.readerFor(valueClass);
         writer = mapper.writerFor(valueClass);

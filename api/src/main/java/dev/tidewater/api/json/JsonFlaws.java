@@ -41,8 +41,8 @@ final class JsonFlaws {
     private final Set<String> unwritten = new TreeSet<>();
     private final Set<String> inKeeping = new TreeSet<>();
 
-    JsonFlaws(Edition edition) {
-        this.mapper = Mappers.of(edition);
+    JsonFlaws(ObjectMapper mapper, Edition edition) {
+        this.mapper = mapper;
         this.edition = edition;
     }
 
@@ -116,9 +116,9 @@ final class JsonFlaws {
             JavaType type, @Nullable JsonDeserializer<?> reader, @Nullable JsonSerializer<?> writer) {
         BeanDescription written = mapper.getSerializationConfig().introspect(type);
         BeanDescription read = mapper.getDeserializationConfig().introspect(type);
-        List<BeanPropertyDefinition> setters = read.findProperties().stream()
-                .filter(property ->
-                        property.couldDeserialize() || property.getPrimaryType().isContainerType())
+        List<BeanPropertyDefinition> setters = readProperties(type).stream()
+                .filter(property -> property.getMutator() != null
+                        || property.getPrimaryType().isContainerType())
                 .toList();
         List<BeanPropertyDefinition> getters = written.findProperties().stream()
                 .filter(BeanPropertyDefinition::couldSerialize)
@@ -186,7 +186,15 @@ final class JsonFlaws {
     }
 
     List<BeanPropertyDefinition> readProperties(JavaType type) {
-        return mapper.getDeserializationConfig().introspect(type).findProperties();
+        try {
+            List<BeanPropertyDefinition> properties =
+                    mapper.getDeserializationConfig().introspect(type).findProperties();
+            return properties.stream()
+                    .filter(property -> property.getPrimaryMember() != null)
+                    .toList();
+        } catch (IllegalArgumentException _) {
+            return List.of(); // Its setters clash, which asking for its reader reports. It can still be written.
+        }
     }
 
     private @Nullable JsonDeserializer<?> readerOf(JavaType type) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -67,7 +68,7 @@ final class JsonForms {
         }
         if (type.isEnumType()) {
             return Form.ofConstants(Arrays.stream(raw.getEnumConstants())
-                    .map(constant -> mapper.valueToTree(constant).toString().replace("\"", ""))
+                    .map(this::spellingOfConstant)
                     .toList());
         }
         if (JsonFlaws.isLibrary(raw) && !hasCases) {
@@ -81,6 +82,15 @@ final class JsonForms {
                 ? casesOf(description, member, inspect)
                 : type.isContainerType() ? contentsOf(type, member, inspect) : objectOf(description, inspect);
         return Form.named(id, form.kind() + spellingOf(description.getClassInfo()), form.parts());
+    }
+
+    /// A constant that cannot be written is in no stored value, so its name will do.
+    private String spellingOfConstant(Object constant) {
+        try {
+            return mapper.writeValueAsString(constant).replace("\"", "");
+        } catch (JsonProcessingException _) {
+            return ((Enum<?>) constant).name();
+        }
     }
 
     private Form contentsOf(JavaType type, @Nullable AnnotatedMember member, boolean inspect) {
