@@ -141,7 +141,7 @@ run("up", "--base-port", args.port, "--workers", "3", "--coordinators", "1", "--
     "--worker-memory", "400m", "--param", "window=5s", *[word for each in settings for word in ("--set", each)],
     *(["--store", args.s3[0]] if args.s3 else []))
 verify = subprocess.Popen(command("verify", "--follow", f"{seconds}s", "--patience", "90s"))
-load = subprocess.Popen(command("load", "--rate", "1000", "--vehicles", "5000", "--state", "200m", "--duration", f"{seconds - 10}s"),
+load = subprocess.Popen(command("load", "--rate", "1000", "--vehicles", "5000", "--state", "200m", "--prefill", "--duration", f"{seconds - 10}s"),
                         stdout=subprocess.DEVNULL)
 try:
     time.sleep(40)

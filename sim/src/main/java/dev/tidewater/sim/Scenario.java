@@ -20,7 +20,15 @@ import java.util.stream.Stream;
 /// @param durationNs for how long there are input, faults and commands
 public record Scenario(
         long seed, Setup setup, Workload workload, List<Fault> faults, boolean operated, long durationNs) {
-    private static final Set<Fault> RARE = Set.of(Fault.FINAL_ERROR, Fault.SLOW_DISK);
+    private static final Set<Fault> RARE =
+            Set.of(Fault.FINAL_ERROR, Fault.SLOW_DISK, Fault.DAMAGED_STORE, Fault.STORE_PUT_BACK);
+    /// With the store damaged too, these could take the last copy of some state.
+    private static final Set<Fault> HARM_DISKS = Set.of(
+            Fault.CRASH_AND_LOSE_DISK,
+            Fault.CRASH_TO_OLD_DISK,
+            Fault.FULL_DISK,
+            Fault.CORRUPT_DISK,
+            Fault.CORRUPT_CHECKPOINT);
 
     /// Each seed has only a few kinds of fault, since with all at once little would happen but recovery.
     public static Scenario draw(long seed) {
@@ -69,6 +77,12 @@ public record Scenario(
             faults = List.of(Fault.FINAL_ERROR, faults.getFirst());
         } else if (seed % 5 == 2) {
             faults = List.of(Fault.SLOW_DISK, faults.getFirst());
+        }
+        if (setup.state().real() && seed % 2 == 1) {
+            faults = Stream.concat(
+                            Stream.of(Fault.DAMAGED_STORE, Fault.STORE_PUT_BACK),
+                            faults.stream().filter(fault -> !HARM_DISKS.contains(fault)))
+                    .toList();
         }
         return new Scenario(seed, setup, workload, faults, operated, durationNs);
     }

@@ -36,6 +36,10 @@ public enum Fault {
     SLOW_DISK,
     CORRUPT_DISK,
     CORRUPT_CHECKPOINT,
+    /// Any of a lane's files in the store are lost or spoilt. It needs the production backend, and disks that last.
+    DAMAGED_STORE,
+    /// The whole store goes back to how it was when the fault began. It needs the same.
+    STORE_PUT_BACK,
     /// A sink refuses a writer for good, although nobody has evicted it.
     FINAL_ERROR
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.sim.fault;
 
+import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 
 import dev.tidewater.core.ledger.BinStatus;
@@ -14,6 +15,7 @@ import dev.tidewater.sim.cluster.WriterThread;
 import dev.tidewater.sim.invariant.Ledgers;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.state.Drive;
+import dev.tidewater.sim.state.RealStore;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Machine;
 import java.util.HashSet;
@@ -105,6 +107,19 @@ final class Injuries {
                 yield () -> {};
             }
             case CORRUPT_CHECKPOINT -> corruptCheckpoint(lane);
+            case DAMAGED_STORE -> {
+                ((RealStore) world.store()).damage(lane, dice);
+                yield dice.chance(0.5) ? crash(worker) : () -> {};
+            }
+            case STORE_PUT_BACK -> {
+                Runnable putBack = ((RealStore) world.store()).backUp();
+                yield () -> {
+                    putBack.run();
+                    if (dice.chance(0.5)) {
+                        world.scheduler().after(dice.scale(MS, 3 * SECOND), crash(worker));
+                    }
+                };
+            }
         };
     }
 
