@@ -16,7 +16,8 @@ public final class Sleeps {
     public static final List<Fault> KINDS =
             List.of(Fault.HIBERNATION, Fault.SUSPENSION, Fault.SUSPENSION_WITH_OPEN_CONNECTIONS);
 
-    static final long LEAST_NS = Brokers.USUAL_MEMORY.keptMs() * MS;
+    /// The fence comes some seconds after the sleep begins.
+    static final long LEAST_NS = Brokers.USUAL_MEMORY.keptMs() * MS + 10 * SECOND;
 
     /// Longer than a lease, a late packet and a stale leader's lag together.
     private static final FenceMemory SHORT_MEMORY = new FenceMemory(20_000, FenceMemory.KAFKA_DEFAULTS.idleMs());
