@@ -43,6 +43,9 @@ public final class Coordinator implements AutoCloseable {
             LogbookStore logbook,
             Clock clock,
             Background background) {
+        // A decision that was in a ledger twice would be carried out twice.
+        log.appender(layout.clusterLedger()).neverRepeat();
+        layout.lanes().forEach(lane -> log.appender(layout.ledger(lane)).neverRepeat());
         Clock awake = new AwakeClock(clock);
         Roster roster = new Roster(settings.silenceMs(), awake);
         SortedMap<LaneId, LedgerReader> readers = new TreeMap<>();
