@@ -188,6 +188,14 @@ public final class Rewinding implements Invariant {
         if (!outputs().equals(before) || !names(lost)) {
             throw broken("lanes go on though " + lost + " lost records");
         }
+        int halted = layout.lanes().stream()
+                .filter(this::isHalted)
+                .mapToInt(lane -> layout.stage(lane.stage()).binsPerLane())
+                .sum();
+        int waiting = requireNonNull(cluster.leader()).status().binsWaiting();
+        if (waiting != halted) {
+            throw broken("%d bins wait after a loss in %s, which %d use".formatted(waiting, lost, halted));
+        }
     }
 
     private boolean names(List<Partition> lost) {

@@ -87,6 +87,9 @@ final class StatusViews {
     }
 
     private int runningBins(Lane lane) {
+        if (lane.hold() == Lane.Hold.HALTED) {
+            return 0;
+        }
         return (int) lane.holders().stream()
                 .filter(roster::isAlive)
                 .flatMapToInt(holder -> holder.holding(lane.id()).head().stream())
