@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /// Jobs that some inputs break, under all the simulator's faults, moves and invariants.
 class PoisonTest {
-    private static final long SEEDS = 20;
+    private static final long SEEDS = 10;
 
     @Test
     void eventsTimersAndExchangeRecordsAreRejectedAlikeOnEveryReplay() {

@@ -2,10 +2,12 @@ package dev.tidewater.tools.verify;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Flow;
+import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Rejection;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.Partition;
@@ -22,6 +24,7 @@ import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.fleet.FleetJob;
+import dev.tidewater.testkit.Decisions;
 import dev.tidewater.testkit.Input;
 import dev.tidewater.testkit.Lane;
 import dev.tidewater.testkit.Output;
@@ -30,6 +33,7 @@ import dev.tidewater.tools.load.LaneTraffic;
 import dev.tidewater.tools.load.Shape;
 import dev.tidewater.tools.load.Traffic;
 import dev.tidewater.tools.verify.MemoryLogs.Entry;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -56,7 +60,17 @@ final class FinishedRun {
             new ArrayList<>(Collections.nCopies(source.channels().size(), 0L));
     private final Reference reference = new Reference(layout.graph(), 2, Homes::lane, this::write);
 
+    private final Decisions decisions = new Decisions();
+    private final int rejecting;
+
     FinishedRun() {
+        this(0);
+    }
+
+    /// @param rejecting unless it is 0, a few good events are rejected, by decisions in this generation's name
+    FinishedRun(int rejecting) {
+        this.rejecting = rejecting;
+        reference.follow(decisions);
         for (LaneId lane : layout.lanes()) {
             record(lane, new LedgerRecord.Term(1));
             record(
@@ -143,6 +157,9 @@ final class FinishedRun {
         byte[] valueBytes = MemoryLogs.bytes(value);
         logs.appender(source.partition(lane), nowMs).append(key, value);
         long offset = lastOffset(lane);
+        if (rejecting != 0 && lane == 1 && offset < 10) {
+            reject(offset, nowMs);
+        }
         reference.accept(new Lane(0, lane), Input.event(offset, nowMs, keyBytes, valueBytes));
         int home = key.length() <= 0 || keyBytes[0] == (byte) 0xff ? lane : Homes.lane(keyBytes, 2);
         if (home != lane) {
@@ -160,6 +177,18 @@ final class FinishedRun {
                             false,
                             new Input.Origin(new Lane(0, lane), offset)));
         }
+    }
+
+    private void reject(long offset, long nowMs) {
+        byte[] cause = ByteBuffer.allocate(17)
+                .put((byte) 1)
+                .putInt(0)
+                .putInt(1)
+                .putLong(offset)
+                .array();
+        Rejection rejection = new Rejection(0, InputId.of(nowMs, cause), offset, "an event", "key", "slow", null);
+        decisions.add(0, rejection.input(), rejection.reason());
+        record(new LaneId(0, 1), new LedgerRecord.Rejected(rejecting, rejection));
     }
 
     private long lastOffset(int lane) {
