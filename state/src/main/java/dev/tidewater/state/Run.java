@@ -153,7 +153,8 @@ final class Run {
         cell.reset(bytes, 0, bytes.length);
         while (cell.next() && cell.hash <= hash) {
             if (cell.hash == hash && cell.hasKey(key)) {
-                return cell.value;
+                // A copy, since thousands of answers may wait for the event loop, and each would keep its block.
+                return cell.value.isNull() ? new Slice() : Slice.of(cell.value.toArray());
             }
         }
         return null;
