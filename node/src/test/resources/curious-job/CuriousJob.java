@@ -1,9 +1,15 @@
 package curious;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import com.google.protobuf.Int32Value;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Flow;
@@ -48,6 +54,8 @@ public final class CuriousJob implements Job {
 
     record Card(Suit suit) {}
 
+    public record Named(@JsonSerialize(using = ToStringSerializer.class) @JsonProperty("n") int name) {}
+
     private final int taxWhenLoaded = tax();
     private final Codec<Speed> avro = Codecs.avro(Speed.class);
 
@@ -81,6 +89,12 @@ public final class CuriousJob implements Job {
             case "library-plug-in" -> ServiceLoader.load(SLF4JServiceProvider.class).stream().toList();
             case "plug-in" -> tax();
             case "avro" -> Codecs.decode(avro, Codecs.encode(avro, new Speed())).get(0);
+            case "jackson" -> new ObjectMapper().version();
+            case "json" -> new String(Codecs.encode(Codecs.json(Named.class), new Named(12)), UTF_8);
+            case "protobuf" -> {
+                Codec<Int32Value> codec = Codecs.protobuf(Int32Value.getDefaultInstance());
+                yield Codecs.decode(codec, Codecs.encode(codec, Int32Value.of(5))).getValue();
+            }
             case "version" -> getClass().getPackage().getImplementationVersion();
             case "place" -> "%s %.1f".formatted(ZoneId.systemDefault(), 1.5);
             case "day" -> DayOfWeek.MONDAY.hashCode();

@@ -41,7 +41,7 @@ final class AvroCodec<T> implements Codec<T> {
                 .formatted(
                         schema.getFullName(), SchemaNormalization.parsingFingerprint64(schema), exact ? logical : "");
         nesting = new AvroNesting(schema);
-        reader = Flow.erase(model.createDatumReader(schema));
+        reader = Erasure.erase(model.createDatumReader(schema));
         writing = model instanceof SpecificData specific ? specific : SpecificData.get();
     }
 

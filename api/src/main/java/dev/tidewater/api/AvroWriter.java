@@ -25,7 +25,7 @@ final class AvroWriter<T> extends SpecificDatumWriter<T> {
 
     @Override
     protected Iterable<Map.Entry<Object, Object>> getMapEntries(Object map) {
-        return Flow.<Map<Object, Object>>erase(map).entrySet().stream()
+        return Erasure.<Map<Object, Object>>erase(map).entrySet().stream()
                 .sorted(Comparator.comparing(entry -> entry.getKey().toString()))
                 .toList();
     }

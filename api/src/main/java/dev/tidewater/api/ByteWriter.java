@@ -10,7 +10,8 @@ import java.util.Objects;
 public final class ByteWriter {
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-    static final VarHandle LOW_FIRST = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle LOW_FIRST =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private static final int FIRST_BYTES = 64;
 
@@ -75,7 +76,7 @@ public final class ByteWriter {
     }
 
     /// How many bytes [#putVarint] appends.
-    static int varintBytes(long value) {
+    public static int varintBytes(long value) {
         return (640 - 9 * Long.numberOfLeadingZeros(value)) >>> 6;
     }
 

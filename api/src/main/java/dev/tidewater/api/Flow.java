@@ -1,5 +1,7 @@
 package dev.tidewater.api;
 
+import static dev.tidewater.api.Erasure.erase;
+
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import java.time.Duration;
@@ -87,11 +89,5 @@ public final class Flow {
         Node node = withId.apply(nodes.size());
         nodes.add(node);
         return new KeyedStream<>(this, node.id());
-    }
-
-    /// The builder's signatures have checked the types, so the graph can do without them.
-    @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
-    static <T> T erase(Object typed) {
-        return (T) typed;
     }
 }

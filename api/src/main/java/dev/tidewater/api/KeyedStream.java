@@ -1,6 +1,6 @@
 package dev.tidewater.api;
 
-import static dev.tidewater.api.Flow.erase;
+import static dev.tidewater.api.Erasure.erase;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.graph.Node;

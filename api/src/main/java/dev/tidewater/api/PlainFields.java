@@ -1,10 +1,15 @@
 package dev.tidewater.api;
 
 import com.google.protobuf.WireFormat;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /// Reads a Protobuf message's fields in the order of their numbers, as any usual writer leaves them. A field that is
 /// not next reads as absent. It never throws: input that is malformed, or just unusual, is not read to its end.
 final class PlainFields {
+    private static final VarHandle LOW_FIRST =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int[] EMPTY = {};
     private static final int LOST = Integer.MAX_VALUE;
 
@@ -111,7 +116,7 @@ final class PlainFields {
             }
         }
         if (next <= bytes.length - Long.BYTES) {
-            long word = (long) ByteWriter.LOW_FIRST.get(bytes, next);
+            long word = (long) LOW_FIRST.get(bytes, next);
             long lastBits = ~word & 0x8080_8080_8080_8080L;
             if (lastBits != 0) {
                 at = next + ((Long.numberOfTrailingZeros(lastBits) + 1) >>> 3);

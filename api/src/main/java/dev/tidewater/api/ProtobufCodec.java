@@ -19,7 +19,7 @@ record ProtobufCodec<T extends Message>(Descriptor message, Parser<T> parser, Ed
     private ProtobufCodec(T prototype, Edition edition) {
         this(
                 prototype.getDescriptorForType(),
-                Flow.erase(prototype.getParserForType()),
+                Erasure.erase(prototype.getParserForType()),
                 edition,
                 edition == Edition.FIRST ? ProtobufLimits.NONE : ProtobufLimits.of(prototype.getDescriptorForType()));
     }

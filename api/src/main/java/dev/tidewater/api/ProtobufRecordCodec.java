@@ -135,7 +135,7 @@ final class ProtobufRecordCodec<R> implements Codec<R> {
     private @Nullable R readPlain(byte[] bytes, int offset, int length) {
         try {
             Object value = (Object) read.invokeExact(bytes, offset, length);
-            return value == null ? null : Flow.erase(value);
+            return value == null ? null : Erasure.erase(value);
         } catch (Throwable e) {
             throw unchecked(e);
         }

@@ -12,7 +12,7 @@ final class FirstEdition {
         ClassLoader jar = new ClassLoader(FirstEdition.class.getClassLoader()) {};
         Edition.FIRST.assignTo(jar);
         Supplier<T> inJar =
-                Flow.erase(Proxy.newProxyInstance(jar, new Class<?>[] {Supplier.class}, (_, _, _) -> code.get()));
+                Erasure.erase(Proxy.newProxyInstance(jar, new Class<?>[] {Supplier.class}, (_, _, _) -> code.get()));
         return inJar.get();
     }
 }

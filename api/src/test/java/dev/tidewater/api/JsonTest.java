@@ -122,7 +122,7 @@ class JsonTest {
     void randomValuesComeBack(@ForAll long seed) {
         for (Class<?> type : Samples.TYPES) {
             Object value = new Samples(seed).of(type);
-            Codec<Object> codec = Flow.erase(Codecs.json(type));
+            Codec<Object> codec = Erasure.erase(Codecs.json(type));
             assertThat(codec.forUse(Use.KEY).storedForm().flaws()).isEmpty();
             byte[] bytes = Codecs.encode(codec, value);
             Object back = Codecs.decode(codec, bytes);
@@ -321,6 +321,6 @@ class JsonTest {
     }
 
     private static String write(Object value) {
-        return new String(Codecs.encode(Flow.erase(Codecs.json(value.getClass())), value), UTF_8);
+        return new String(Codecs.encode(Erasure.erase(Codecs.json(value.getClass())), value), UTF_8);
     }
 }

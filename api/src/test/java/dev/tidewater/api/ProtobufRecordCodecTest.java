@@ -76,7 +76,7 @@ class ProtobufRecordCodecTest {
     @Test
     void itWritesAMessageThatATestSendsInPlaceOfTheRecord() {
         Message message = messageOf(numbers());
-        assertThat(Codecs.encode(Flow.<Codec<Message>>erase(CODEC), message)).isEqualTo(message.toByteArray());
+        assertThat(Codecs.encode(Erasure.<Codec<Message>>erase(CODEC), message)).isEqualTo(message.toByteArray());
     }
 
     @Test

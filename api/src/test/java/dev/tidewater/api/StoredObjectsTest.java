@@ -79,7 +79,7 @@ class StoredObjectsTest {
     void randomValuesComeBack(@ForAll long seed) {
         for (Class<?> type : Samples.TYPES) {
             Object value = new Samples(seed).of(type);
-            Codec<Object> codec = Flow.erase(Codecs.json(type).forUse(Use.STORED));
+            Codec<Object> codec = Erasure.erase(Codecs.json(type).forUse(Use.STORED));
             byte[] bytes = Codecs.encode(codec, value);
             Object back = Codecs.decode(codec, bytes);
             assertThat(Samples.contents(back)).isEqualTo(Samples.contents(value));
@@ -230,7 +230,7 @@ class StoredObjectsTest {
     }
 
     private static <T> T stored(T value) {
-        Codec<T> codec = Flow.erase(new ValueState<>("s", Codecs.json(value.getClass())).codec());
+        Codec<T> codec = Erasure.erase(new ValueState<>("s", Codecs.json(value.getClass())).codec());
         return Codecs.decode(codec, Codecs.encode(codec, value));
     }
 

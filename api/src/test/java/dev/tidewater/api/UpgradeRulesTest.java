@@ -146,8 +146,8 @@ class UpgradeRulesTest {
                 codec -> graph(flow -> in(flow).keyBy("x", v -> v, codec, TEXT)),
                 codec -> graph(flow -> in(flow).keyBy("x", v -> v, TEXT, codec)));
         places.forEach(place -> assertThat(obstacles(
-                        place.apply(Flow.erase(Codecs.json(Visits.class))),
-                        place.apply(Flow.erase(Codecs.json(WithShop.class)))))
+                        place.apply(Erasure.erase(Codecs.json(Visits.class))),
+                        place.apply(Erasure.erase(Codecs.json(WithShop.class)))))
                 .singleElement()
                 .asString()
                 .contains("must keep their fields"));
@@ -262,7 +262,8 @@ class UpgradeRulesTest {
                 first,
                 () -> Codecs.decode(
                         Codecs.json(next).forUse(Use.STORED),
-                        Codecs.encode(Flow.erase(Codecs.json(value.getClass()).forUse(Use.STORED)), value)));
+                        Codecs.encode(
+                                Erasure.erase(Codecs.json(value.getClass()).forUse(Use.STORED)), value)));
     }
 
     /// A message whose field `inner` is a message of these fields, each given as name, number and type.

@@ -7,10 +7,16 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.Dependency;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.tidewater.api.Codecs;
+import java.lang.reflect.Modifier;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +88,30 @@ class ArchitectureTest {
                 .noneMatch(
                         name -> name.matches(
                                 "java\\.lang\\.System\\.(nanoTime|currentTimeMillis)\\(.*|java\\.time\\.\\w+\\.(now|system\\w*)\\(.*"));
+    }
+
+    /// A job whose jar has its own Jackson, Protobuf or Avro gets its own copy of `Codecs` and of the classes behind
+    /// it.
+    /// Those are then in another loader than the API's public classes, and can use only what is public of them.
+    @Test
+    void theCodecsUseOnlyWhatIsPublicOfTheRestOfTheApi() {
+        JavaClass codecs = CLASSES.get(Codecs.class);
+        Predicate<JavaClass> isShared = type -> !type.equals(codecs)
+                && type.getPackage().equals(codecs.getPackage())
+                && Modifier.isPublic(type.reflect().getNestHost().getModifiers());
+        List<JavaClass> copied = Stream.concat(
+                        Stream.of(codecs),
+                        codecs.getTransitiveDependenciesFromSelf().stream().map(Dependency::getTargetClass))
+                .filter(type -> type.getPackage().equals(codecs.getPackage()) && !isShared.test(type))
+                .distinct()
+                .toList();
+        assertThat(copied.stream().flatMap(type -> type.getAccessesFromSelf().stream()))
+                .filteredOn(access -> isShared.test(access.getTargetOwner()))
+                .isNotEmpty()
+                .allSatisfy(access -> assertThat(
+                                access.getTarget().resolveMember().orElseThrow().getModifiers())
+                        .as(access.getDescription())
+                        .contains(JavaModifier.PUBLIC));
     }
 
     private static String packageOf(String module) {

@@ -71,6 +71,11 @@ public record JobCode(Job job, String fingerprint, Hosting hosting, ClassLoader 
             return JobEnvironment.callWith(loader, () -> Flow.graphOf(job, params));
         } catch (IllegalArgumentException e) {
             throw new UserError("The job '%s' cannot be set up: %s".formatted(job.name(), e.getMessage()), e);
+        } catch (LinkageError e) {
+            throw new UserError(
+                    "The job '%s' cannot be set up, because its jar lacks a library or holds a release that does not fit: %s"
+                            .formatted(job.name(), e),
+                    e);
         }
     }
 

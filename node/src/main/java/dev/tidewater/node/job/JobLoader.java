@@ -18,16 +18,8 @@ import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 
 /// Loads one jar of a job. The jar's classes and resources come before the engine's, as they do in the job's tests,
-/// except for what the job and the engine hand to each other. Its classes pass through [OrderRewriter].
+/// except for the API: see [ClassHomes]. Its classes pass through [OrderRewriter].
 final class JobLoader extends URLClassLoader {
-    /// The API, the libraries whose types its codecs take, and what rewritten classes call.
-    private static final List<String> SHARED = List.of(
-            "dev.tidewater.api.",
-            "com.google.protobuf.",
-            "com.fasterxml.jackson.",
-            "org.apache.avro.",
-            FixedOrder.class.getName());
-
     private static final String SERVICES = "META-INF/services/";
 
     static {
@@ -35,11 +27,13 @@ final class JobLoader extends URLClassLoader {
     }
 
     private final JarFile jar;
+    private final ClassHomes homes;
     private final CodeSource source;
 
     JobLoader(Path file, ClassLoader engine) throws IOException {
         super(new URL[] {file.toUri().toURL()}, engine);
         jar = new JarFile(file.toFile(), false, ZipFile.OPEN_READ, JarFile.runtimeVersion());
+        homes = new ClassHomes(jar, engine);
         source = new CodeSource(getURLs()[0], (CodeSigner[]) null);
     }
 
@@ -47,27 +41,24 @@ final class JobLoader extends URLClassLoader {
     protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
         synchronized (getClassLoadingLock(name)) {
             Class<?> loaded = findLoadedClass(name);
-            return loaded != null ? loaded : isOwn(name) ? findClass(name) : super.loadClass(name, resolve);
+            if (loaded != null) {
+                return loaded;
+            }
+            return homes.of(name) == ClassHomes.Home.ENGINE ? getParent().loadClass(name) : findClass(name);
         }
-    }
-
-    /// Whether a class comes from the jar.
-    private boolean isOwn(String name) {
-        ClassLoader first = SHARED.stream().anyMatch(name::startsWith) ? getParent() : getPlatformClassLoader();
-        return jar.getJarEntry(pathOf(name)) != null && first.getResource(pathOf(name)) == null;
-    }
-
-    private static String pathOf(String className) {
-        return className.replace('.', '/') + ".class";
     }
 
     @Override
     protected Class<?> findClass(String name) throws ClassNotFoundException {
-        JarEntry entry = jar.getJarEntry(pathOf(name));
-        if (entry == null) {
-            throw new ClassNotFoundException(name);
-        }
-        try (InputStream in = jar.getInputStream(entry)) {
+        JarEntry entry = jar.getJarEntry(ClassHomes.pathOf(name));
+        try (InputStream in = switch (homes.of(name)) {
+            case ENGINE -> null;
+            case JAR -> jar.getInputStream(entry);
+            case COPY -> getParent().getResourceAsStream(ClassHomes.pathOf(name));
+        }) {
+            if (in == null) {
+                throw new ClassNotFoundException(name);
+            }
             describePackage(name.substring(0, Math.max(0, name.lastIndexOf('.'))));
             byte[] bytes = OrderRewriter.rewrite(in.readAllBytes());
             return defineClass(name, bytes, 0, bytes.length, source);
@@ -99,9 +90,8 @@ final class JobLoader extends URLClassLoader {
         return Collections.enumeration(all);
     }
 
-    /// The engine's plug-ins for a library do not fit the jar's copy of it.
     private boolean enginesCount(String resource) {
-        return !(resource.startsWith(SERVICES) && isOwn(resource.substring(SERVICES.length())));
+        return !resource.startsWith(SERVICES) || homes.takesEnginesPlugIns(resource.substring(SERVICES.length()));
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Node;
@@ -28,12 +29,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 /// The job in `src/test/resources/curious-job` answers questions about what it finds around it.
 class HostingTest {
     private static Path jar;
+    private static Path jarWithJackson;
 
     @BeforeAll
     static void build(@TempDir Path dir) throws IOException {
+        String classPath = System.getProperty("java.class.path");
         Path sources = Path.of("src/test/resources/curious-job");
-        List<String> javac =
-                new ArrayList<>(List.of("-proc:none", "-cp", System.getProperty("java.class.path"), "-d", dir + "/c"));
+        List<String> javac = new ArrayList<>(List.of("-proc:none", "-cp", classPath, "-d", dir + "/c"));
         try (Stream<Path> files = Files.list(sources)) {
             files.map(Path::toString).filter(file -> file.endsWith(".java")).forEach(javac::add);
         }
@@ -41,6 +43,9 @@ class HostingTest {
         jar = dir.resolve("curious.jar");
         Path manifest = Files.writeString(dir.resolve("manifest"), "Implementation-Version: 7.1\n", UTF_8);
         run("jar", "cfm", "" + jar, "" + manifest, "-C", dir + "/c", ".", "-C", "" + sources, "META-INF");
+        run("javac", "-proc:none", "-cp", classPath, "-d", dir + "/j", sources + "/jackson/PackageVersion.java");
+        jarWithJackson = Files.copy(jar, dir.resolve("jackson.jar"));
+        run("jar", "uf", "" + jarWithJackson, "-C", dir + "/j", ".");
     }
 
     private static void run(String tool, String... arguments) {
@@ -55,6 +60,8 @@ class HostingTest {
             plug-in         | 7
             defined-plug-in | 7
             avro            | 88
+            protobuf        | 5
+            json            | {"n":"12"}
             version         | 7.1
             set             | [f, e, d, c, b, a] [b, a] [k, j, i, h, g, f, e, d, c, b, a] [z, y, x, w]
             map             | {d=1, c=2, b=3, a=4} {z=1, y=2, x=3} {r=1, q=2, p=3}
@@ -63,6 +70,15 @@ class HostingTest {
             """)
     void aJobFindsWhatItsJarHolds(String question, String answer) {
         assertThat(ask(load(Hosting.ISOLATED), question)).isEqualTo(answer);
+        assertThat(ask(JobCode.fromJar(jarWithJackson, "the jar", Hosting.ISOLATED), question))
+                .isEqualTo(answer);
+    }
+
+    @Test
+    void theJarsCopyOfALibraryThatTheApiBringsWinsToo() {
+        assertThat(ask(JobCode.fromJar(jarWithJackson, "the jar", Hosting.ISOLATED), "jackson"))
+                .isEqualTo("2.99.0");
+        assertThat(ask(load(Hosting.ISOLATED), "jackson")).isEqualTo("" + new ObjectMapper().version());
     }
 
     /// Two loads stand for two processes, since each has constants of its own.

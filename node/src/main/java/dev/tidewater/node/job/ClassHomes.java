@@ -1,0 +1,79 @@
+package dev.tidewater.node.job;
+
+import dev.tidewater.api.Codecs;
+import java.lang.reflect.Modifier;
+import java.util.List;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
+
+/// Says where each class of a job comes from.
+///
+/// The API's codecs take and give the types of Protobuf, Jackson and Avro, so they and the job must see one copy of
+/// those. That is the engine's, unless the jar has its own of any of them. The job then gets its own copy of the codecs
+/// too, linked against the jar's libraries, as they are in its tests. The engine sees codecs only as a `Codec`.
+final class ClassHomes {
+    enum Home {
+        /// The engine's very class, or the JDK's.
+        ENGINE,
+        JAR,
+        /// A class of the job's own, made from the engine's file.
+        COPY
+    }
+
+    private static final String API = Codecs.class.getPackageName() + ".";
+    private static final List<String> FORMATS =
+            List.of("com.google.protobuf.", "com.fasterxml.jackson.", "org.apache.avro.");
+    private static final List<String> CODECS = List.of(Codecs.class.getName(), API + "json.", API + "fields.");
+
+    private final JarFile jar;
+    private final ClassLoader engine;
+    private final boolean hasOwnFormats;
+
+    ClassHomes(JarFile jar, ClassLoader engine) {
+        this.jar = jar;
+        this.engine = engine;
+        hasOwnFormats = jar.stream()
+                .map(JarEntry::getName)
+                .anyMatch(path -> path.endsWith(".class")
+                        && isFormat(path.replace('/', '.'))
+                        && engine.getResource(path) != null);
+    }
+
+    Home of(String name) {
+        String path = pathOf(name);
+        if (name.startsWith(API) && engine.getResource(path) != null) {
+            return hasOwnFormats && isOfCodecs(name, engine) ? Home.COPY : Home.ENGINE;
+        }
+        if (jar.getJarEntry(path) != null) {
+            boolean isReserved = name.startsWith(FixedOrder.class.getName())
+                    || ClassLoader.getPlatformClassLoader().getResource(path) != null;
+            return isReserved ? Home.ENGINE : Home.JAR;
+        }
+        return hasOwnFormats && isFormat(name) ? Home.COPY : Home.ENGINE;
+    }
+
+    /// Whether the engine's plug-ins of a type fit the job's. They do not if its jar has replaced their library.
+    boolean takesEnginesPlugIns(String type) {
+        return of(type) != Home.JAR || isFormat(type);
+    }
+
+    static String pathOf(String className) {
+        return className.replace('.', '/') + ".class";
+    }
+
+    private static boolean isFormat(String name) {
+        return FORMATS.stream().anyMatch(name::startsWith);
+    }
+
+    /// Whether a class of the API is copied with the codecs. Those that are not public have to be, since a package's
+    /// privacy ends at its loader.
+    static boolean isOfCodecs(String name, ClassLoader engine) {
+        try {
+            return CODECS.stream().anyMatch(name::startsWith)
+                    || !Modifier.isPublic(
+                            Class.forName(name, false, engine).getNestHost().getModifiers());
+        } catch (ClassNotFoundException e) {
+            throw new LinkageError(e.getMessage(), e);
+        }
+    }
+}
