@@ -18,7 +18,10 @@ public class Rides {
                 var producer = new KafkaProducer<>(kafka, new StringSerializer(), new StringSerializer())) {
             switch (args[1]) {
                 case "history" -> {
-                    admin.createTopics(List.of(new NewTopic("drivers", 3, (short) 1), new NewTopic("pings", 4, (short) 1)))
+                    // Kafka 4 otherwise refuses a record dated 2099, and the rest of its batch with it.
+                    var drivers = new NewTopic("drivers", 3, (short) 1)
+                            .configs(Map.of("message.timestamp.after.max.ms", "" + Long.MAX_VALUE));
+                    admin.createTopics(List.of(drivers, new NewTopic("pings", 4, (short) 1)))
                             .all()
                             .get();
                     history(producer, Integer.parseInt(args[2]));
@@ -34,7 +37,7 @@ public class Rides {
         }
     }
 
-    /// The last partition of the pings stays empty, and one row is dated 2099.
+    /// The last partition of the pings stays empty, and one row in each trip is dated 2099.
     static void history(KafkaProducer<String, String> producer, int vehicles) {
         long startMs = System.currentTimeMillis() - Duration.ofDays(3).toMillis();
         for (int trip = 0; trip < 10; trip++) {
