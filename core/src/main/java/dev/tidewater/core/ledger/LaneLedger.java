@@ -49,7 +49,7 @@ public final class LaneLedger {
 
     /// The whole state, as a summary holds it.
     ///
-    /// @param transfers null in a summary that was stored without them
+    /// @param parked null in a summary that was stored without them, as is `transfers`
     /// @param rejections likewise
     /// @param rewinds null unless a loss of input has been accepted
     /// @param bridged null unless a bridge has recorded any progress
@@ -59,6 +59,7 @@ public final class LaneLedger {
             int generation,
             List<Group> groups,
             Map<Integer, Cut> cuts,
+            @Nullable Map<Integer, Cut> parked,
             BinSet unscanned,
             List<Long> evicted,
             List<Long> unfenced,
@@ -75,6 +76,9 @@ public final class LaneLedger {
     private final Cuts cuts;
 
     private final Cut firstCut;
+
+    /// Where the output of head tenures ends that are parked, and have yet to end.
+    private final Map<Integer, Cut> parked = new TreeMap<>();
 
     private final Transfers transfers;
     private final Rejections rejections = new Rejections();
@@ -140,6 +144,7 @@ public final class LaneLedger {
             case Assign assign -> onAssign(assign);
             case Released released -> onReleased(released);
             case Scanned scanned -> onScanned(scanned);
+            case LedgerRecord.Parked parking -> onParked(parking);
             case Evicted eviction -> onEvicted(eviction);
             case Fenced fenced -> onFenced(fenced);
             case Published publication -> onPublished(publication);
@@ -184,11 +189,22 @@ public final class LaneLedger {
         return Verdict.of(started);
     }
 
+    private Verdict onParked(LedgerRecord.Parked parking) {
+        int[] numbers = parking.bins().toArray();
+        for (int i = 0; i < numbers.length; i++) {
+            if (hasBegun(numbers[i], parking.generation())) {
+                parked.put(numbers[i], parking.cuts().get(i));
+            }
+        }
+        return Verdict.NOTED;
+    }
+
     private void setCuts(BinSet named, List<Cut> theirCuts, BinSet valid) {
         int[] numbers = named.toArray();
         for (int i = 0; i < numbers.length; i++) {
             if (valid.contains(numbers[i])) {
                 cuts.set(numbers[i], theirCuts.get(i));
+                parked.remove(numbers[i]);
             }
         }
     }
@@ -216,7 +232,14 @@ public final class LaneLedger {
         fenceOffsets = IntStream.range(0, before.size())
                 .mapToObj(sink -> Math.max(before.get(sink), fenced.offsets().get(sink)))
                 .toList();
-        unscanned = unscanned.union(statuses.where(status -> status.isHeadedBy(writer)));
+        BinSet headed = statuses.where(status -> status.isHeadedBy(writer));
+        unscanned = unscanned.union(headed);
+        for (int bin : headed.toArray()) {
+            Cut last = parked.remove(bin);
+            if (last != null) {
+                cuts.set(bin, last.parkedBefore(fenceOffsets));
+            }
+        }
         Predicate<Tenure> its = tenure -> tenure.writer().id() == writer;
         return new Verdict(
                 true,
@@ -403,6 +426,7 @@ public final class LaneLedger {
                 generation,
                 groups(),
                 byBin,
+                new TreeMap<>(parked),
                 unscanned,
                 List.copyOf(evicted),
                 unfenced(),
@@ -422,6 +446,8 @@ public final class LaneLedger {
         snapshot.groups().forEach(statuses::set);
         unscanned = snapshot.unscanned();
         snapshot.cuts().forEach(cuts::set);
+        parked.clear();
+        parked.putAll(Objects.requireNonNullElse(snapshot.parked(), Map.of()));
         evicted.addAll(snapshot.evicted());
         unfenced.clear();
         unfenced.addAll(snapshot.unfenced());

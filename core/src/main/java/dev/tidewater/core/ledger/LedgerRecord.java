@@ -47,6 +47,12 @@ public sealed interface LedgerRecord {
     ///     wrote no such field, which reads as false.
     record Scanned(int generation, BinSet bins, List<Cut> cuts, boolean exact) implements LedgerRecord {}
 
+    /// A writer that is stopping sends no more for these bins, and all that it sent is acknowledged. Its tenures
+    /// still last until it is fenced. It needs format 2.
+    ///
+    /// @param cuts one for each bin, in ascending order
+    record Parked(int generation, BinSet bins, List<Cut> cuts) implements LedgerRecord {}
+
     /// Takes all rights from a writer. Its tenures last until it is fenced.
     record Evicted(long term, long writer, String reason) implements LedgerRecord {}
 

@@ -7,6 +7,7 @@ import dev.tidewater.core.ledger.LedgerReader;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Control;
@@ -43,6 +44,7 @@ final class LaneWorker implements AutoCloseable {
 
     private final boolean isTicked;
 
+    private @Nullable Parking parking;
     private boolean isInformed;
     private boolean hasRehearsed;
     private long lastTickMs = Long.MIN_VALUE / 2;
@@ -231,6 +233,23 @@ final class LaneWorker implements AutoCloseable {
     void pause() {
         isInformed = false;
         ledgerReader.pause();
+    }
+
+    /// Ends its output for good, in place of [#doWork]. Returns whether there is nothing left to record.
+    boolean park() {
+        try {
+            while (ledgerReader.next() != null) {
+                // It acts on no more records, but may send its last output only while it knows of no eviction.
+            }
+        } catch (TrimmedException _) {
+            return true;
+        }
+        if (isEvicted() || ledger.format() == Formats.FIRST) {
+            return true;
+        }
+        confirmation.onRead(ledgerReader.position());
+        parking = parking == null ? new Parking(holdings(), outlet, scribe) : parking;
+        return parking.advance();
     }
 
     /// Records this writer's own eviction, and returns a barrier behind the record.

@@ -230,6 +230,16 @@ public final class Worker implements AutoCloseable {
         heartbeats.announceLeaving();
     }
 
+    /// For a writer that has to stop although it holds bins. Call it in place of [#doWork] from then on, until it
+    /// returns true: its ledgers then say where its output ends, or it has been fenced and they never will.
+    public boolean park() {
+        boolean isDone = true;
+        for (LaneWorker lane : lanes) {
+            isDone &= retirement.hasBegun() || lane.park();
+        }
+        return isDone || host.log().failure() != null;
+    }
+
     /// Whether it has a tenure that has not ended.
     public boolean holdsBins() {
         return lanes.stream().anyMatch(lane -> lane.holdings().stream().anyMatch(holding -> holding.isAssigned));

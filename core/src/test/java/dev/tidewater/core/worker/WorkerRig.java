@@ -39,15 +39,21 @@ final class WorkerRig {
 
     final Layout layout;
     final Time time = new Time();
-    final MemoryLog.Topics topics = new MemoryLog.Topics();
+    final MemoryLog.Topics topics;
     final Leader leader = new Leader();
     final HeapState state = new HeapState();
-    final MemoryLog log = new MemoryLog(topics, SELF.id(), time);
-    private final Worker worker;
+    final MemoryLog log;
+    final Worker worker;
 
     WorkerRig(Job job) {
+        this(job, SELF, new MemoryLog.Topics());
+    }
+
+    WorkerRig(Job job, Writer writer, MemoryLog.Topics topics) {
+        this.topics = topics;
+        log = new MemoryLog(topics, writer.id(), time);
         layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, 1, 1, 1, "secret", Map.of()));
-        worker = new Worker(SELF, true, layout, _ -> null, WorkerSettings.DEFAULT, log, state, leader, time);
+        worker = new Worker(writer, true, layout, _ -> null, WorkerSettings.DEFAULT, log, state, leader, time);
         record(new LedgerRecord.Term(1));
         leader.messages.add(new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0, null, null));
     }

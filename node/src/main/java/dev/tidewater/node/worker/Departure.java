@@ -17,6 +17,8 @@ final class Departure {
     /// Time for the leader to read the last release, so that it sees a worker that has left and not one that died.
     private static final Duration LAST_HEARTBEATS = Duration.ofMillis(300);
 
+    private static final Duration PARKING = Duration.ofSeconds(5);
+
     private final String name;
     private final List<EventLoop> loops;
     private final Cluster cluster;
@@ -36,12 +38,18 @@ final class Departure {
         if (hasVacated()) {
             Waits.until(LAST_HEARTBEATS, POLL, () -> !hearsLeader());
             LOG.info("Stopping with no bins");
-        } else if (!hearsLeader()) {
+            return;
+        }
+        if (!hearsLeader()) {
             LOG.info("Stopping without a handover: no coordinator leads");
         } else {
             LOG.warn(
                     "Stopping without a handover: {}",
                     alone ? "no other worker can take bins" : "leave-timeout is over");
+        }
+        loops.forEach(EventLoop::park);
+        if (!Waits.until(PARKING, POLL, this::hasVacated)) {
+            LOG.warn("Could not record where its output ends. Start the job again before its sinks' records expire.");
         }
     }
 

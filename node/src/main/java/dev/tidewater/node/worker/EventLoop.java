@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class EventLoop implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(EventLoop.class);
     private static final Duration LEADER_SILENCE = Duration.ofSeconds(4);
+    private static final Duration PARKED_POLL = Duration.ofMillis(5);
     /// A writer that retires sooner is not replaced at once, so that a lasting fault cannot flood the ledger.
     private static final Duration SHORT_LIFE = Duration.ofSeconds(1);
 
@@ -41,6 +42,7 @@ final class EventLoop implements Runnable {
     private final int thread;
     private volatile @Nullable WriterLink link;
     private volatile boolean leaving;
+    private volatile boolean parking;
     private volatile boolean vacated;
 
     EventLoop(Shared shared, int thread) {
@@ -88,6 +90,11 @@ final class EventLoop implements Runnable {
     private void drive(Worker worker, KafkaLog log, StallWatch stalls) {
         while (worker.retired() == null) {
             stalls.onTurn();
+            if (parking) {
+                vacated = worker.park();
+                log.poll(PARKED_POLL.toNanos());
+                continue;
+            }
             boolean worked = worker.doWork();
             // Job code has left its own, in which Kafka's classes would find the job's copies of themselves.
             JobEnvironment.switchTo(EventLoop.class.getClassLoader());
@@ -103,7 +110,12 @@ final class EventLoop implements Runnable {
         leaving = true;
     }
 
-    /// Whether it has been told to leave, and holds no bins.
+    /// Has a writer that was told to leave stop with the bins that it still has.
+    void park() {
+        parking = true;
+    }
+
+    /// Whether it has been told to leave, and holds no bins or has parked them.
     boolean hasVacated() {
         return vacated;
     }

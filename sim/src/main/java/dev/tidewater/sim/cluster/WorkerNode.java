@@ -58,6 +58,12 @@ public final class WorkerNode implements Node {
         threads.forEach(WriterThread::leave);
     }
 
+    /// Like SIGTERM with nobody to take its bins: the process exits once it has recorded where its output ends.
+    public void park() {
+        leave();
+        threads.forEach(WriterThread::park);
+    }
+
     public boolean isLeaving() {
         return leaving;
     }

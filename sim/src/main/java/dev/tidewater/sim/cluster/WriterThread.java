@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Drives one [Worker] until it retires, and is its link to the coordinators.
 public final class WriterThread implements Link {
+    private static final long PARKED_POLL_NS = 5_000_000;
+
     private final Cluster cluster;
     private final WorkerNode node;
     private final Writer writer;
@@ -24,6 +26,8 @@ public final class WriterThread implements Link {
     private @Nullable CoordinatorNode leader;
     private long term;
     private boolean leaving;
+    private boolean parking;
+    private boolean parked;
 
     WriterThread(Cluster cluster, WorkerNode node, int index, boolean isFirst) {
         this.cluster = cluster;
@@ -49,6 +53,11 @@ public final class WriterThread implements Link {
     }
 
     private long dutyCycle() {
+        if (parking) {
+            parked = worker.park();
+            node.exitIfLeft();
+            return PARKED_POLL_NS;
+        }
         boolean worked = worker.doWork();
         if (worker.retired() == null) {
             long sleepNs = worked ? 0 : worker.idleNs();
@@ -87,7 +96,11 @@ public final class WriterThread implements Link {
     }
 
     boolean hasLeft() {
-        return leaving && !worker.holdsBins();
+        return parked || (leaving && !worker.holdsBins());
+    }
+
+    void park() {
+        actor.post(() -> parking = true);
     }
 
     void receive(CoordinatorNode from, CoordinatorMessage message) {

@@ -139,7 +139,11 @@ public final class Operator {
     private void addOrStop(WorkerNode node) {
         if (reckless && dice.chance(0.6)) {
             world.scheduler().note(() -> "OPERATOR stops " + node.machine());
-            node.leave();
+            if (dice.chance(0.5)) {
+                node.leave();
+            } else {
+                node.park();
+            }
             world.scheduler().after(dice.scale(200 * MS, 4 * SECOND), node::start);
         } else if (cluster.workers().size() < MOST_WORKERS) {
             cluster.addWorker();
