@@ -9,10 +9,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.Uuid;
@@ -106,6 +108,24 @@ class CatchUpTest {
         catchUp();
         assertThat(own()).containsExactly("0=1a", "1=1b");
         assertThat(marker).doesNotExist();
+    }
+
+    @Test
+    void anIndexOnlyShortensTheSearchEvenIfItIsWrong() throws Exception {
+        segment(1, 0, Collections.nCopies(200, "1" + "x".repeat(1_000)).toArray(String[]::new));
+        catchUp();
+        LogFiles files = new LogFiles(folder(0));
+        Path index = LogFileUtils.offsetIndexFile(folder(0).toFile(), 0).toPath();
+        byte[] whole = Files.readAllBytes(index);
+        assertThat(whole).isNotEmpty();
+        byte[] midBatch = ByteBuffer.allocate(8).putInt(1).putInt(5_003).array();
+        for (byte[] entries : List.of(whole, midBatch, new byte[64])) {
+            Files.write(index, entries);
+            List<Long> offsets = new ArrayList<>();
+            files.read(150, one -> offsets.add(one.firstBatch().baseOffset()));
+            assertThat(offsets).hasSize(50).startsWith(150L);
+            assertThat(files.end(200).offset()).isEqualTo(200);
+        }
     }
 
     @Test
