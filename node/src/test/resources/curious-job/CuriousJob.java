@@ -95,6 +95,7 @@ public final class CuriousJob implements Job {
                 Codec<Int32Value> codec = Codecs.protobuf(Int32Value.getDefaultInstance());
                 yield Codecs.decode(codec, Codecs.encode(codec, Int32Value.of(5))).getValue();
             }
+            case "byte" -> Codecs.decode(Codecs.json(Byte.class), "200".getBytes());
             case "version" -> getClass().getPackage().getImplementationVersion();
             case "place" -> "%s %.1f".formatted(ZoneId.systemDefault(), 1.5);
             case "day" -> DayOfWeek.MONDAY.hashCode();

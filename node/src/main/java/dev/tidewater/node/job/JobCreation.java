@@ -32,9 +32,20 @@ public final class JobCreation {
 
     private JobCreation() {}
 
-    /// Refuses settings from which no job can be made, without Kafka.
+    /// Refuses settings from which no job can be made, without Kafka. A Kafka that is already there may hold the job in
+    /// the first format, whose code need not pass as a new job's.
     public static void check(Config config) {
-        JobCode.load(config).hosted(Hosting.ISOLATED, config).graph(config.under(Setting.PARAM_PREFIX));
+        JobCode code = JobCode.load(config);
+        Map<String, String> params = config.under(Setting.PARAM_PREFIX);
+        try {
+            code.hosted(Hosting.ISOLATED, config).graph(params);
+        } catch (UserError e) {
+            if (config.find(Setting.KAFKA).isEmpty()
+                    || config.find(Setting.BROKER_QUORUM).isPresent()) {
+                throw e;
+            }
+            code.hosted(Hosting.EXPOSED, config).graph(params);
+        }
         spec(config, Map.of());
         config.store();
     }

@@ -115,9 +115,16 @@ class HostingTest {
             JobCode code = JobCode.load(config);
             assertThat(ask(code.hosted(Hosting.EXPOSED, config), "library")).isEqualTo("the engine's");
             assertThatThrownBy(() -> JobCreation.check(config)).hasMessageContaining("Cannot load a job");
+            JobCreation.check(config.with(Map.of("kafka", "localhost:9092", "store", "/store")));
         } finally {
             System.clearProperty("curious.needs-engines-library");
         }
+    }
+
+    @Test
+    void onlyAJobOfTheFirstFormatKeepsTheFirstCodecs() {
+        assertThat(ask(load(Hosting.EXPOSED), "byte")).isEqualTo("-56");
+        assertThatThrownBy(() -> ask(load(Hosting.ISOLATED), "byte")).hasMessageContaining("200 is no Byte");
     }
 
     private static JobCode load(Hosting hosting) {
