@@ -18,7 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/// Sends one batch at a time over a connection of its own, and repeats it until it has an answer.
+/// Sends one batch at a time over a connection of its own, and repeats it until it has an answer. The broker is
+/// taken to have forgotten the first try, unless this appender is one that looks for it.
 final class SimAppender implements Appender {
     private static final long CONFIRM_AGAIN_NS = 10 * MS;
     private static final long CLOSED = Long.MIN_VALUE / 2;
@@ -31,6 +32,7 @@ final class SimAppender implements Appender {
     private long waitingSinceNs = SimLog.NOT_WAITING;
 
     private @Nullable Lease lease;
+    private boolean mayRepeat = true;
     /// When the connection was made, by its machine's clock.
     private long connectedNs;
     /// When it was last used, by the broker's.
@@ -62,7 +64,13 @@ final class SimAppender implements Appender {
     }
 
     @Override
+    public void neverRepeat() {
+        mayRepeat = false;
+    }
+
+    @Override
     public void guard(Supplier<CompletableFuture<Void>> confirm) {
+        neverRepeat();
         lease = new Lease(log.actor.machine(), confirm);
     }
 
@@ -101,6 +109,9 @@ final class SimAppender implements Appender {
             send(batch);
         };
         log.send(partition, retry, () -> {
+            if (mayRepeat) {
+                partition.forgetBatches(log.producerId());
+            }
             boolean accepted = partition.append(log.producerId(), sequence, batch);
             log.reply(partition, retry, accepted ? () -> onAcknowledged(batch) : this::onFenced);
         });

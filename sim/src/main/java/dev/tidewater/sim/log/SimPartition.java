@@ -188,6 +188,11 @@ public final class SimPartition {
         return fencedAtNs.containsKey(producer);
     }
 
+    /// As a broker does when a producer has been silent for long.
+    void forgetBatches(long producer) {
+        nextSequences.remove(producer);
+    }
+
     /// Appends a batch unless it is a repeat. Returns false if its producer is fenced.
     boolean append(long producer, long sequence, List<Payload> batch) {
         Long fencedNs = fencedAtNs.get(producer);
