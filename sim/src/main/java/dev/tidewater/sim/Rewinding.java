@@ -262,6 +262,7 @@ public final class Rewinding implements Invariant {
         if (lost.stream().allMatch(isLedger)) {
             output.demand(_ -> true, 1);
         }
+        output.demandFewRepeats("counted", layout.stage(0).lanes());
         output.demandCounts(lostInput);
     }
 

@@ -155,23 +155,31 @@ final class Resumption {
         Footing footing = found.footing().withCheckpoints(checkpoint -> fit(checkpoint, ends, found.areLost()));
         for (Map.Entry<Partition, Regrowth> lost : regrowths.entrySet()) {
             if (logs.isInput(lost.getKey())) {
-                footing = footing.rewound(lost.getKey().index(), lost.getValue().offset());
+                footing = footing.rewound(lost.getKey().index(), lost.getValue().offset(), survivedMs(lost.getValue()));
             }
         }
         lane.resume(footing, ends, losses);
     }
 
-    /// After a loss of input, new output gets the ordinals of output that was sent before. A scan must not find that,
-    /// or it would hold the new output back. So all since the checkpoint is sent again.
+    /// Only in a source whose time is the brokers' does a stamp tell which outputs the surviving records gave.
+    /// Elsewhere all output since the checkpoint is sent again.
+    private long survivedMs(Regrowth input) {
+        Stage stage = logs.stage();
+        Landmark last = input.lastSurvivor();
+        return last != null
+                        && stage.kind() == Stage.Kind.SOURCE
+                        && !logs.layout().hasSourceTime(stage)
+                ? last.timestampMs()
+                : 0;
+    }
+
+    /// A checkpoint that holds its landmark was taken before the loss began, or after the input had grown again.
     private Checkpoint fit(Checkpoint old, List<Long> sinkEnds, Map<Landmark, CompletableFuture<Boolean>> areLost) {
-        Regrowth regrowth = regrowths.get(lostInput());
-        if (regrowth == null) {
-            return old.with(old.offset(), scanStarts(old, sinkEnds), old.landmark());
-        }
+        Regrowth input = regrowths.get(lostInput());
         CompletableFuture<Boolean> isLost = old.landmark() == null ? null : areLost.get(old.landmark());
-        return isLost == null || isLost.join()
-                ? old.with(Math.min(old.offset(), regrowth.offset()), sinkEnds, regrowth.lastSurvivor())
-                : old.with(old.offset(), sinkEnds, old.landmark());
+        return input != null && (isLost == null || isLost.join())
+                ? old.with(Math.min(old.offset(), input.offset()), scanStarts(old, sinkEnds), input.lastSurvivor())
+                : old.with(old.offset(), scanStarts(old, sinkEnds), old.landmark());
     }
 
     private List<Long> scanStarts(Checkpoint old, List<Long> sinkEnds) {

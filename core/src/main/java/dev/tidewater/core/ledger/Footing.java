@@ -38,13 +38,13 @@ public record Footing(
     }
 
     /// The same after one of the partitions that the lane reads has gone back to an offset.
-    public Footing rewound(int partition, long offset) {
+    public Footing rewound(int partition, long offset, long survivedMs) {
         int last = generation + FORGOTTEN_GENERATIONS;
         return new Footing(
                 last,
                 starts,
                 writers,
-                rewinds.plus(new Rewinds.Rewind(partition, offset, last)),
+                rewinds.plus(new Rewinds.Rewind(partition, offset, last, survivedMs)),
                 bridged.noFurtherThan(partition, offset),
                 rejections);
     }

@@ -15,11 +15,13 @@ public record Rewinds(List<Rewind> all) {
     /// One of the input's partitions went back to an offset.
     ///
     /// @param generation no tenure from before the loss has a higher one, and all later ones do
-    public record Rewind(int partition, long offset, int generation) {}
+    /// @param survivedMs output before this logical time follows from the records that survived
+    public record Rewind(int partition, long offset, int generation, long survivedMs) {}
 
-    /// Whether a tenure may have sent the output of input that is lost, which no replay gives again.
-    public boolean outdates(int generation) {
-        return !all.isEmpty() && generation <= all.getLast().generation();
+    /// Whether an output may come from input that is lost. No replay gives it again, and new output gets its ordinal.
+    public boolean outdates(int generation, long timeMs) {
+        return !all.isEmpty()
+                && all.stream().anyMatch(rewind -> generation <= rewind.generation() && timeMs >= rewind.survivedMs());
     }
 
     Rewinds plus(Rewind rewind) {

@@ -201,7 +201,7 @@ final class SinkScan implements AutoCloseable {
             if (position.stage() == lane.stage()
                     && bin >= 0
                     && bins.contains(bin)
-                    && !ledger.rewinds().outdates(position.generation())) {
+                    && !ledger.rewinds().outdates(position.generation(), position.timeMs())) {
                 action.accept(requireNonNull(found[bin]), position);
             }
         }

@@ -3,6 +3,7 @@ package dev.tidewater.node.local;
 import static dev.tidewater.node.config.ConfigFile.ALL;
 
 import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Operator;
@@ -33,6 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// One run of `up`. If it fails or is interrupted, it stops the nodes that it started, and no others.
 final class Startup {
@@ -48,6 +50,8 @@ final class Startup {
     /// Whether the directory holds nothing yet that anyone could miss.
     private volatile boolean disposable;
     private volatile String waitingFor = "Kafka";
+    /// A loss that keeps the job from running. The nodes stay, since it takes them to accept it.
+    private volatile @Nullable Loss halt;
 
     Startup(Directory directory, Processes processes, Consumer<String> progress) {
         this.directory = directory;
@@ -83,6 +87,10 @@ final class Startup {
             throw e;
         } finally {
             ShutdownHooks.remove(onInterrupt);
+        }
+        if (halt != null) {
+            throw new UserError(
+                    "The nodes are up, but bins have stopped: %s. See `tidewater accept-loss`.".formatted(halt.text()));
         }
     }
 
@@ -173,7 +181,11 @@ final class Startup {
                             workers.size(),
                             status.binsWaiting(),
                             status.problems());
-            return status.running() && alive.containsAll(workers) && areReady(file);
+            halt = operator.losses().stream()
+                    .filter(loss -> loss.acceptedMs() == null)
+                    .findFirst()
+                    .orElse(null);
+            return (status.running() || halt != null) && alive.containsAll(workers) && areReady(file);
         } catch (Unavailable e) {
             return false;
         }

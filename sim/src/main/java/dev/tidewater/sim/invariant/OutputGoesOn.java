@@ -49,6 +49,18 @@ public final class OutputGoesOn implements Invariant {
         }
     }
 
+    /// Hardly any of a sink's outputs come twice: at most those of one millisecond in each lane. That leaves
+    /// out copies, since one that was lost after it had its output may be sent again.
+    public void demandFewRepeats(String sink, int lanes) {
+        long repeated = copies.entrySet().stream()
+                .filter(output -> output.getKey().sink().equals(sink) && output.getValue() > 1)
+                .filter(output -> !inputs.get(output.getKey().number()).isCopied())
+                .count();
+        if (repeated > 2L * lanes) {
+            throw broken("%s has %d outputs twice".formatted(sink, repeated));
+        }
+    }
+
     /// No input is counted twice, and every one is counted unless input may have been lost.
     public void demandCounts(boolean mayLackInput) {
         inputs.stream()

@@ -39,7 +39,9 @@ public final class Counting implements Workload {
     private static final String BRIDGED = "outside";
 
     /// An input, with the sinks in which it has an output.
-    public record Input(int number, String key, long atNs, List<String> sinks) {}
+    ///
+    /// @param isCopied whether it reaches its home lane as a copy
+    public record Input(int number, String key, long atNs, boolean isCopied, List<String> sinks) {}
 
     private static final class CountingJob implements Job {
         @Override
@@ -121,15 +123,21 @@ public final class Counting implements Workload {
             }
             Stage source = layout.stage(0);
             byte[] key = ("k" + dice.below(12)).getBytes(UTF_8);
-            int lane = dice.chance(0.3) ? dice.below(source.lanes()) : source.laneOf(KeyHash.of(key, 0, key.length));
-            produce(world, world.brokers().partition(source.partition(lane)), key, List.of("counted", "regrouped"));
-            produce(world, dice.pick(bridged), ("b" + dice.below(12)).getBytes(UTF_8), List.of("bridged"));
+            int home = source.laneOf(KeyHash.of(key, 0, key.length));
+            int lane = dice.chance(0.3) ? dice.below(source.lanes()) : home;
+            produce(
+                    world,
+                    world.brokers().partition(source.partition(lane)),
+                    key,
+                    lane != home,
+                    List.of("counted", "regrouped"));
+            produce(world, dice.pick(bridged), ("b" + dice.below(12)).getBytes(UTF_8), true, List.of("bridged"));
         });
     }
 
-    private void produce(World world, SimPartition partition, byte[] key, List<String> sinks) {
+    private void produce(World world, SimPartition partition, byte[] key, boolean isCopied, List<String> sinks) {
         Input input = new Input(
-                inputs.size(), new String(key, UTF_8), world.scheduler().nowNs(), sinks);
+                inputs.size(), new String(key, UTF_8), world.scheduler().nowNs(), isCopied, sinks);
         inputs.add(input);
         partition.produce(new Payload(key, Integer.toString(input.number()).getBytes(UTF_8), Map.of()));
     }

@@ -36,7 +36,8 @@ final class LossCheck {
                     PATIENCE,
                     () -> areLost.values().stream().allMatch(CompletableFuture::isDone));
             areLost.forEach((seen, isLost) -> {
-                if (isLost.join()) {
+                // A topic that has been deleted or made again cannot be compared either, and fails there.
+                if (!isLost.isCompletedExceptionally() && isLost.resultNow()) {
                     logbook.add(new Logbook.Found(logbook.acceptances(), System.currentTimeMillis(), seen));
                 }
             });
