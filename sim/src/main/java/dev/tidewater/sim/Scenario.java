@@ -39,8 +39,13 @@ public record Scenario(
     /// The library's operators, whose state is often cold if there are faults.
     static Scenario drawForOperators(long seed) {
         Dice dice = new Dice(seed).split();
-        Scenario any = draw(seed, dice, Traffic.drawForOperators(dice));
+        Traffic traffic = Traffic.drawForOperators(dice);
+        Scenario any = draw(seed, dice, traffic);
         Setup setup = any.faults.isEmpty() ? any.setup : any.setup.withColdShare(dice.oneOf(5, 30, 90) / 100.0);
+        if (traffic.perSecond() > 30) {
+            // A hot key's join gives thousands of pairs a second, and the smallest batches carry two hundred.
+            setup = setup.withBatchesOfAtLeast(20);
+        }
         return new Scenario(seed, setup, any.workload, any.faults, any.operated, any.durationNs);
     }
 
