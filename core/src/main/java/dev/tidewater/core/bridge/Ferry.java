@@ -146,9 +146,10 @@ public final class Ferry implements AutoCloseable {
         return new Progress(merge.positions(), merge.timeMs(), merge.heardMs(), null, 0);
     }
 
-    /// How far behind the present it is, while there is a backlog.
+    /// How far behind the present it is, while there is a backlog. The usual wait for idle partitions is none.
     public long lagMs(long presentMs) {
-        return merge.isLevel() || merge.timeMs() == 0 ? 0 : Math.max(0, presentMs - merge.timeMs());
+        long behindMs = presentMs - merge.timeMs();
+        return merge.isLevel() || merge.timeMs() == 0 || behindMs < 2 * Inflow.TRANSIT_MS ? 0 : behindMs;
     }
 
     /// How long until it should be called again, even if nothing arrives.

@@ -118,9 +118,9 @@ final class Merge implements AutoCloseable {
         return heardMs;
     }
 
-    /// Whether it has fetched all that there is.
+    /// Whether it has handed on all that there is.
     boolean isLevel() {
-        return headless.stream().allMatch(Inflow::atEnd) && (!headless.isEmpty() || heads.isEmpty());
+        return heads.isEmpty() && headless.stream().allMatch(Inflow::atEnd);
     }
 
     /// For each partition, the first offset that has not been handed on.

@@ -6,6 +6,7 @@ import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.message.WorkerMessage.Problem;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -129,7 +130,8 @@ final class StatusViews {
             problems.add("the ledger of lane " + lane.id() + " has not been read yet");
         }
         long aheadMs = loads.aheadMs(lane.id());
-        if (aheadMs > AHEAD_MS) {
+        // Producers stamp a bridged topic, and nothing waits for that lane's time.
+        if (aheadMs > AHEAD_MS && layout.stage(lane.id().stage()).kind() != Stage.Kind.BRIDGE) {
             problems.add(
                     ("lane %s's time is %d s ahead of the clock, so its windows and timers wait until the clock gets"
                                     + " there; check the brokers' clocks")

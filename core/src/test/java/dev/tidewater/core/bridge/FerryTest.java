@@ -208,6 +208,15 @@ class FerryTest {
     }
 
     @Test
+    void aBacklogShowsAsLagBesideAnIdlePartition() {
+        IntStream.range(0, 20_000).forEach(i -> write(0, "r", OLD_MS));
+        run(1_000);
+        assertThat(ferry.lagMs(time.wallMs)).isEqualTo(time.wallMs - OLD_MS);
+        run(2_000);
+        assertThat(ferry.lagMs(time.wallMs)).isZero();
+    }
+
+    @Test
     void anAddedPartitionIsReadFromItsStart() {
         write(0, "old", time.wallMs);
         run(1_000);
