@@ -235,7 +235,7 @@ public final class Worker implements AutoCloseable {
     public boolean park() {
         boolean isDone = true;
         for (LaneWorker lane : lanes) {
-            isDone &= retirement.hasBegun() || lane.park();
+            isDone &= retirement.hasBegun() || witness.stops(lane.id) || lane.park();
         }
         return isDone || host.log().failure() != null;
     }
