@@ -40,12 +40,16 @@ public final class StallWatch implements AutoCloseable {
             Waits.sleep(LONG_TURN);
             if (!closed && turns.get() == before && before != reported) {
                 reported = before;
-                LOG.warn(
-                        "{} has been held up for {} ms or more, at{}",
-                        watched.getName(),
-                        LONG_TURN.toMillis(),
-                        stack());
+                report();
             }
+        }
+    }
+
+    private void report() {
+        try {
+            LOG.warn("{} has been held up for {} ms or more, at{}", watched.getName(), LONG_TURN.toMillis(), stack());
+        } catch (OutOfMemoryError _) {
+            // The turn is long because job code is filling the heap. That ends the call, and need not end the process.
         }
     }
 

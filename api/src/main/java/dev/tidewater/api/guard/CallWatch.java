@@ -14,6 +14,9 @@ final class CallWatch {
     /// A class that is stopped while it initialises is of no use to any later input.
     private static final double INITIALISER_STRETCH = 2.5;
 
+    /// A call that lasts so many times its limit swallows every stop, and its worker had better be evicted.
+    private static final int UNSTOPPABLE_STRETCH = 3;
+
     private static final String STATE = "dev.tidewater.state.";
     private static final String FORK_JOIN = "java.util.concurrent.ForkJoin";
 
@@ -29,39 +32,57 @@ final class CallWatch {
     private long userNs;
     private long spentNs;
     private long allocatedBefore;
+    private boolean isHungry;
 
     CallWatch(Guard guard, Patience patience) {
         this.guard = guard;
         this.patience = patience;
     }
 
+    /// Loads what it takes to follow and stop a call.
+    static void prepare() {
+        long self = Thread.currentThread().threadId();
+        Meters.THREADS.getThreadUserTime(self);
+        Meters.THREADS.getThreadAllocatedBytes(self);
+        new LimitExceeded.OfHeap().setStackTrace(Thread.currentThread().getStackTrace());
+        Watchdog.THREAD.prepare();
+    }
+
+    /// Whether the call takes memory fast enough to need closer watching.
+    boolean isHungry() {
+        return isHungry;
+    }
+
     boolean isOver() {
         return !guard.owner.isAlive();
     }
 
-    void look() throws InterruptedException {
+    /// @param sleptNs for how long the watchdog meant to sleep since its last look
+    void look(long sleptNs) {
+        isHungry = false;
         long present = guard.call();
         if (present != call) {
             call = present;
             looks = 0;
         } else if (call % 2 == 1) {
-            follow(guard.thread, guard.limits);
+            follow(guard.thread, guard.limits, sleptNs);
         }
     }
 
-    private void follow(Thread thread, Limits limits) throws InterruptedException {
+    private void follow(Thread thread, Limits limits, long sleptNs) {
         long nowUserNs = Meters.THREADS.getThreadUserTime(thread.threadId());
         long allocated = Meters.THREADS.getThreadAllocatedBytes(thread.threadId());
         if (looks++ == 0) {
             userNs = nowUserNs;
             spentNs = 0;
             allocatedBefore = allocated;
+            isHungry = true; // It has been running for a while, and may have taken much already.
         }
         long addedNs = Math.clamp(nowUserNs - userNs, 0, MOST_NS_PER_LOOK);
         userNs = nowUserNs;
-        addedNs += isAsleep(thread) ? Watchdog.TICK.toNanos() / 2 : 0;
-        if (addedNs > 0) {
-            spentNs += addedNs;
+        addedNs += isAsleep(thread) ? sleptNs / 2 : 0;
+        spentNs += addedNs;
+        if (addedNs > 0 && spentNs < UNSTOPPABLE_STRETCH * limits.time().toNanos()) {
             guard.timedNs = System.nanoTime();
         }
         checkHeap(thread, limits, allocated);
@@ -81,19 +102,20 @@ final class CallWatch {
     }
 
     /// Stops the call before the heap is full, which any other thread might be the first to find.
-    private void checkHeap(Thread thread, Limits limits, long allocated) throws InterruptedException {
+    private void checkHeap(Thread thread, Limits limits, long allocated) {
         double share =
                 (double) (allocated - allocatedBefore) / Runtime.getRuntime().maxMemory();
         if (share > 0.02) {
-            ThreadStopper.prepare();
+            isHungry = true;
+            Watchdog.THREAD.prepare();
         }
-        if (share > 0.1 && Heap.share() > limits.heapShare()) {
+        if (share > 0.05 && Heap.share() > limits.heapShare()) {
             allocatedBefore = allocated;
             stop(thread, new LimitExceeded.OfHeap(), () -> Heap.liveShare() > limits.heapShare());
         }
     }
 
-    private void checkTime(Thread thread, Limits limits) throws InterruptedException {
+    private void checkTime(Thread thread, Limits limits) {
         StackTraceElement[] stack = thread.getStackTrace();
         long limitNs = isInitialising(stack)
                 ? (long) (limits.time().toNanos() * INITIALISER_STRETCH)
@@ -105,13 +127,13 @@ final class CallWatch {
     }
 
     /// The error must land in this very call, and not where the engine is changing what outlives the call.
-    private boolean stop(Thread thread, LimitExceeded error, BooleanSupplier isDeserved) throws InterruptedException {
-        error.setStackTrace(thread.getStackTrace());
-        return ThreadStopper.stop(thread, error, () -> {
+    private boolean stop(Thread thread, LimitExceeded error, BooleanSupplier isDeserved) {
+        return Watchdog.THREAD.stop(thread, error, () -> {
             StackTraceElement[] stack = thread.getStackTrace();
             if (guard.call() != call || passesThrough(stack, STATE) || isLeaving(stack) || !isDeserved.getAsBoolean()) {
                 return false;
             }
+            error.setStackTrace(stack);
             guard.stop = error;
             return true;
         });

@@ -27,6 +27,11 @@ public final class Guard {
         return OWN.get();
     }
 
+    /// Has the means of stopping a call loaded in the background. That takes longer than a call needs to fill the heap.
+    public static void prepare() {
+        Watchdog.shouldPrepare = true;
+    }
+
     public void enter() {
         calls.setOpaque(calls.getPlain() + 1 | 1);
     }

@@ -10,15 +10,13 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /// Makes another thread throw, as a debugger does: it suspends the thread, looks at where it is, and has the JVM's tool
 /// interface (JVMTI) deliver an error there. Java itself has no way to end a loop that does not cooperate.
 ///
-/// JVMTI takes objects as JNI references. Those are read from the fields of the calling thread, which is why each use
-/// is a thread of its own.
+/// JVMTI takes objects as JNI references. Those are read from a field of the calling thread, which is why this is one.
 @SuppressWarnings("restricted")
 final class ThreadStopper extends Thread {
     private static final int JNI_VERSION = 0x0015_0000;
@@ -45,53 +43,40 @@ final class ThreadStopper extends Thread {
     /// A method handle rewrites itself during its first hundred or so calls. See [#keep].
     private static final int WARM_UP_CALLS = 300;
 
-    /// Every function used here takes at most four words and returns one.
-    private static final MethodHandle CALL = Linker.nativeLinker()
-            .downcallHandle(FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
+    /// Linked only once it is needed.
+    private static final class Native {
+        /// Every function used here takes at most four words and returns one.
+        static final MethodHandle CALL = Linker.nativeLinker()
+                .downcallHandle(FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
 
-    private static final long VM = findVm();
-    private static final long JVMTI = openJvmti();
+        static final long VM = findVm();
+    }
 
-    private static boolean isPrepared;
+    /// Opened only for a real stop, since a JVM that has a tool attached does some things more slowly.
+    private static final class Tool {
+        static final long JVMTI = openJvmti();
+    }
 
     @SuppressWarnings("UnusedVariable") // Read through JNI.
-    private final Thread target;
+    private @Nullable Object passed;
 
-    @SuppressWarnings("UnusedVariable") // Read through JNI.
-    private final Error error;
+    private long jni;
+    private long self;
+    private long passedField;
 
-    private final BooleanSupplier isWanted;
-    private final BlockingQueue<Boolean> result = new ArrayBlockingQueue<>(1);
-
-    private ThreadStopper(Thread target, Error error, BooleanSupplier isWanted) {
-        super("thread-stopper");
-        this.target = target;
-        this.error = error;
-        this.isWanted = isWanted;
+    /// A thread whose work may call [#stop].
+    ThreadStopper(String name, Runnable work) {
+        super(work, name);
         setDaemon(true);
     }
 
     /// Takes the fraction of a second that the first stop would otherwise wait for.
-    static void prepare() throws InterruptedException {
-        if (!isPrepared) {
-            isPrepared = true;
-            stop(new Thread(() -> {}), new Error(), () -> false);
+    void prepare() {
+        if (passedField != 0) {
+            return;
         }
-    }
-
-    /// Has `target` throw `error` if `isWanted` holds while it is suspended, and returns whether it will. The test must
-    /// need no lock and no new class, since the suspended thread may hold either.
-    static boolean stop(Thread target, Error error, BooleanSupplier isWanted) throws InterruptedException {
-        ThreadStopper stopper = new ThreadStopper(target, error, isWanted);
-        stopper.start();
-        return stopper.result.take();
-    }
-
-    @Override
-    public void run() {
-        boolean isStopped = false;
         try (Arena arena = Arena.ofConfined()) {
-            long jni = environment(JNI_VERSION);
+            jni = environment(JNI_VERSION);
             for (int i = 0; i < WARM_UP_CALLS; i++) {
                 call(jni, GET_VERSION, 0, 0, 0);
             }
@@ -102,29 +87,42 @@ final class ThreadStopper extends Thread {
                     threads,
                     text(arena, "currentThread"),
                     text(arena, "()Ljava/lang/Thread;"));
-            long self = keep(jni, CALL_STATIC_OBJECT_METHOD_A, threads, current);
+            self = keep(jni, CALL_STATIC_OBJECT_METHOD_A, threads, current);
             long type = keep(jni, GET_OBJECT_CLASS, self, 0);
-            long targetId = call(jni, GET_FIELD_ID, type, text(arena, "target"), text(arena, "Ljava/lang/Thread;"));
-            long errorId = call(jni, GET_FIELD_ID, type, text(arena, "error"), text(arena, "Ljava/lang/Error;"));
-            long thread = keep(jni, GET_OBJECT_FIELD, self, targetId);
-            long thrown = keep(jni, GET_OBJECT_FIELD, self, errorId);
-            isStopped = stopWhileSuspended(thread, thrown);
-            for (long reference : new long[] {threads, self, type, thread, thrown}) {
-                call(jni, DELETE_GLOBAL_REF, reference, 0, 0);
-            }
-        } finally {
-            result.add(isStopped);
+            passedField = call(jni, GET_FIELD_ID, type, text(arena, "passed"), text(arena, "Ljava/lang/Object;"));
         }
     }
 
-    private boolean stopWhileSuspended(long thread, long thrown) {
-        if ((int) call(JVMTI, SUSPEND_THREAD, thread, 0, 0) != 0) {
+    /// Has `target` throw `error` if `isWanted` holds while it is suspended, and returns whether it will. The test must
+    /// need no lock and no new class, since the suspended thread may hold either.
+    boolean stop(Thread target, Error error, BooleanSupplier isWanted) {
+        prepare();
+        long thread = referenceTo(target);
+        long thrown = referenceTo(error);
+        try {
+            return stopWhileSuspended(thread, thrown, isWanted);
+        } finally {
+            call(jni, DELETE_GLOBAL_REF, thread, 0, 0);
+            call(jni, DELETE_GLOBAL_REF, thrown, 0, 0);
+        }
+    }
+
+    private long referenceTo(Object object) {
+        passed = object;
+        long reference = keep(jni, GET_OBJECT_FIELD, self, passedField);
+        passed = null;
+        return reference;
+    }
+
+    private static boolean stopWhileSuspended(long thread, long thrown, BooleanSupplier isWanted) {
+        MemorySegment resume = function(Tool.JVMTI, RESUME_THREAD); // Later the heap may be full.
+        if ((int) call(Tool.JVMTI, SUSPEND_THREAD, thread, 0, 0) != 0) {
             return false; // It has ended.
         }
         try {
-            return isWanted.getAsBoolean() && (int) call(JVMTI, STOP_THREAD, thread, thrown, 0) == 0;
+            return isWanted.getAsBoolean() && (int) call(Tool.JVMTI, STOP_THREAD, thread, thrown, 0) == 0;
         } finally {
-            call(JVMTI, RESUME_THREAD, thread, 0, 0);
+            invoke(resume, Tool.JVMTI, thread, 0, 0);
         }
     }
 
@@ -158,7 +156,7 @@ final class ThreadStopper extends Thread {
     private static long environment(int version) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment environment = arena.allocate(JAVA_LONG);
-            check(call(VM, GET_ENV, environment.address(), version, 0));
+            check(call(Native.VM, GET_ENV, environment.address(), version, 0));
             return environment.get(JAVA_LONG, 0);
         }
     }
@@ -181,7 +179,9 @@ final class ThreadStopper extends Thread {
 
     private static long invoke(MemorySegment function, long word0, long word1, long word2, long word3) {
         try {
-            return (long) CALL.invokeExact(function, word0, word1, word2, word3);
+            return (long) Native.CALL.invokeExact(function, word0, word1, word2, word3);
+        } catch (OutOfMemoryError e) {
+            throw e;
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call the JVM's tool interface", e);
         }

@@ -7,12 +7,18 @@ import java.util.concurrent.CopyOnWriteArrayList;
 /// The process's one thread that looks at each [Guard], and has a [CallWatch] stop a call that goes past its limits.
 final class Watchdog {
     static final Duration TICK = Duration.ofMillis(20);
+    /// A call can take a tenth of a small heap in one usual tick.
+    private static final Duration SHORT_TICK = Duration.ofMillis(2);
 
     private static final List<CallWatch> WATCHES = new CopyOnWriteArrayList<>();
     private static final Patience PATIENCE = new Patience();
 
+    static volatile boolean shouldPrepare;
+
+    static final ThreadStopper THREAD = new ThreadStopper("watchdog", Watchdog::run);
+
     static {
-        Thread.ofPlatform().daemon().name("watchdog").start(Watchdog::run);
+        THREAD.start();
     }
 
     private Watchdog() {}
@@ -25,10 +31,15 @@ final class Watchdog {
     private static void run() {
         while (true) {
             try {
-                Thread.sleep(TICK);
+                Duration tick = WATCHES.stream().anyMatch(CallWatch::isHungry) ? SHORT_TICK : TICK;
+                Thread.sleep(tick);
+                if (shouldPrepare) {
+                    shouldPrepare = false;
+                    CallWatch.prepare();
+                }
                 WATCHES.removeIf(CallWatch::isOver);
                 for (CallWatch watch : WATCHES) {
-                    watch.look();
+                    watch.look(tick.toNanos());
                 }
             } catch (OutOfMemoryError _) {
                 // A call has filled the heap between two looks. It is about to fail, and to give the memory back.

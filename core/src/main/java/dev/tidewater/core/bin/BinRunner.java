@@ -110,6 +110,11 @@ public final class BinRunner {
         return programs.isTimed(channel);
     }
 
+    /// The same for the timers of one time, which run under that time's version.
+    public boolean isTimedAt(int channel, long timeMs) {
+        return programs.at(timeMs).isTimed(channel);
+    }
+
     /// Applies an event of a source although the bin has timers due, if that changes no channel's order. The key's own
     /// timers run first, and their output waits for their turn.
     public Passing applyAhead(Bin bin, LogRecord record, long timeMs, Prefetcher prefetcher) {

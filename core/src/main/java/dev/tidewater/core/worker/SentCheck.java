@@ -57,7 +57,7 @@ final class SentCheck implements AutoCloseable {
         // Events may have passed a source's timer, but only with output that no timer has a part in.
         boolean isPassable = suspect.isTimer() && stage.kind() == Stage.Kind.SOURCE;
         int[] channels = IntStream.range(0, stage.channels().size())
-                .filter(channel -> !isPassable || runner.isTimed(channel))
+                .filter(channel -> !isPassable || runner.isTimedAt(channel, timeMs))
                 .toArray();
         if (copy.cursor.position() < holding.checkpointOffset
                 || timeMs < holding.reachedMs

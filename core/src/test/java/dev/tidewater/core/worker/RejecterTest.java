@@ -25,6 +25,7 @@ import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Control;
@@ -41,7 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RejecterTest {
     private final Spelling job = new Spelling();
-    private final WorkerRig rig = new WorkerRig(job);
+    private WorkerRig rig = new WorkerRig(job);
 
     @ParameterizedTest
     @CsvSource({"!, NoClassDefFoundError", "vast, outputs took more than", "bottomless, StackOverflowError"})
@@ -136,6 +137,18 @@ class RejecterTest {
         }
         rig.work();
         assertThat(decisions(rig)).hasSize(300);
+    }
+
+    @Test
+    void nothingIsDecidedUntilEveryNodeCanReadIt() {
+        job.error = new NoClassDefFoundError("Rare");
+        rig = new WorkerRig(job, Formats.FIRST);
+        own(rig);
+        send(rig, "!");
+        assertWaits("upgrade them");
+        rig.record(new LedgerRecord.FormatRaised(Formats.NEWEST));
+        rig.work();
+        assertThat(values(rig, "spelling.rejects")).containsExactly("!");
     }
 
     @Test

@@ -15,6 +15,7 @@ import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -49,10 +50,18 @@ final class WorkerRig {
         this(job, SELF, new MemoryLog.Topics());
     }
 
+    WorkerRig(Job job, int format) {
+        this(job, SELF, new MemoryLog.Topics(), format);
+    }
+
     WorkerRig(Job job, Writer writer, MemoryLog.Topics topics) {
+        this(job, writer, topics, Formats.NEWEST);
+    }
+
+    WorkerRig(Job job, Writer writer, MemoryLog.Topics topics, int format) {
         this.topics = topics;
         log = new MemoryLog(topics, writer.id(), time);
-        layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, 1, 1, 1, "secret", Map.of()));
+        layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, 1, 1, 1, "secret", Map.of(), format));
         worker = new Worker(writer, true, layout, _ -> null, WorkerSettings.DEFAULT, log, state, leader, time);
         record(new LedgerRecord.Term(1));
         leader.messages.add(new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0, null, null));

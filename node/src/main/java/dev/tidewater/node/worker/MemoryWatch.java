@@ -1,5 +1,6 @@
 package dev.tidewater.node.worker;
 
+import dev.tidewater.api.guard.Guard;
 import dev.tidewater.state.StateHost;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,8 +24,9 @@ final class MemoryWatch implements Runnable {
         this.state = state;
     }
 
-    /// Only Linux says what a process holds.
+    /// Only Linux says what a process holds. The heap has a guard of its own, against an input that would fill it.
     static void start(MemoryPlan plan, StateHost state) {
+        Guard.prepare();
         if (Files.exists(STATUS)) {
             Thread.ofPlatform().daemon().name("memory-watch").start(new MemoryWatch(plan, state));
         }
@@ -36,10 +38,14 @@ final class MemoryWatch implements Runnable {
         long sharedHeapBytes = sharedHeapBytes();
         try {
             while (true) {
-                long others = anonymousBytes() - state.residentBytes() + sharedHeapBytes;
-                // What was needed once will be again, so the cache takes a minute to grow back.
-                cacheBytes = Math.min(plan.cacheBytesBeside(others), cacheBytes + plan.cacheBytes() / 1024);
-                state.resize(cacheBytes);
+                try {
+                    long others = anonymousBytes() - state.residentBytes() + sharedHeapBytes;
+                    // What was needed once will be again, so the cache takes a minute to grow back.
+                    cacheBytes = Math.min(plan.cacheBytesBeside(others), cacheBytes + plan.cacheBytes() / 1024);
+                    state.resize(cacheBytes);
+                } catch (OutOfMemoryError _) {
+                    // An input may be filling the heap. If the heap stays full, the writers end the process.
+                }
                 Thread.sleep(INTERVAL);
             }
         } catch (InterruptedException e) {

@@ -9,7 +9,9 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.testkit.Reference;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 
 /// Makes any job's functions fail with an error, after they have done their work, for some events, timers and exchange
@@ -22,9 +24,12 @@ public final class Poison {
     /// A tenure retries ever more rarely, so a cluster settles only once these failures have stopped.
     private static final int MOST_CHANCE_FAILURES = 60;
 
+    private static final int MOST_FOR_ONE_CALL = 3;
+
     private final Dice dice;
     private final double alwaysShare;
     private final double sometimesShare;
+    private final Map<Double, Integer> failuresByDraw = new HashMap<>();
     private int chanceFailures;
 
     private Poison(Dice dice) {
@@ -73,7 +78,8 @@ public final class Poison {
         if (draw < alwaysShare + sometimesShare
                 && isWorker
                 && chanceFailures < MOST_CHANCE_FAILURES
-                && dice.chance(0.4)) {
+                && dice.chance(0.4)
+                && failuresByDraw.merge(draw, 1, Integer::sum) <= MOST_FOR_ONE_CALL) {
             chanceFailures++;
             throw new Error("an input near a limit");
         }
