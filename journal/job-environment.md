@@ -26,7 +26,7 @@ clash of all unsolved. The options were:
 
 So only a jar that holds one of the three gets its own copy of the codecs, linked against its libraries. The engine sees codecs only
 through interfaces. The price is a rule that `ArchitectureTest` keeps: the codecs use nothing package-private of the API's public classes.
-It found three such uses. Jars with Protobuf 3.25.5, Avro 1.11.4 and Jackson 2.19.0 then worked. With Jackson 2.15.4 and 2.17.2 the job got its
+It found two uses that a reading had missed. Jars with Protobuf 3.25.5, Avro 1.11.4 and Jackson 2.19.0 then worked. With Jackson 2.15.4 and 2.17.2 the job got its
 own release, but the JSON codec does not link against those, in a test or on a worker. Such a job is refused when it is defined.
 
 ## The context class loader

@@ -6,7 +6,7 @@ absent. `JobTester` had no cold cells at all.
 
 **Choice.** One job, `OperatorsJob`, has every operator and a bridge, and both tools run it. Adding the operators to the simulator's
 existing job would have slowed every seed and changed what each means. It takes one seed in seven instead. `chaos` packs it into a jar, so
-that the job's loader is under faults too, and pads its state to several times the workers' caches.
+that the job's loader is under faults too, and pads its state so that it outgrows the workers' caches at the default rate.
 
 The reference shares the operators' code. So these runs find what the engine does to an operator, and a wrong operator is left to
 `OperatorsTest` and `DropRepeatsTest`.
@@ -15,8 +15,9 @@ The reference shares the operators' code. So these runs find what the engine doe
 |---|---|
 | The simulator, on the engine without the fix | Three of the first six such seeds (12, 19 and 40) hung, which used up the three threads. |
 | 5,000 such seeds with the fix: 91,080 faults, 53,140 takeovers, 3.4 million outputs | No wrong output. One seed did not settle. |
-| `chaos --job operators`, 12 faults of all kinds, 2,000 events a second | Passed, with 102,369 inputs and 426,290 outputs. |
+| `chaos --job operators`, 12 faults of as many kinds, 2,000 events a second | Passed, with 102,369 inputs and 426,290 outputs. |
 | The same, with 40 faults of workers, their disks and the leader | Passed, with 445,873 inputs and 1,842,426 outputs. |
+| The same, with four workers killed, one at a time | Passed. The longest wait for output was 9.9 s. |
 
 The machine had two to four times as many runnable threads as processors, so the waits in those runs, of up to 70 s, measure little.
 The operators and the engine needed no further fix. Two failures were the tests' own:
