@@ -57,9 +57,11 @@ public final class Janitor {
     }
 
     /// Whether an input may be rejected depends on what exchanges still hold, which is a day of records by default.
+    /// A bridged topic is not Tidewater's to trim: the workload does that.
     private boolean isRetained(LaneId lane) {
-        return world.layout().stage(lane.stage()).kind() == Stage.Kind.EXCHANGE
-                && Poison.isIn(world.layout().graph());
+        Stage.Kind kind = world.layout().stage(lane.stage()).kind();
+        return kind == Stage.Kind.BRIDGE
+                || (kind == Stage.Kind.EXCHANGE && Poison.isIn(world.layout().graph()));
     }
 
     /// Where ledgers are summarised often, it leaves so little to spare that even readers that keep up are overtaken.
