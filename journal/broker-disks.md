@@ -89,4 +89,5 @@ acknowledged. They include starting the JVMs, and say only roughly what to expec
 | A rolling upgrade from 0.1.0 | 1 to 2 s after each restart |
 
 `chaos --seed 5 --faults 12`, limited to the four new faults, killed workers and a blackout, kept every promise for 162,597
-inputs. Its longest wait for a score was 23 s. None of these runs dropped unsynced writes, and the logs were a few MB.
+inputs. Its longest wait for a score was 23 s. So did `chaos --seed 11 --faults 36`, of every kind, for 263,036 inputs.
+None of these runs dropped unsynced writes, and their logs were small.
