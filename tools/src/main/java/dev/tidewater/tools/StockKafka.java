@@ -68,10 +68,14 @@ public final class StockKafka implements AutoCloseable {
 
     /// Reads committed records from these offsets, and fails if the log no longer holds one of them.
     public Consumer<byte[], byte[]> consumer(Map<Partition, Long> offsets) {
+        return consumer(offsets, IsolationLevel.READ_COMMITTED);
+    }
+
+    public Consumer<byte[], byte[]> consumer(Map<Partition, Long> offsets, IsolationLevel isolation) {
         Consumer<byte[], byte[]> consumer = new KafkaConsumer<>(
                 settings(Map.of(
                         "isolation.level",
-                        "read_committed",
+                        isolation.toString(),
                         "auto.offset.reset",
                         "none",
                         "allow.auto.create.topics",

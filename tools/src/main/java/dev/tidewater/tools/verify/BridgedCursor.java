@@ -4,18 +4,21 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.TrimmedException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /// Reads what is left of a bridged partition. The reference runs on the copies, and so does not miss the rest.
 final class BridgedCursor implements Logs.Cursor {
-    private final Logs logs;
-    private final Partition partition;
+    private final LongFunction<Logs.Cursor> open;
     private Logs.Cursor records;
 
     BridgedCursor(Logs logs, Partition partition, long offset) {
-        this.logs = logs;
-        this.partition = partition;
-        this.records = logs.open(partition, offset);
+        this(from -> logs.open(partition, from), offset);
+    }
+
+    BridgedCursor(LongFunction<Logs.Cursor> open, long offset) {
+        this.open = open;
+        this.records = open.apply(offset);
     }
 
     @Override
@@ -24,7 +27,7 @@ final class BridgedCursor implements Logs.Cursor {
             return records.poll(timeout);
         } catch (TrimmedException e) {
             records.close();
-            records = logs.open(partition, e.start());
+            records = open.apply(e.start());
             return List.of();
         }
     }

@@ -27,6 +27,7 @@ final class ForwardCheck {
         final Strays strays;
         final boolean isBridged;
         final Partition from;
+        final HeldOffsets held;
         long lastCopied = -1;
         /// What was found in place of the next copy.
         @Nullable
@@ -36,6 +37,7 @@ final class ForwardCheck {
             this.strays = strays;
             isBridged = stage.kind() == Stage.Kind.BRIDGE;
             from = stage.partition(partition);
+            held = new HeldOffsets(scope, from);
         }
 
         boolean isWaiting() {
@@ -51,7 +53,7 @@ final class ForwardCheck {
                 if (fault.kind() == Kind.LOST && due != null && due.offset() == origin) {
                     fault = finding(Kind.REORDERED, origin, copy, "has its first copy after that of a later record");
                 }
-            } else if (isBridged && (due == null || origin < due.offset())) {
+            } else if (isBridged && (due == null || origin < due.offset()) && !held.contains(origin)) {
                 lastCopied = origin;
                 copied++;
             } else if (due == null || origin < due.offset()) {
@@ -73,6 +75,11 @@ final class ForwardCheck {
                     at.timestamp(),
                     partition + ", offset " + at.offset(),
                     "offset " + origin + " of " + from + " " + what);
+        }
+
+        void close() {
+            strays.close();
+            held.close();
         }
 
         void judge() {
@@ -132,7 +139,7 @@ final class ForwardCheck {
             debts.values().forEach(Debt::judge);
             scope.verdict().forwards(copied);
         } finally {
-            debts.values().forEach(debt -> debt.strays.close());
+            debts.values().forEach(Debt::close);
         }
     }
 

@@ -12,6 +12,7 @@ import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
 /// Reads with Kafka's own consumer, so that a fault in the engine's client cannot hide itself.
@@ -28,8 +29,17 @@ public record KafkaLogs(StockKafka kafka) implements Logs {
 
     @Override
     public Cursor open(Partition partition, long offset) {
+        return open(partition, offset, IsolationLevel.READ_COMMITTED);
+    }
+
+    @Override
+    public Cursor openWithAborted(Partition partition, long offset) {
+        return open(partition, offset, IsolationLevel.READ_UNCOMMITTED);
+    }
+
+    private Cursor open(Partition partition, long offset, IsolationLevel isolation) {
         TopicPartition assigned = StockKafka.inKafka(partition);
-        Consumer<byte[], byte[]> consumer = kafka.consumer(Map.of(partition, offset));
+        Consumer<byte[], byte[]> consumer = kafka.consumer(Map.of(partition, offset), isolation);
         return new Cursor() {
             private long position = offset;
 

@@ -18,6 +18,11 @@ public interface Logs {
 
     Cursor open(Partition partition, long offset);
 
+    /// Also shows the records of aborted transactions, if these logs have any.
+    default Cursor openWithAborted(Partition partition, long offset) {
+        return open(partition, offset);
+    }
+
     /// Reads one partition in order, for one thread.
     interface Cursor extends AutoCloseable {
         /// The next records, or none if none came in time.

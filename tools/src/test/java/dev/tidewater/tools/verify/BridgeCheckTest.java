@@ -83,6 +83,12 @@ class BridgeCheckTest {
     }
 
     @Test
+    void aCopyOfAnAbortedRecordIsSurplus() throws InterruptedException {
+        logs.aborted.put(new Partition("in", 0), 0L);
+        assertThat(check().findings()).extracting(Finding::kind).containsExactly(Finding.Kind.SURPLUS);
+    }
+
+    @Test
     void aRecordOfTheAddedPartitionWithoutACopyIsLost() throws InterruptedException {
         logs.appender(new Partition("in", 1), 4_000).append(Slice.of(new byte[1]), Slice.of(new byte[1]));
         assertThat(check().findings()).extracting(Finding::kind).containsExactly(Finding.Kind.LOST);

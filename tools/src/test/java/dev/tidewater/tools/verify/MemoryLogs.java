@@ -31,6 +31,9 @@ final class MemoryLogs implements Logs {
     /// Where each partition that has been trimmed starts.
     final Map<Partition, Long> starts = new ConcurrentHashMap<>();
 
+    /// The offset of a record that was aborted, in each partition that has one.
+    final Map<Partition, Long> aborted = new ConcurrentHashMap<>();
+
     private final Map<Partition, CompletableFuture<Void>> firstReads = new ConcurrentHashMap<>();
 
     /// Completes when a cursor has taken records from the partition.
@@ -93,6 +96,15 @@ final class MemoryLogs implements Logs {
 
     @Override
     public Cursor open(Partition partition, long offset) {
+        return open(partition, offset, aborted.getOrDefault(partition, -1L));
+    }
+
+    @Override
+    public Cursor openWithAborted(Partition partition, long offset) {
+        return open(partition, offset, -1);
+    }
+
+    private Cursor open(Partition partition, long offset, long hidden) {
         return new Cursor() {
             private int next = (int) offset;
 
@@ -104,6 +116,9 @@ final class MemoryLogs implements Logs {
                 }
                 List<ConsumerRecord<byte[], byte[]>> batch = new ArrayList<>();
                 for (; next < entries(partition).size() && batch.size() < 500; next++) {
+                    if (next == hidden) {
+                        continue;
+                    }
                     Entry entry = entries(partition).get(next);
                     RecordHeaders headers = new RecordHeaders();
                     entry.headers().forEach(headers::add);

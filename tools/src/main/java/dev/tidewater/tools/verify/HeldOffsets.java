@@ -1,0 +1,44 @@
+package dev.tidewater.tools.verify;
+
+import dev.tidewater.core.log.Partition;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/// Tells a record that a bridged partition has lost to compaction or retention from one that it still holds, even
+/// as part of an aborted transaction. It reads nothing until it is asked.
+final class HeldOffsets implements AutoCloseable {
+    private final Scope scope;
+    private final Partition partition;
+    private final Queue<Long> ahead = new ArrayDeque<>();
+    private Logs.@Nullable Cursor records;
+
+    HeldOffsets(Scope scope, Partition partition) {
+        this.scope = scope;
+        this.partition = partition;
+    }
+
+    /// @param offset below the partition's end, and no less than at the last call
+    boolean contains(long offset) {
+        if (records == null) {
+            records = new BridgedCursor(from -> scope.logs().openWithAborted(partition, from), offset);
+        }
+        Patience patience = new Patience(scope.patience());
+        while (records.position() <= offset) {
+            ahead.clear();
+            records.poll(Patience.POLL).forEach(record -> ahead.add(record.offset()));
+            patience.demand(records.position(), partition);
+        }
+        while (!ahead.isEmpty() && ahead.element() < offset) {
+            ahead.remove();
+        }
+        return !ahead.isEmpty() && ahead.element() == offset;
+    }
+
+    @Override
+    public void close() {
+        if (records != null) {
+            records.close();
+        }
+    }
+}
