@@ -59,9 +59,6 @@ public final class Backend implements StateBackend, AutoCloseable {
         jobs.start(Pool.STORE_READ, new Restore(storage, lane, from, bins, result, (files, extras) -> {
             List<CachedBin> opened =
                     files.stream().map(each -> table.open(each, reads)).toList();
-            if (urgency == Urgency.NOW) {
-                files.forEach(storage.backups::keepRestored);
-            }
             copyAndWarm(opened.stream().filter(CachedBin::isWarming).toList(), urgency);
             List<Restored> restored = IntStream.range(0, opened.size())
                     .mapToObj(i -> new Restored(files.get(i).bin, opened.get(i), extras.get(i)))

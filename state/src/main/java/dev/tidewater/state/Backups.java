@@ -56,11 +56,6 @@ final class Backups {
         shared.forEach(extent -> copies.cache().release(extent, true));
     }
 
-    /// Keeps the runs that a bin was taken over with, since its former owner's disk may be gone.
-    void keepRestored(BinFiles bin) {
-        add(bin, new Backup(bin.heldTree(), List.of()));
-    }
-
     /// What a closed bin had becomes spare, since its checkpoint stays current until a successor has published.
     synchronized void onClosed(BinFiles bin) {
         Objects.requireNonNullElse(byBin.remove(bin), List.<Backup>of()).forEach(backup -> release(backup, true));

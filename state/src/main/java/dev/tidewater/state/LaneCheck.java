@@ -16,8 +16,6 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /// Finds the damaged files among one lane's live ones, and remembers them until they are sound or no longer needed.
 ///
@@ -30,8 +28,6 @@ final class LaneCheck {
     static final long BURST_MS = 60_000;
     /// How often a damaged pack is read again though no worker has touched it, since an operator may have.
     static final long AGAIN_MS = 15_000;
-
-    private static final Logger LOG = LoggerFactory.getLogger(LaneCheck.class);
 
     private final CheckpointStore store;
     private final Clock clock;
@@ -64,7 +60,7 @@ final class LaneCheck {
 
     void check(LiveFiles live) throws IOException {
         live.damagedManifests.keySet().forEach(id -> onDamaged(live, StoreFile.manifestName(id), List.of(id)));
-        live.soundManifests.forEach(name -> onSound(live, name));
+        live.soundManifests.forEach(this::onSound);
         Set<String> settled = new HashSet<>();
         for (Map.Entry<String, LiveFiles.Pack> pack : live.packs.entrySet()) {
             if (settle(live, pack.getKey(), pack.getValue())) {
@@ -146,7 +142,7 @@ final class LaneCheck {
         String name = pack.file.name();
         if (Piece.areSound(
                 pack.pieces(), (offset, into, length) -> Remote.read(store, live.lane, name, offset, into, length))) {
-            onSound(live, name);
+            onSound(name);
         } else {
             foundBadMs.put(name, clock.nowMs());
             onDamaged(live, name, pack.neededBy);
@@ -157,15 +153,13 @@ final class LaneCheck {
     private void onDamaged(LiveFiles live, String name, Collection<CheckpointId> neededBy) {
         if (damaged.put(name, new DamagedFile(live.lane, name, List.copyOf(neededBy))) == null) {
             found++;
-            LOG.warn("{}/{} in the store is corrupt or gone", StoreFile.folder(live.lane), name);
         }
     }
 
-    private void onSound(LiveFiles live, String name) {
+    private void onSound(String name) {
         foundBadMs.remove(name);
         if (damaged.remove(name) != null) {
             repaired++;
-            LOG.info("{}/{} in the store is sound again", StoreFile.folder(live.lane), name);
         }
     }
 }

@@ -7,7 +7,6 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,11 +19,15 @@ import org.slf4j.LoggerFactory;
 
 /// The runs on this process's disk, by id, shared by all its writers. Thread-safe.
 ///
-/// A file that nobody claims is deleted at once, unless a restore or a repair might still want it. Such *spare* files
-/// stay until the store is known to be whole a few minutes later. They never take more room than the claimed ones once
-/// did, and are the first to go when a write fails.
+/// A file that nobody claims is deleted at once, unless a restore or a repair might still want it. Such a *spare* file
+/// may be the last copy, so it stays until the store has been found whole a few minutes later. The oldest go sooner
+/// if spare files take much more room than the claimed ones once did, and all go when a write fails.
+///
+/// What an earlier process left does not count against that room: it has waited longest, but no repair has seen it.
 final class LocalCache {
     static final long SPARE_MS = 300_000;
+    /// The room for spare files is larger by this many packs, since a small state is rewritten within seconds.
+    private static final int SPARE_PACKS = 4;
     /// Shared files younger than this are not compacted, since merges soon empty most of them anyway.
     static final long COMPACT_AFTER_MS = 30_000;
 
@@ -36,6 +39,7 @@ final class LocalCache {
         final long length;
         final List<Extent> extents = new ArrayList<>();
         long claimedBytes;
+        boolean isInherited;
         /// When it was written, or last became spare.
         long sinceMs;
 
@@ -205,7 +209,7 @@ final class LocalCache {
 
     /// Makes what room it can, and returns the exception to throw.
     synchronized IOException onWriteFailed(IOException cause) {
-        dropSpare(0);
+        List.copyOf(spare).forEach(this::dropSpare);
         return new IOException(this + " cannot be written: " + cause, cause);
     }
 
@@ -244,7 +248,7 @@ final class LocalCache {
     }
 
     private synchronized List<Extent> stragglers(int maxBytes) {
-        dropSpare(peakBytes);
+        dropSpare(peakBytes + (long) SPARE_PACKS * maxBytes);
         List<Extent> found = new ArrayList<>();
         long bytes = 0;
         long oldMs = clock.nowMs() - COMPACT_AFTER_MS;
@@ -274,8 +278,9 @@ final class LocalCache {
         if (entries.isEmpty()) {
             disk.delete(name);
         } else {
-            add(name, length, entries).forEach(extent -> release(extent, true));
-            peakBytes = Math.max(peakBytes, spareBytes);
+            List<Extent> extents = add(name, length, entries);
+            extents.getFirst().place.pack().isInherited = true;
+            extents.forEach(extent -> release(extent, true));
         }
     }
 
@@ -311,15 +316,23 @@ final class LocalCache {
 
     private void dropSpare(long maxBytes) {
         long oldMs = storeWholeMs - SPARE_MS;
-        for (Iterator<Pack> oldest = spare.iterator(); oldest.hasNext(); ) {
-            Pack pack = oldest.next();
-            if (spareBytes <= maxBytes && pack.sinceMs > oldMs) {
-                return;
+        long excessBytes = spare.stream()
+                        .filter(pack -> !pack.isInherited)
+                        .mapToLong(pack -> pack.length)
+                        .sum()
+                - maxBytes;
+        for (Pack pack : List.copyOf(spare)) {
+            if (pack.sinceMs <= oldMs || (excessBytes > 0 && !pack.isInherited)) {
+                excessBytes -= pack.isInherited ? 0 : pack.length;
+                dropSpare(pack);
             }
-            oldest.remove();
-            spareBytes -= pack.length;
-            delete(pack);
         }
+    }
+
+    private void dropSpare(Pack pack) {
+        spare.remove(pack);
+        spareBytes -= pack.length;
+        delete(pack);
     }
 
     private void delete(Pack pack) {

@@ -33,6 +33,9 @@ final class Run {
     int registeredAt;
 
     private final Storage storage;
+    /// Its checkpoint may stay current after it has been merged away here, and this may be the last copy.
+    private final boolean isRestored;
+
     private final Object indexLock = new Object();
     private volatile LocalCache.@Nullable Extent local;
     private volatile @Nullable RunIndex index;
@@ -44,6 +47,7 @@ final class Run {
         this.bin = bin;
         this.storage = storage;
         this.stored = stored;
+        isRestored = stored != null;
         storage.register(this);
     }
 
@@ -71,11 +75,11 @@ final class Run {
         }
     }
 
-    /// Gives up the local copy. The cache keeps for a while what a later restore might ask for.
+    /// Gives up the local copy. The cache keeps for a while what a later restore or a repair might ask for.
     synchronized void release() {
         if (!released) {
             released = true;
-            detach(stored != null && bin.isClosed());
+            detach(isRestored || (stored != null && bin.isClosed()));
             storage.unregister(this);
         }
     }

@@ -49,7 +49,8 @@ class RepairTest extends OnFakeTime {
         assertThat(store.files).containsExactlyEntriesOf(before);
     }
 
-    /// The runs of the checkpoint have been merged away by the time that the process dies.
+    /// The runs of the checkpoint have been merged away by the time that the process dies, and its successor has more
+    /// spare files than it would usually keep.
     @Test
     void aKilledWorkerThatOwnsNothingAnyMoreRepairsAStoreThatWasPutBack() throws IOException {
         Driver a = boot(disk, 8 * MIB);
@@ -66,6 +67,9 @@ class RepairTest extends OnFakeTime {
         store.files.putAll(backup);
 
         Driver back = boot(otherDisk, 8 * MIB);
+        BinState other = back.filled(1, 100, 1_000);
+        back.checkpoint(List.of(other));
+        other.close();
         back.pass(2 * LocalCache.SPARE_MS);
         assertThat(sweep(id, 1, Set.of()).isWhole()).isFalse();
         assertThat(repair(id, 1, back).isWhole()).isTrue();
@@ -91,6 +95,20 @@ class RepairTest extends OnFakeTime {
         assertThat(repair(id, 2, a).damaged()).as("half a pack").hasSize(1);
         assertThat(repair(id, 2, a, b).isWhole()).isTrue();
         assertThat(store.files).containsExactlyEntriesOf(before);
+    }
+
+    @Test
+    void aFollowerKeepsWhatItHasMergedAway() throws IOException {
+        Driver gone = boot(new FakeFiles(), 8 * MIB);
+        CheckpointId id = gone.checkpoint(List.of(gone.filled(0, 20, 1_000)));
+        Driver follower = boot(disk, 2 * MIB);
+        BinState bin = follower.restore(id, 0, Urgency.PACED);
+        follower.await(bin::isWarm);
+        IntStream.range(0, 10_000).forEach(key -> follower.put(bin, key, Driver.value(key, 900)));
+        follower.pass(5_000);
+        store.files.remove(onlyPack());
+
+        assertThat(repair(id, 1, follower).isWhole()).isTrue();
     }
 
     @Test

@@ -72,6 +72,7 @@ final class Cursor implements AutoCloseable {
     private boolean isReplaying = true;
     private @Nullable String gap;
     private @Nullable Skip skip;
+    private long neededBefore;
 
     Cursor(Host host, LaneId lane, BinRunner runner, Listener listener, Checkpoint start) {
         this.host = host;
@@ -140,8 +141,22 @@ final class Cursor implements AutoCloseable {
     }
 
     private LogReader open(long offset) {
-        return LaneReaders.open(
-                host.log(), host.layout(), host.signer(), lane, offset, landmark(), found -> skip = found);
+        return LaneReaders.open(host.log(), host.layout(), host.signer(), lane, offset, landmark(), this::onSkip);
+    }
+
+    /// Has it stop, where a bridge would otherwise go on, if records before this offset have been removed. A bin that
+    /// stands in for a damaged checkpoint would miscount the output which that one covers.
+    void needAllBefore(long offset) {
+        neededBefore = Math.max(neededBefore, offset);
+    }
+
+    private void onSkip(Skip found) {
+        if (found.from() < neededBefore) {
+            throw new LogGapException(
+                    "offsets %d to %d of %s are needed in place of a damaged checkpoint, but have been removed"
+                            .formatted(found.from(), found.to() - 1, stage.partition(lane.index())));
+        }
+        skip = found;
     }
 
     /// Only a cold cell stops a cursor in the middle of a record with work to spare. Once it is level, detours suffice.

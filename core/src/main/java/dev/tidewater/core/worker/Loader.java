@@ -243,6 +243,9 @@ final class Loader implements AutoCloseable {
     private void install(Holding holding, Bin bin, Cursor cursor, CheckpointId base) {
         holding.copy = new Holding.Copy(bin, cursor, base);
         cursor.add(holding);
+        if (failures.containsKey(holding)) {
+            cursor.needAllBefore(holding.checkpointOffset);
+        }
         if (holding.isApart) {
             cursor.makePrompt();
         }

@@ -6,6 +6,7 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.state.DamagedFile;
 import dev.tidewater.core.state.StoreFindings;
 import dev.tidewater.kafka.TopicTrimmer;
 import dev.tidewater.kafka.Topics;
@@ -97,6 +98,13 @@ final class Janitor implements Runnable {
                 return 0;
             }
             StoreFindings findings = sweeper.sweep(lane, needed.get().checkpoints(), suspects);
+            if (findings.found() > 0 || findings.repaired() > 0) {
+                LOG.warn(
+                        "Of lane {}'s files in the store, {} have been repaired, and these are corrupt or gone: {}",
+                        lane,
+                        findings.repaired(),
+                        findings.damaged().stream().map(DamagedFile::name).toList());
+            }
             return loop.view(leader -> leader.needs().onSwept(lane, needed.get(), findings));
         } catch (RuntimeException e) {
             LOG.warn("Lane {}'s old checkpoints and input stay until the next round: {}", lane, e.toString());
