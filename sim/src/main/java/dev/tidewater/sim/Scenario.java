@@ -33,7 +33,8 @@ public record Scenario(
     /// Each seed has only a few kinds of fault, since with all at once little would happen but recovery.
     public static Scenario draw(long seed) {
         Dice dice = new Dice(seed).split();
-        return seed % 7 == 5 ? drawForOperators(seed) : draw(seed, dice, Traffic.draw(dice));
+        Scenario any = seed % 7 == 5 ? drawForOperators(seed) : draw(seed, dice, Traffic.draw(dice));
+        return seed % 13 == 6 ? PoisonedScenario.of(any) : any;
     }
 
     /// The library's operators, whose state is often cold if there are faults.
