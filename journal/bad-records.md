@@ -57,10 +57,15 @@ compiled ones. One that overflows even that is rejected with no decision, which 
   stop still began a thread. The watchdog now does it itself, and looks every 2 ms at a call that takes memory fast. It is still a race.
 - **That a cut's time says nothing about timers,** since events pass them. It does if an owner released the bin there, and three seeds showed a
   timer that had fired being rejected by the successor. Another showed that what timers can feed must be asked of the timer's own version.
+- **That an input's own records and the frontier are evidence enough.** One seed in 700 rejected an input that had only changed state, although a later
+  record in an exchange counted on it. The check of replays stopped the bin. The witnesses in a takeover's cut now count as sent too.
 - **That repeating a stop would get through any `catch`.** A loop that catches `Throwable` and goes round again survived five seconds of stops.
   Such a call still hangs its thread, and the worker is evicted as before.
 - **That one trip to the ledger for each record would be fast enough.** See below. While a cursor waits, it now makes the very call that each
   other key's next input will get, and those decisions share the trip. The bad records of one key still take a trip each.
+
+One seed still does not settle in the simulator's 90 s: 199, when it is poisoned. It has 40 s of input with many bad calls, fetches of three records, and
+moves that each call for another scan. It keeps making decisions, and no output is wrong.
 
 ## What a cluster did
 

@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker;
 
+import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.Suspect;
 import dev.tidewater.core.ledger.LaneLedger;
@@ -62,7 +63,7 @@ final class SentCheck implements AutoCloseable {
         if (copy.cursor.position() < holding.checkpointOffset
                 || timeMs < holding.reachedMs
                 || (timeMs < ledger.lastCut(suspect.bin).timeMs() && (!isPassable || hasFiredTimers(suspect.bin)))
-                || IntStream.of(channels).anyMatch(channel -> !ownership.hasReplayed(copy.bin, channel))) {
+                || IntStream.of(channels).anyMatch(channel -> !ownership.hasReplayed(copy.bin, channel) || isWitnessedLater(suspect.bin, copy.bin, channel))) {
             return Answer.SENT;
         }
         if (timeMs > successionMs + ExchangeScan.SKEW_MS) {
@@ -73,6 +74,12 @@ final class SentCheck implements AutoCloseable {
             return Answer.SENT;
         }
         return own.stream().allMatch(ExchangeScan::isOver) ? Answer.NOT_SENT : Answer.NOT_KNOWN_YET;
+    }
+
+    /// Whether the takeover's scan found a record in an exchange that the copy has yet to produce.
+    private boolean isWitnessedLater(int number, Bin bin, int channel) {
+        return ledger.lastCut(number).witnesses().stream()
+                .anyMatch(witness -> witness.channel() == channel && witness.count() > bin.produced(channel));
     }
 
     /// Whether an owner fired all the timers before a bin's cut. A scan's cut is only the time of the latest output,

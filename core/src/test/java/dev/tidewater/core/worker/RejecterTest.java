@@ -115,6 +115,16 @@ class RejecterTest {
     }
 
     @Test
+    void norOneThatALaterRecordInAnExchangeCountsOn() {
+        job.error = new NoClassDefFoundError("Rare");
+        Cut none = cut(0);
+        Cut.Witness third = new Cut.Witness(Stage.REJECTS + 2, 3, 1, 10);
+        takeOver(new Cut(0, none.ordinals(), none.digests(), List.of(third), List.of(), false));
+        send(rig, "a", "!", "b");
+        assertWaits("its output was sent");
+    }
+
+    @Test
     void aFailureOfTheMachineIsNoReject() {
         job.error = new OutOfMemoryError("Metaspace");
         own(rig);
