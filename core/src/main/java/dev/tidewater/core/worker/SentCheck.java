@@ -63,7 +63,9 @@ final class SentCheck implements AutoCloseable {
         if (copy.cursor.position() < holding.checkpointOffset
                 || timeMs < holding.reachedMs
                 || (timeMs < ledger.lastCut(suspect.bin).timeMs() && (!isPassable || hasFiredTimers(suspect.bin)))
-                || IntStream.of(channels).anyMatch(channel -> !ownership.hasReplayed(copy.bin, channel) || isWitnessedLater(suspect.bin, copy.bin, channel))) {
+                || IntStream.of(channels)
+                        .anyMatch(channel -> !ownership.hasReplayed(copy.bin, channel)
+                                || isWitnessedLater(suspect.bin, copy.bin, channel))) {
             return Answer.SENT;
         }
         if (timeMs > successionMs + ExchangeScan.SKEW_MS) {
