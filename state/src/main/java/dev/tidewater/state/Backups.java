@@ -53,7 +53,7 @@ final class Backups {
             bin.tree().hold();
             add(bin.files(), new Backup(bin.tree(), extents));
         }
-        shared.forEach(extent -> copies.cache().release(extent, true));
+        shared.forEach(extent -> copies.cache().release(extent, false));
     }
 
     /// What a closed bin had becomes spare, since its checkpoint stays current until a successor has published.

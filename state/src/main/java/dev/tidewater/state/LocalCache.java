@@ -58,6 +58,8 @@ final class LocalCache {
         private final int length;
         private volatile Place place;
         private int claims;
+        /// Whether any claim has ended as reusable. The bins that share a manifest may leave at different times.
+        private boolean isReusable;
 
         private Extent(PackFooter.Entry entry, Pack pack) {
             id = entry.id();
@@ -128,8 +130,9 @@ final class LocalCache {
     }
 
     synchronized void release(Extent extent, boolean reusable) {
+        extent.isReusable |= reusable;
         if (--extent.claims == 0) {
-            if (!reusable) {
+            if (!extent.isReusable) {
                 byId.remove(extent.id, extent);
             }
             addClaimed(extent.place.pack(), -extent.length);

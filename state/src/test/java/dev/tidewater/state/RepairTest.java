@@ -112,6 +112,19 @@ class RepairTest extends OnFakeTime {
     }
 
     @Test
+    void aManifestStaysForABinThatLeftBeforeTheOthersWentOn() throws IOException {
+        Driver a = boot(disk, 8 * MIB);
+        BinState staying = a.filled(0, 20, 1_000);
+        BinState leaving = a.filled(1, 20, 900);
+        CheckpointId id = a.checkpoint(List.of(staying, leaving));
+        leaving.close();
+        IntStream.range(0, 3).forEach(_ -> a.checkpoint(List.of(staying)));
+        store.files.remove(StoreFile.folder(LANE) + "/" + StoreFile.manifestName(id));
+
+        assertThat(repair(id, 2, a).isWhole()).isTrue();
+    }
+
+    @Test
     void aCorruptCopyIsNeverWritten() throws IOException {
         Driver a = boot(disk, 8 * MIB);
         CheckpointId id = a.checkpoint(List.of(a.filled(0, 20, 1_000)));

@@ -4,12 +4,10 @@ import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.plan.Pacer;
-import dev.tidewater.core.state.CheckpointId;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /// Brings one settled lane's followers in line: those that moves need stay, each bin gets its standbys, and all
 /// others are dropped. Rolling a step back is therefore only forgetting it, which a new leader cannot get wrong.
@@ -84,17 +82,16 @@ final class Followers {
         return pin != null && pin.offset() < status.current().offset();
     }
 
-    /// The bins whose pin is damaged for good, and so holds up trimming, though a new one would be whole.
+    /// The bins whose pin is damaged for good, and so holds up trimming, though there is a newer checkpoint.
     private BinSet badlyPinned(Member follower, BinSet bins) {
-        Set<CheckpointId> damaged = store.damaged(lane.id());
-        return damaged.isEmpty()
+        return !store.isDamaged(lane.id())
                 ? BinSet.EMPTY
                 : BinSet.of(bins.stream().filter(bin -> {
                     BinStatus status = lane.ledger().status(bin);
                     Checkpoint pin = status.pins().get(follower.id());
                     return pin != null
                             && store.isBeyondRepair(lane.id(), pin.id())
-                            && !damaged.contains(status.current().id());
+                            && !pin.id().equals(status.current().id());
                 }));
     }
 

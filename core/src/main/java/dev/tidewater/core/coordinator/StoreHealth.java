@@ -82,10 +82,9 @@ public final class StoreHealth {
                 suspects.computeIfAbsent(file.lane(), _ -> new TreeSet<>()).add(file.name()));
     }
 
-    /// The checkpoints of a lane that need damaged files.
-    Set<CheckpointId> damaged(LaneId lane) {
+    boolean isDamaged(LaneId lane) {
         Sweep last = sweeps.get(lane);
-        return last == null ? Set.of() : last.damagedSinceMs().keySet();
+        return last != null && !last.findings().damaged().isEmpty();
     }
 
     boolean isBeyondRepair(LaneId lane, CheckpointId checkpoint) {
