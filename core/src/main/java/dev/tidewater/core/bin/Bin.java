@@ -80,7 +80,12 @@ public final class Bin implements AutoCloseable {
         return produced[channel];
     }
 
-    /// The digest of those records.
+    /// Replaces the count of its rejects, which a bridge's bin cannot keep by itself.
+    public void setRejects(long count) {
+        produced[Stage.REJECTS] = count;
+    }
+
+    /// The digest of a channel's records.
     public int digest(int channel) {
         return digests[channel];
     }

@@ -13,13 +13,16 @@ import java.util.Objects;
 /// @param witnesses of later records in exchanges, which the successor sends again and must compute alike
 /// @param sinkOffsets for each sink, an offset no later than the bin's first output after the cut; empty if not known
 /// @param parked whether its writer recorded it as it stopped, and no tenure has begun since
+/// @param rejectsFrom for a bridge, the offset in its partition from which the successor must send rejects, or 0 if
+///     only their ordinal is known
 public record Cut(
         long timeMs,
         List<Long> ordinals,
         List<Integer> digests,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Witness> witnesses,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> sinkOffsets,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean parked) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean parked,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long rejectsFrom) {
     /// A channel's first `count` records had this digest, and the last of them this time.
     public record Witness(int channel, long count, int digest, long timeMs) {}
 
@@ -29,11 +32,16 @@ public record Cut(
     }
 
     public Cut(long timeMs, List<Long> ordinals, List<Integer> digests) {
-        this(timeMs, ordinals, digests, List.of(), List.of(), false);
+        this(timeMs, ordinals, digests, List.of(), List.of(), false, 0);
+    }
+
+    /// The same cut, at a time no earlier than `leastMs`.
+    public Cut notBefore(long leastMs) {
+        return new Cut(Math.max(timeMs, leastMs), ordinals, digests, witnesses, sinkOffsets, parked, rejectsFrom);
     }
 
     /// The cut of a bin that was parked, once its writer has been fenced at these offsets.
     Cut parkedBefore(List<Long> fences) {
-        return new Cut(timeMs, ordinals, digests, witnesses, fences, true);
+        return new Cut(timeMs, ordinals, digests, witnesses, fences, true, rejectsFrom);
     }
 }

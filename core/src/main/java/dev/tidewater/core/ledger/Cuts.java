@@ -38,7 +38,8 @@ final class Cuts {
                 List.of(digests),
                 List.of(witnesses),
                 List.of(sinkOffsets),
-                in.getByte() == 1);
+                in.getByte() == 1,
+                in.getVarint());
     }
 
     private static byte[] pack(Cut cut) {
@@ -58,6 +59,7 @@ final class Cuts {
         out.putVarint(cut.sinkOffsets().size());
         cut.sinkOffsets().forEach(out::putVarint);
         out.putByte(cut.parked() ? 1 : 0);
+        out.putVarint(cut.rejectsFrom());
         return out.toArray();
     }
 }

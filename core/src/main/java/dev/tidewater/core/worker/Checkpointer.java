@@ -195,7 +195,7 @@ final class Checkpointer {
         Holding.Copy copy = holding.copy;
         return copy != null
                 && holding.ownership != null
-                && holding.ownership.isLevelWith(copy.bin)
+                && holding.ownership.isLevelWith(copy)
                 && copy.cursor.position() >= holding.checkpointOffset
                 && copy.bin.cells().missingBytes() == 0
                 && copy.bin.cells().damage() == null;
@@ -229,7 +229,9 @@ final class Checkpointer {
             Holding.Copy copy = requireNonNull(holding.copy);
             copies.put(holding, copy);
             stale.clear(holding.number);
-            Lineage lineage = new Lineage(requireNonNull(holding.ownership).generation, copy.base);
+            Ownership ownership = requireNonNull(holding.ownership);
+            ownership.beforeCapture(copy);
+            Lineage lineage = new Lineage(ownership.generation, copy.base);
             lineages.computeIfAbsent(lineage, _ -> IntStream.builder()).add(holding.number);
             captures.add(new StateBackend.Capture(holding.number, copy.bin.cells(), copy.bin.capture()));
         }

@@ -87,7 +87,7 @@ final class Handoff {
     void stopWhereTheyStand() {
         stop(_ -> true);
         long leastMs = host.layout().spec().hasSourceTime() ? host.presentMs() : 0;
-        cuts.replaceAll((_, cut) -> new Cut(Math.max(cut.timeMs(), leastMs), cut.ordinals(), cut.digests()));
+        cuts.replaceAll((_, cut) -> cut.notBefore(leastMs));
         agreedMs = cuts.values().iterator().next().timeMs();
         missedRecord = false;
     }

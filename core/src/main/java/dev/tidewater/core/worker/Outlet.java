@@ -82,9 +82,7 @@ final class Outlet {
         switch (channels[channel]) {
             case Channel.Sink _ -> {
                 setPosition(bin, generation, output);
-                Header[] headers = output.note.isNull()
-                        ? positionHeader
-                        : new Header[] {new Header(OutputPosition.REASON_HEADER, output.note), positionHeader[0]};
+                Header[] headers = output.note.isNull() ? positionHeader : headersOfReject(output);
                 appenders[channel][0].append(output.key, output.value, headers);
             }
             case Channel.Exchange(int to) -> {
@@ -94,6 +92,18 @@ final class Outlet {
             case Channel.Forward(int to) ->
                 laneFor(output, to).append(output.key, output.value, new Header(Origin.HEADER, output.note));
         }
+    }
+
+    private Header[] headersOfReject(Output output) {
+        Header reason = new Header(OutputPosition.REASON_HEADER, output.note);
+        if (stage.kind() != Stage.Kind.BRIDGE) {
+            return new Header[] {reason, positionHeader[0]};
+        }
+        ByteWriter offset = new ByteWriter();
+        offset.putVarint(output.offset);
+        return new Header[] {
+            reason, new Header(OutputPosition.OFFSET_HEADER, Slice.of(offset.toArray())), positionHeader[0]
+        };
     }
 
     private void setPosition(int bin, int generation, Output output) {

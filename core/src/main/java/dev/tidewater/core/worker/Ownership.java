@@ -18,9 +18,12 @@ final class Ownership {
     private final Cut inherited;
     private final long[] next;
     private final int[] digests;
-    /// A bridged topic can be compacted between two readings, so the count of its forwards says nothing about which
-    /// have been sent. They are all sent again from the checkpoint on, and their receivers drop the repeats.
+    /// A bridged topic can lose records between two readings, so a bin's counts say nothing about what has been sent.
+    /// Forwards are all sent again from the checkpoint on, and their receivers drop the repeats. Rejects are told
+    /// apart by their offsets.
     private final boolean isBridge;
+    /// See [Cut#rejectsFrom].
+    private long rejectsFrom;
     /// The latest of the tenure's start and the time of all that it has sent.
     private long timeMs;
     /// The time of the latest output that it has sent itself, or 0 if it is known to have sent all before that.
@@ -43,6 +46,7 @@ final class Ownership {
                 .mapToInt(digest -> isBridge ? 0 : digest)
                 .toArray();
         this.timeMs = start.timeMs();
+        this.rejectsFrom = start.rejectsFrom();
     }
 
     /// Sends no more, because its copy differs from what was sent, or has not been found to agree.
@@ -60,7 +64,11 @@ final class Ownership {
     /// Notes an output that belongs to the tenure, and returns whether it still has to be sent.
     boolean claim(Output output) {
         int channel = output.channel;
-        if (output.ordinal < next[channel] && !isRepeated(channel)) {
+        if (isBridge) {
+            if (channel == Stage.REJECTS && !renumber(output)) {
+                return false;
+            }
+        } else if (output.ordinal < next[channel]) {
             if (output.ordinal == next[channel] - 1 && digests[channel] != 0 && digests[channel] != output.digest) {
                 silence(true);
             }
@@ -73,13 +81,40 @@ final class Ownership {
         return true;
     }
 
-    private boolean isRepeated(int channel) {
-        return isBridge && channel != Stage.REJECTS;
+    /// Has a bridge's reject follow those that have been sent, unless it is one of them. Returns whether it is new.
+    private boolean renumber(Output reject) {
+        if (!isPastSentRejects(reject.offset, reject.ordinal, reject.timeMs)) {
+            return false;
+        }
+        reject.ordinal = rejectsBefore(reject.ordinal);
+        reject.timeMs = Math.max(reject.timeMs, timeMs);
+        rejectsFrom = reject.offset + 1;
+        return true;
+    }
+
+    /// Whether a bridge's bin, with so many rejects counted before this offset and time, has passed all that were sent.
+    /// While no offset is known, it has been loaded from the current checkpoint, whose count is true.
+    private boolean isPastSentRejects(long offset, long counted, long atMs) {
+        return rejectsFrom > 0 ? offset >= rejectsFrom : counted >= next[Stage.REJECTS] || atMs > inherited.timeMs();
+    }
+
+    /// How many rejects have been sent, once such a bin has passed them all.
+    private long rejectsBefore(long counted) {
+        return rejectsFrom > 0 ? next[Stage.REJECTS] : Math.max(next[Stage.REJECTS], counted);
+    }
+
+    /// Has a copy that [#isLevelWith] the tenure count the rejects that were really sent, for its checkpoint to keep.
+    void beforeCapture(Holding.Copy copy) {
+        if (isBridge) {
+            next[Stage.REJECTS] = rejectsBefore(copy.bin.produced(Stage.REJECTS));
+            rejectsFrom = copy.cursor.position();
+            copy.bin.setRejects(next[Stage.REJECTS]);
+        }
     }
 
     /// Where its sending begins, before it has sent anything.
     Cut start() {
-        return cutAt(timeMs, channel -> isRepeated(channel) ? 0 : next[channel]);
+        return cutAt(timeMs, channel -> isBridge ? 0 : next[channel]);
     }
 
     private Cut cutAt(long cutMs, IntToLongFunction ordinal) {
@@ -91,7 +126,8 @@ final class Ownership {
                         .filter(witness -> witness.count() > next[witness.channel()])
                         .toList(),
                 inherited.sinkOffsets(),
-                false);
+                false,
+                rejectsFrom);
     }
 
     /// Whether this copy of the bin computed other output than was sent. It then sends no more.
@@ -114,13 +150,20 @@ final class Ownership {
     }
 
     /// Whether the bin has replayed all that has been sent, and has sent all that it has produced since.
-    boolean isLevelWith(Bin bin) {
+    boolean isLevelWith(Holding.Copy copy) {
+        return hasReplayed(copy) && !stopped && !hasEnd();
+    }
+
+    private boolean hasReplayed(Holding.Copy copy) {
+        if (isBridge) {
+            return isPastSentRejects(copy.cursor.position(), copy.bin.produced(Stage.REJECTS), copy.timeMs());
+        }
         for (int channel = 0; channel < next.length; channel++) {
-            if (bin.produced(channel) < next[channel] && !isRepeated(channel)) {
+            if (!hasReplayed(copy.bin, channel)) {
                 return false;
             }
         }
-        return !stopped && !hasEnd();
+        return true;
     }
 
     /// Whether the bin has produced all that has been sent to a channel.

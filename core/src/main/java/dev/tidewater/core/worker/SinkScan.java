@@ -18,6 +18,7 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.core.wire.OutputPosition;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 /// that a [ReplayCheck] can tell if that would send something else.
 final class SinkScan implements AutoCloseable {
     private static final byte[] POSITION_HEADER = OutputPosition.HEADER.getBytes(UTF_8);
+    private static final byte[] OFFSET_HEADER = OutputPosition.OFFSET_HEADER.getBytes(UTF_8);
     private static final int RECORDS_PER_ITEM = 8;
     /// A step ends only once its bins' tenures have begun, and only then can a stuck bin be moved again.
     static final long LONGEST_WAIT_MS = 30_000;
@@ -63,6 +65,7 @@ final class SinkScan implements AutoCloseable {
         final List<Long> sinkOffsets;
         final Map<Integer, Cut.Witness> witnesses = new TreeMap<>();
         long timeMs;
+        long rejectsFrom;
         Count count = Count.AWAITED;
 
         Found(Holding holding, Cut last, Checkpoint current) {
@@ -73,6 +76,7 @@ final class SinkScan implements AutoCloseable {
             digests = new ArrayList<>(last.parked() ? last.digests() : Collections.nCopies(ordinals.size(), 0));
             sinkOffsets = last.sinkOffsets();
             timeMs = Math.max(last.timeMs(), current.timeMs());
+            rejectsFrom = last.rejectsFrom() >= current.offset() ? last.rejectsFrom() : 0;
         }
 
         /// Where its output after the checkpoint and the last cut may begin.
@@ -80,7 +84,19 @@ final class SinkScan implements AutoCloseable {
             return Math.max(current.sinkOffsets().get(sink), sinkOffsets.isEmpty() ? 0 : sinkOffsets.get(sink));
         }
 
+        void note(int sink, OutputPosition at, LogRecord record) {
+            note(sink, at.ordinal() + 1, at.timeMs(), at.digest());
+            Slice origin = sink == Stage.REJECTS ? record.header(OFFSET_HEADER) : null;
+            if (origin != null && at.ordinal() + 1 == ordinals.get(sink)) {
+                rejectsFrom =
+                        Math.max(rejectsFrom, new ByteReader().reset(origin).getVarint() + 1);
+            }
+        }
+
         void note(int sink, long records, long latestMs, int digest) {
+            if (records > ordinals.get(sink)) {
+                rejectsFrom = 0;
+            }
             if (records > ordinals.get(sink) || (records == ordinals.get(sink) && digest != 0)) {
                 ordinals.set(sink, records);
                 digests.set(sink, digest);
@@ -98,7 +114,7 @@ final class SinkScan implements AutoCloseable {
         }
 
         Cut cut() {
-            return new Cut(timeMs, ordinals, digests, List.copyOf(witnesses.values()), sinkOffsets, false);
+            return new Cut(timeMs, ordinals, digests, List.copyOf(witnesses.values()), sinkOffsets, false, rejectsFrom);
         }
 
         /// Takes in what the checkpoint covers, if the copy has come so far: all that it has produced and does not
@@ -240,7 +256,8 @@ final class SinkScan implements AutoCloseable {
         for (LogRecord record;
                 count < limit && reader.position() < fences.get(sink) && (record = reader.peek()) != null;
                 count++) {
-            ifOurs(record, (bin, at) -> bin.note(sink, at.ordinal() + 1, at.timeMs(), at.digest()));
+            LogRecord output = record;
+            ifOurs(output, (bin, at) -> bin.note(sink, at, output));
             reader.advance();
         }
         return count > 0;

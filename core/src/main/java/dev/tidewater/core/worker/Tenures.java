@@ -78,6 +78,7 @@ final class Tenures implements Cursor.Listener, AutoCloseable {
             if (!ledger.hasCut(bin)) {
                 if (!scanning.get(bin)) {
                     scanning.set(bin);
+                    recountRejects(holding);
                     toScan.computeIfAbsent(generation, _ -> new ArrayList<>()).add(holding);
                 }
                 continue;
@@ -123,7 +124,18 @@ final class Tenures implements Cursor.Listener, AutoCloseable {
         if (!holding.submitTo(check, ledger.status(holding.number).current().id())) {
             loadAgain(holding);
         }
+        if (check.cut.rejectsFrom() == 0) {
+            recountRejects(holding);
+        }
         return new Start(check);
+    }
+
+    /// A follower may have read other records of a bridged topic than the owner did. Only a copy from the current
+    /// checkpoint knows how many rejects came before that.
+    private void recountRejects(Holding holding) {
+        if (stage.kind() == Stage.Kind.BRIDGE && !host.layout().spec().hasSourceTime()) {
+            loader.load(holding);
+        }
     }
 
     private boolean isGivenUp(Holding holding, Start start) {

@@ -119,7 +119,7 @@ class RejecterTest {
         job.error = new NoClassDefFoundError("Rare");
         Cut none = cut(0);
         Cut.Witness third = new Cut.Witness(Stage.REJECTS + 2, 3, 1, 10);
-        takeOver(new Cut(0, none.ordinals(), none.digests(), List.of(third), List.of(), false));
+        takeOver(new Cut(0, none.ordinals(), none.digests(), List.of(third), List.of(), false, 0));
         send(rig, "a", "!", "b");
         assertWaits("its output was sent");
     }

@@ -49,10 +49,9 @@ public final class OutputEqualsReference implements Invariant {
     private final Map<Stream, List<Output>> seen = new HashMap<>();
     private final Decisions decisions = new Decisions();
     private final Map<Stream, Queue<Output>> due = new LinkedHashMap<>();
-    private final Map<LaneId, Long> bridgeTimesMs = new HashMap<>();
+    private final Map<LaneId, BridgeRejectsEachOnce> bridges = new HashMap<>();
     private final Map<LaneId, Long> frontiersMs = new HashMap<>();
     private Reference reference;
-    private long bridgeRejects;
     private long matched;
     private long total = -1;
 
@@ -66,7 +65,7 @@ public final class OutputEqualsReference implements Invariant {
                 brokers.partition(stage.partition(lane.index())).observe(stored -> onInput(lane, stored));
             } else if (stage.kind() == Stage.Kind.BRIDGE) {
                 if (BridgeShare.of(layout, lane).isOwn(lane.index())) {
-                    brokers.partition(stage.partition(lane.index())).observe(stored -> onBridged(lane, stored));
+                    bridges.put(lane, new BridgeRejectsEachOnce(brokers.partition(stage.partition(lane.index()))));
                 }
             } else {
                 brokers.partition(stage.partition(lane.index())).observe(stored -> onExchanged(lane, stored));
@@ -124,7 +123,7 @@ public final class OutputEqualsReference implements Invariant {
 
     /// Runs the reference again, which must come to all the output that has been seen.
     private void restart() {
-        due.keySet().removeIf(stream -> layout.stage(stream.lane().stage()).kind() != Stage.Kind.BRIDGE);
+        due.clear();
         Map<Stream, Queue<Output>> toMatch = new HashMap<>();
         seen.forEach((stream, outputs) -> toMatch.put(stream, new ArrayDeque<>(outputs)));
         reference = newReference(output -> {
@@ -137,7 +136,7 @@ public final class OutputEqualsReference implements Invariant {
             }
         });
         toMatch.forEach((stream, left) -> {
-            if (!left.isEmpty() && layout.stage(stream.lane().stage()).kind() != Stage.Kind.BRIDGE) {
+            if (!left.isEmpty()) {
                 throw broken(left.element() + " was sent, but the reference no longer has it");
             }
         });
@@ -167,23 +166,17 @@ public final class OutputEqualsReference implements Invariant {
         }
     }
 
-    /// The reference starts after the bridge, so what a bridge cannot forward is expected here.
-    private void onBridged(LaneId lane, Stored stored) {
-        long timeMs = bridgeTimesMs.merge(lane, stored.timestampMs(), Math::max);
-        Payload payload = stored.payload();
-        byte[] key = payload.key();
-        if (key == null ? !payload.headers().containsKey(Control.HEADER) : key.length == 0) {
-            expect(new Output(layout.graph().rejectsTopic(), laneOf(lane), timeMs, key, payload.value(), null));
-            bridgeRejects++;
-        }
-    }
-
     private void expect(Output output) {
         due.computeIfAbsent(streamOf(output), _ -> new ArrayDeque<>()).add(output);
     }
 
     @Override
     public void onOutput(Sent output) {
+        BridgeRejectsEachOnce bridge = bridges.get(output.bin().lane());
+        if (bridge != null) {
+            bridge.onOutput(output);
+            return;
+        }
         Payload payload = output.record().payload();
         Output actual = new Output(
                 output.partition().name().topic(),
@@ -216,7 +209,11 @@ public final class OutputEqualsReference implements Invariant {
             Reference whole = newReference(_ -> total++);
             whole.times().sourceLanes().forEach(lane -> whole.accept(lane, Input.tick(Long.MAX_VALUE, END_OF_TIME_MS)));
         }
-        return total + bridgeRejects - matched;
+        return total
+                - matched
+                + bridges.values().stream()
+                        .mapToLong(BridgeRejectsEachOnce::outstanding)
+                        .sum();
     }
 
     public long matched() {

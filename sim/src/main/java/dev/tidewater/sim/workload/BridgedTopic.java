@@ -25,9 +25,9 @@ public record BridgedTopic(World world, String name) {
     }
 
     /// Schedules some of those events, with no regard for what has been read.
-    void keepUp(Dice dice, long durationNs, boolean removesRecords) {
+    void keepUp(Dice dice, long durationNs) {
         for (int left = dice.oneOf(0, 0, 3, 30); left > 0; left--) {
-            int kind = removesRecords ? dice.below(10) : 0;
+            int kind = dice.below(10);
             world.scheduler().after(dice.below((int) (durationNs / MS)) * MS, () -> {
                 SimPartition any = dice.pick(partitions());
                 switch (kind) {

@@ -95,12 +95,10 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
                     .filter(lane -> layout.stage(lane.stage()).kind() != Stage.Kind.BRIDGE)
                     .forEach(lane -> echo(world, world.input(lane), dice.split()));
         }
-        // A job of the first format counts the rejects of a bridged partition, which it cannot if they are removed.
-        boolean mayRemove = layout.spec().hasSourceTime() || oddShare == 0;
         layout.spec()
                 .startOffsets()
                 .keySet()
-                .forEach(topic -> new BridgedTopic(world, topic).keepUp(dice.split(), durationNs, mayRemove));
+                .forEach(topic -> new BridgedTopic(world, topic).keepUp(dice.split(), durationNs));
         for (long atNs = 0; atNs < durationNs; ) {
             int burst = (int) dice.scale(1, 8);
             world.scheduler().after(atNs, () -> {
