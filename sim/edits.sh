@@ -1,6 +1,5 @@
-# Sourced by the scripts that run the simulator on an edited copy of core. Builds it as build.sh does.
+# Sourced by the scripts that run the simulator on an edited copy of core. It needs what build.sh sets.
 shopt -u patsub_replacement 2>/dev/null || true
-source "$(dirname "${BASH_SOURCE[0]}")/build.sh"
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
