@@ -65,7 +65,7 @@ final class Resumption {
         this.page = logbook.lossIn(ledger) == null ? null : logbook.page(lane.id());
         for (Sighting lost : losses) {
             boolean isBridged = stage.kind() == Stage.Kind.BRIDGE && logs.isInput(lost.partition());
-            if (!lost.partition().equals(ledger)) {
+            if (!lost.partition().equals(ledger) && !lost.expired()) {
                 regrowths.put(lost.partition(), new Regrowth(log, lost, !isBridged));
             }
         }
@@ -187,8 +187,17 @@ final class Resumption {
                 .mapToObj(sink -> {
                     Regrowth regrowth = regrowths.get(sinks.get(sink));
                     return Math.min(
-                            old.sinkOffsets().get(sink), regrowth == null ? sinkEnds.get(sink) : regrowth.offset());
+                            Math.max(old.sinkOffsets().get(sink), unexpiredFrom(sinks.get(sink))),
+                            regrowth == null ? sinkEnds.get(sink) : regrowth.offset());
                 })
                 .toList();
+    }
+
+    private long unexpiredFrom(Partition sink) {
+        return losses.stream()
+                .filter(lost -> lost.expired() && lost.partition().equals(sink))
+                .mapToLong(lost -> lost.landmark().offset() + 1)
+                .max()
+                .orElse(0);
     }
 }

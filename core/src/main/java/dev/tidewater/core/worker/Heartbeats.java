@@ -64,7 +64,8 @@ final class Heartbeats {
     }
 
     private List<WorkerMessage.Problem> problems(List<LaneWorker> lanes) {
-        List<WorkerMessage.Problem> problems = new ArrayList<>(witness.problems());
+        List<WorkerMessage.Problem> problems =
+                new ArrayList<>(witness.problems(lanes.stream().flatMap(LaneWorker::expired)));
         String trouble = host.state().trouble();
         if (trouble != null) {
             problems.add(new WorkerMessage.Problem(null, BinSet.EMPTY, trouble));

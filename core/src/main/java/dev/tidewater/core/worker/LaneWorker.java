@@ -5,6 +5,7 @@ import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerReader;
 import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Formats;
@@ -188,6 +189,11 @@ final class LaneWorker implements AutoCloseable {
     /// Its progress with the bins that others own, or null if there are none.
     WorkerMessage.@Nullable Followed followed() {
         return isFollowing() ? cursors.followed(id) : null;
+    }
+
+    /// See [SinkScan#expired].
+    Stream<Sighting> expired() {
+        return tenures.expired();
     }
 
     List<WorkerMessage.Problem> problems() {

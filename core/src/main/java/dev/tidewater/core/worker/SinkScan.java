@@ -12,7 +12,9 @@ import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Channel;
@@ -21,6 +23,7 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.core.wire.OutputPosition;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -148,6 +151,10 @@ final class SinkScan implements AutoCloseable {
     private final List<Found> unreported = new ArrayList<>();
 
     private final List<Long> fences;
+    private final List<Partition> sinks = new ArrayList<>();
+    /// One for each sink that no longer holds all that the scan has to read.
+    private final Map<Partition, Sighting> expired = new LinkedHashMap<>();
+
     private final List<LogReader> readers = new ArrayList<>();
     private final List<ExchangeTail> tails = new ArrayList<>();
     private @Nullable String problem;
@@ -176,6 +183,7 @@ final class SinkScan implements AutoCloseable {
                     .mapToLong(bin -> bin.firstOffset(sink))
                     .min()
                     .orElseThrow();
+            sinks.add(partition);
             readers.add(host.log().read(partition, from, Log.Isolation.REPLICATED));
         }
         openTails(stage.channels());
@@ -242,7 +250,11 @@ final class SinkScan implements AutoCloseable {
         }
         try {
             for (int sink = 0; sink < readers.size() && problem == null; sink++) {
-                worked |= read(sink, readers.get(sink));
+                try {
+                    worked |= !expired.containsKey(sinks.get(sink)) && read(sink, readers.get(sink));
+                } catch (TrimmedException e) {
+                    expired.put(sinks.get(sink), Sighting.expiredBefore(sinks.get(sink), e.start()));
+                }
             }
         } catch (LogGapException | IllegalStateException | IndexOutOfBoundsException e) {
             problem = "cannot tell what was sent before the takeover: " + e.getMessage();
@@ -287,6 +299,15 @@ final class SinkScan implements AutoCloseable {
                 BinSet.of(ready.stream().mapToInt(bin -> bin.holding.number)),
                 ready.stream().map(Found::cut).toList(),
                 count == Count.EXACT);
+    }
+
+    /// The records that it cannot do without. They count once every sink has been tried, so that one acceptance of
+    /// their loss covers all.
+    Collection<Sighting> expired() {
+        boolean hasTriedAll = IntStream.range(0, readers.size())
+                .allMatch(sink -> expired.containsKey(sinks.get(sink))
+                        || readers.get(sink).position() >= fences.get(sink));
+        return hasTriedAll ? expired.values() : List.of();
     }
 
     boolean isOver() {

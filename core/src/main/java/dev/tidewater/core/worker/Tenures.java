@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
@@ -221,6 +222,11 @@ final class Tenures implements Cursor.Listener, AutoCloseable {
             awaitedMs = Math.min(awaitedMs, handoff.awaitedMs());
         }
         return awaitedMs;
+    }
+
+    /// See [SinkScan#expired].
+    Stream<Sighting> expired() {
+        return scans.stream().flatMap(scan -> scan.expired().stream());
     }
 
     Stream<WorkerMessage.Problem> problems() {

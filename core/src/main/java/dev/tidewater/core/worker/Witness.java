@@ -10,6 +10,7 @@ import dev.tidewater.core.model.LaneLogs;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// What a writer has read or sent and then found lost, and the lanes that it stops for that or at the leader's word.
@@ -46,8 +47,9 @@ final class Witness {
                                 .anyMatch(new LaneLogs(host.layout(), lane)::contains));
     }
 
-    List<Problem> problems() {
-        return losses().stream()
+    /// @param expired what its scans have found missing. The leader halts those lanes too.
+    List<Problem> problems(Stream<Sighting> expired) {
+        return Stream.concat(losses().stream(), expired.distinct())
                 .map(lost -> new Problem(
                         null,
                         BinSet.EMPTY,
