@@ -9,6 +9,7 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -122,7 +123,11 @@ final class StatusViews {
                 Vitals.highest(last, WorkerMessage.Load::lagMs),
                 roster.drained().contains(name),
                 alive.stream().anyMatch(member -> member.heartbeat().leaving()),
-                mover.workerBytesPerSecond(name));
+                mover.workerBytesPerSecond(name),
+                last.stream()
+                        .max(Comparator.comparingLong(WorkerMessage.Load::p99Us))
+                        .map(WorkerMessage.Load::account)
+                        .orElse(null));
     }
 
     private void addProblems(Lane lane, List<String> problems) {

@@ -66,6 +66,7 @@ public sealed interface WorkerMessage {
     /// @param p50Us from an event's log time until its output is acknowledged
     /// @param lagMs how far the slowest owned bin is behind its lane's end
     /// @param diskBytes see [dev.tidewater.core.state.StateBackend#diskBytes]
+    /// @param account null from a writer of the first format
     /// @param bins figures for some or all bins, every few reports and after ownership changed; otherwise null
     record Load(
             long writer,
@@ -76,6 +77,7 @@ public sealed interface WorkerMessage {
             long p99Us,
             long lagMs,
             long diskBytes,
+            @Nullable Account account,
             @Nullable List<LaneLoad> bins)
             implements WorkerMessage {}
 

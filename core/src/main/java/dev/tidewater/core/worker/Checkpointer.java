@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.message.Account.Activity;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
@@ -102,6 +103,7 @@ final class Checkpointer {
                         || sinkEnds.stream().anyMatch(CompletableFuture::isCompletedExceptionally)) {
                     phase = rest();
                 } else if (cursor.isSettled()) {
+                    Activity before = host.account().turnTo(Activity.CHECKPOINTS);
                     Holding first = neediest(cursor, _ -> true);
                     phase = first == null
                             ? rest()
@@ -111,6 +113,7 @@ final class Checkpointer {
                                     sinkEnds.stream()
                                             .map(CompletableFuture::resultNow)
                                             .toList());
+                    host.account().turnTo(before);
                 }
             }
             case Storing(var record, var copies, var stored, Barrier sent)

@@ -11,6 +11,8 @@ import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.message.Account.Activity;
+import dev.tidewater.core.message.Account.Hold;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
@@ -110,6 +112,7 @@ final class Cursor implements AutoCloseable {
         mayDefer = stage.kind() == Stage.Kind.SOURCE
                 && presentMs - timeMs() < FRESH_MS
                 && timeMs() - frontierMs() < LONGEST_DEFERRAL_MS;
+        Activity before = host.account().turnTo(activity(Activity.EVENTS));
         allowance.grant(items);
         try {
             read(reader, settlesSoon ? Math.min(limit, position + 1) : limit);
@@ -121,14 +124,26 @@ final class Cursor implements AutoCloseable {
         boolean worked = allowance.isUsed();
         isReplaying = isReplaying && !isAtEnd();
         hasFreshEventsWaiting = mayDefer && !isMidRecord && !allowance.remains();
+        if (isMidRecord && !isInExchange() && !sending().isEmpty()) {
+            host.account().onHeld(Hold.CELL_OR_TIMERS);
+        }
         if (mayDefer ? isMidRecord || !isLogCongested : !isMidRecord) {
+            host.account().turnTo(activity(Activity.TIMERS));
             // Timers that may be passed get less while events are waiting too.
             int dueItems = Math.ceilDiv(items, hasFreshEventsWaiting ? 8 : 2);
             worked |= (isPrompt && mayDefer && !isMidRecord)
                     ? host.leeway().run(dueItems, this::applyDue)
                     : applyDue(dueItems);
         }
+        host.account().turnTo(before);
         return worked;
+    }
+
+    private Activity activity(Activity inSource) {
+        if (!isPrompt) {
+            return Activity.REPLAYS;
+        }
+        return isInExchange() ? Activity.LATER_STAGES : inSource;
     }
 
     /// Works off what is due, and then gets ready for what will be. Returns whether it got anywhere.

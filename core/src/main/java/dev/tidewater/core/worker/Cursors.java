@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker;
 
+import dev.tidewater.core.message.Account.Hold;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
@@ -40,6 +41,7 @@ final class Cursors implements AutoCloseable {
     /// others. The rest wait for it to take them along, so that the lane is read once for all of them.
     boolean advance() {
         if (host.state().isFull() || outlet.hasBacklogOver(host.settings().backlogBytes())) {
+            host.account().onHeld(host.state().isFull() ? Hold.MEMORY : Hold.OUTPUT_BACKLOG);
             return false;
         }
         // Short of the limit, so that a crowd of timers never fills the backlog and stops the events.

@@ -19,7 +19,8 @@ record Host(
         Clock clock,
         Signer signer,
         HeldOutput.Budget held,
-        Leeway leeway) {
+        Leeway leeway,
+        TimeAccount account) {
     /// The present by the log's clock, with which a lane's time can be compared even if this machine's clock is wrong.
     long presentMs() {
         return clock.wallMs() + log.clockOffsetMs();

@@ -23,11 +23,13 @@ final class LoadMeter {
     private static final int MAX_SAMPLES = 1024;
     private static final long LONGEST_LATENCY_MS = 3_600_000;
 
-    /// Output caused by an event that the log stamped at `timeMs`.
-    private record Sample(long timeMs, Barrier sent) {}
+    /// Output caused by an event that the log stamped at `timeMs`, and that was applied at `appliedMs`.
+    private record Sample(long timeMs, long appliedMs, Barrier sent) {}
 
     private final Host host;
     private final Histogram latencyMs = new Histogram(LONGEST_LATENCY_MS, 2);
+    private final Histogram applyMs = new Histogram(LONGEST_LATENCY_MS, 2);
+    private final Histogram sendMs = new Histogram(LONGEST_LATENCY_MS, 2);
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
     private final Map<LaneId, Long> sampledThrough = new HashMap<>();
     private long sampledMs = Long.MIN_VALUE / 2;
@@ -57,8 +59,11 @@ final class LoadMeter {
     /// Follows the latest record of each source lane until its output is acknowledged.
     void sample(Collection<LaneWorker> lanes, long nowMs) {
         while (!samples.isEmpty() && samples.getFirst().sent().hasPassed()) {
-            latencyMs.recordValue(
-                    Math.clamp(host.presentMs() - samples.removeFirst().timeMs(), 0, LONGEST_LATENCY_MS));
+            Sample sample = samples.removeFirst();
+            long presentMs = host.presentMs();
+            record(latencyMs, presentMs - sample.timeMs());
+            record(applyMs, sample.appliedMs() - sample.timeMs());
+            record(sendMs, presentMs - sample.appliedMs());
         }
         if (nowMs - sampledMs < SAMPLE_MS || samples.size() >= MAX_SAMPLES) {
             return;
@@ -68,10 +73,20 @@ final class LoadMeter {
             if (slowest != null
                     && slowest.timeMs() > 0
                     && !Objects.equals(sampledThrough.put(lane.id, slowest.position()), slowest.position())) {
-                samples.add(new Sample(slowest.timeMs(), lane.outlet.promptBarrier()));
+                samples.add(new Sample(slowest.timeMs(), host.presentMs(), lane.outlet.promptBarrier()));
                 sampledMs = nowMs;
             }
         }
+    }
+
+    private static void record(Histogram histogram, long ms) {
+        histogram.recordValue(Math.clamp(ms, 0, LONGEST_LATENCY_MS));
+    }
+
+    private static long takeP99Us(Histogram histogram) {
+        long us = histogram.getValueAtPercentile(99) * 1000;
+        histogram.reset();
+        return us;
     }
 
     private static @Nullable Cursor slowest(LaneWorker lane) {
@@ -103,13 +118,13 @@ final class LoadMeter {
                 eventsPerSecond,
                 stateBytes,
                 latencyMs.getValueAtPercentile(50) * 1000,
-                latencyMs.getValueAtPercentile(99) * 1000,
+                takeP99Us(latencyMs),
                 lanes.stream().mapToLong(this::lagMs).max().orElse(0),
                 host.state().diskBytes(),
+                host.account().take(takeP99Us(applyMs), takeP99Us(sendMs)),
                 takeDetail());
         busyNs = 0;
         reportedMs = nowMs;
-        latencyMs.reset();
         return load;
     }
 

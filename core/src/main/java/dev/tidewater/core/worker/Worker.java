@@ -2,6 +2,7 @@ package dev.tidewater.core.worker;
 
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.TrimmedException;
+import dev.tidewater.core.message.Account.Activity;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
@@ -66,7 +67,8 @@ public final class Worker implements AutoCloseable {
                 clock,
                 new Signer(layout.spec()),
                 new HeldOutput.Budget(settings.heldBytes()),
-                new Leeway(clock));
+                new Leeway(clock),
+                new TimeAccount(clock));
         this.link = link;
         this.frontiers = new FrontierReporter(link);
         this.meter = new LoadMeter(host);
@@ -80,6 +82,20 @@ public final class Worker implements AutoCloseable {
 
     /// Does a bounded amount of work, and returns whether there may be more to do at once.
     public boolean doWork() {
+        host.account().turnTo(Activity.UPKEEP);
+        boolean worked = runCycle();
+        host.account().turnTo(worked ? Activity.LOG : Activity.IDLE);
+        return worked;
+    }
+
+    private boolean doStateWork() {
+        Activity before = host.account().turnTo(Activity.STATE);
+        boolean worked = host.state().doWork();
+        host.account().turnTo(before);
+        return worked;
+    }
+
+    private boolean runCycle() {
         if (retirement.hasBegun()) {
             return false;
         }
@@ -95,7 +111,8 @@ public final class Worker implements AutoCloseable {
         if (failure != null && !witness.hasSeenLoss()) {
             retirement.resign(failure, lanes);
         }
-        boolean worked = host.state().doWork();
+        host.account().beginCycle(startNs);
+        boolean worked = doStateWork();
         stride.beginCycle(Stride.backlogs(lanes));
         favourFreshEvents(nowMs);
         for (int i = 0; i < lanes.size() && !retirement.hasBegun(); i++) {
@@ -155,7 +172,7 @@ public final class Worker implements AutoCloseable {
         }
         if (worked && !lane.isEvicted()) {
             stride.extend(() -> {
-                host.state().doWork();
+                doStateWork();
                 return lane.cursors.advance();
             });
         }

@@ -94,7 +94,7 @@ final class StubWriter {
             lanes.add(new WorkerMessage.LaneLoad(
                     lane, clock.wallMs(), bins, idle, idle, Collections.nCopies(bins.size(), 1L << 20)));
         });
-        return new WorkerMessage.Load(writer.id(), 0, 0, 0, 0, 0, 0, diskBytes, lanes);
+        return new WorkerMessage.Load(writer.id(), 0, 0, 0, 0, 0, 0, diskBytes, null, lanes);
     }
 
     private void act(LaneId lane, LaneLedger ledger, LaneLedger.Group group, Tenure head) {

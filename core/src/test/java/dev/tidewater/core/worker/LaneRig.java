@@ -56,7 +56,8 @@ final class LaneRig {
                 clock,
                 new Signer(layout.spec()),
                 new HeldOutput.Budget(0),
-                new Leeway(clock));
+                new Leeway(clock),
+                new TimeAccount(clock));
         outlet = new Outlet(log, layout, LANE, _ -> false);
         cursor = newCursor();
     }

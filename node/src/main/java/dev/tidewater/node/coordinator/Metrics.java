@@ -2,8 +2,12 @@ package dev.tidewater.node.coordinator;
 
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
+import dev.tidewater.core.message.Account;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /// The status in Prometheus's text format. A standby reports only that it is one, so nothing is counted twice.
@@ -60,6 +64,37 @@ final class Metrics {
         each(all, "latency_p99_seconds", "The same at the 99th percentile.", worker -> worker.p99Us() / 1e6);
         each(all, "lag_seconds", "How far its slowest bin is behind.", worker -> worker.lagMs() / 1e3);
         each(all, "copy_limit_bytes_per_second", "How fast pacing lets it copy.", WorkerView::copyBytesPerSecond);
+        account(all, "activity_ratio", "activity", "Share of its slowest thread's last second.", Account::spentUs);
+        account(all, "longest_stretch_seconds", "activity", "The longest unbroken stretch in it.", Account::longestUs);
+        account(all, "held_ratio", "cause", "Share of it in which events stood still.", Account::heldUs);
+        account(
+                all,
+                "wait_p99_seconds",
+                "part",
+                "The two parts of its latency.",
+                account -> new TreeMap<>(Map.of("apply", account.applyP99Us(), "send", account.sendP99Us())));
+    }
+
+    private void account(
+            List<WorkerView> workers,
+            String name,
+            String label,
+            String help,
+            Function<Account, Map<?, Long>> microseconds) {
+        heading("worker_" + name, help);
+        for (WorkerView worker : workers) {
+            if (worker.account() != null) {
+                microseconds
+                        .apply(worker.account())
+                        .forEach((key, us) -> text.append("tidewater_worker_%s{worker=\"%s\",%s=\"%s\"} %s\n"
+                                .formatted(
+                                        name,
+                                        escape(worker.name()),
+                                        label,
+                                        key.toString().toLowerCase(Locale.ROOT),
+                                        us / 1e6)));
+            }
+        }
     }
 
     private void one(String name, String help, Number value) {
@@ -78,8 +113,11 @@ final class Metrics {
     }
 
     private void sample(String name, String label, String labelText, Number value) {
-        String escaped = labelText.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n");
-        text.append("tidewater_%s{%s=\"%s\"} %s\n".formatted(name, label, escaped, value));
+        text.append("tidewater_%s{%s=\"%s\"} %s\n".formatted(name, label, escape(labelText), value));
+    }
+
+    private static String escape(String labelText) {
+        return labelText.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n");
     }
 
     private static int bit(boolean set) {

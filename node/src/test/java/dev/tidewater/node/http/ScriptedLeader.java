@@ -98,7 +98,8 @@ final class ScriptedLeader {
                 3,
                 name.equals(drained),
                 false,
-                64 << 20);
+                64 << 20,
+                null);
     }
 
     /// Two runs of moves and one takeover in ten minutes.

@@ -34,7 +34,11 @@ public final class BenchCommand implements Callable<Integer> {
 
     private static final String PEERS = "benchmarks/peers";
 
-    @Parameters(paramLabel = "CASE", defaultValue = "L1,M1,T1", split = ",", description = "Default: L1, M1 and T1.")
+    @Parameters(
+            paramLabel = "CASE",
+            defaultValue = "P1,L1,M1,T1",
+            split = ",",
+            description = "Default: P1, L1, M1 and T1.")
     private List<String> names = new ArrayList<>();
 
     @Option(names = "--list", description = "Lists the cases.")

@@ -39,6 +39,8 @@ final class Case {
     int vehicles = 100_000;
     long stateBytes = GIB;
     int rate = 50_000;
+    /// Whether Kafka's own producer sends the events, unless an option says otherwise.
+    boolean stockProducer;
     /// Lengthens the usual warm-up.
     int extraWarmUpSeconds;
 

@@ -26,6 +26,21 @@ final class Cases {
 
     static List<Case> all() {
         return List.of(
+                of("P1", "An eighth of the fleet in its true shape, with stock clients: drain one of four", c -> {
+                    hasTrueShape(c, 250_000);
+                    c.atMost("steady_scores_p99_ms", 25);
+                    c.atMost("scores_p99_ms", 25);
+                    c.atMost("p99_ratio", 1.25);
+                    c.atMost("alerts_p99_ms", 50);
+                    c.atMost("vehicle_windows_p99_ms", 500);
+                    c.atMost("fleet_windows_p99_ms", 500);
+                    c.atMost("done_s", 30);
+                }),
+                of("P2", "The same shape, with more vehicles; give --scale to keep the other three 80% busy", c -> {
+                    hasTrueShape(c, 350_000);
+                    c.atMost("scores_p99_ms", 50);
+                    c.atMost("p99_ratio", 2);
+                }),
                 of("L1", "Steady, 100,000 events/s, beside the floor", c -> {
                     c.rate = 100_000;
                     c.floor = true;
@@ -131,6 +146,16 @@ final class Cases {
         Case made = new Case(name, meaning);
         changes.accept(made);
         return made;
+    }
+
+    /// Each vehicle sends an event every two seconds, and has about 4 KiB of state.
+    private static void hasTrueShape(Case c, int rate) {
+        c.disturbance = Disturbance.DRAIN;
+        c.rate = rate;
+        c.vehicles = 2 * rate;
+        c.stateBytes = 2 * GIB * rate / 250_000;
+        c.workerMemory = 4 * GIB;
+        c.stockProducer = true;
     }
 
     private static void moves(Case c, Disturbance how, long stateBytes) {

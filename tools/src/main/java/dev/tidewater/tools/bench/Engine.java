@@ -1,6 +1,7 @@
 package dev.tidewater.tools.bench;
 
 import dev.tidewater.tools.load.Cohorts;
+import dev.tidewater.tools.load.Latencies;
 import dev.tidewater.tools.verify.Verdict;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,11 @@ interface Engine extends AutoCloseable {
 
     /// Ends what [#disturb] left going on.
     void heal();
+
+    /// Its own account of where the time went in a phase, as lines of text.
+    default String explain(Latencies.Phase phase) {
+        return "";
+    }
 
     Verdict verify() throws InterruptedException;
 

@@ -59,6 +59,9 @@ final class LatencyTrial {
         }
         Latencies latencies = Latencies.read(List.of(log));
         System.err.print(latencies.table(phases).indent(2));
+        System.err.print(engine.explain(
+                        new Phase("", phases.getFirst().from(), phases.getLast().to()))
+                .indent(2));
         if (spec.disturbance == null) {
             describeSteady(latencies, phases.getFirst());
         } else {

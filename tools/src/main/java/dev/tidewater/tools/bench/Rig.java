@@ -29,7 +29,11 @@ record Rig(
                 route,
                 traffic.traffic(spec.vehicles, spec.stateBytes),
                 traffic.settings(
-                        brokers.config(), brokers.stock(), Shard.ALL, spec.backlog > 0 ? FLOOD_RATE : spec.rate));
+                        brokers.config(),
+                        brokers.stock(),
+                        Shard.ALL,
+                        spec.backlog > 0 ? FLOOD_RATE : spec.rate,
+                        spec.stockProducer));
     }
 
     String setUp(Case spec) {

@@ -2,12 +2,14 @@ package dev.tidewater.tools.bench;
 
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.node.Cluster;
+import dev.tidewater.node.Operator;
 import dev.tidewater.node.config.Values;
 import dev.tidewater.node.local.Blueprint;
 import dev.tidewater.node.local.Directory;
 import dev.tidewater.node.local.LocalCluster;
 import dev.tidewater.tools.Shard;
 import dev.tidewater.tools.load.Cohorts;
+import dev.tidewater.tools.load.Latencies;
 import dev.tidewater.tools.verify.FileSpool;
 import dev.tidewater.tools.verify.KafkaLogs;
 import dev.tidewater.tools.verify.Ledgers;
@@ -30,6 +32,8 @@ final class Tidewater implements Engine {
     private final Archive archive;
     private final Spool spool;
     private final Verifier verifier;
+    private final Operator operator;
+    private @Nullable AccountLog accounts;
     private @Nullable Trimmer trimmer;
 
     Tidewater(Rig rig, Case spec) {
@@ -55,7 +59,8 @@ final class Tidewater implements Engine {
             nodes.down();
         }
         KafkaLogs logs = new KafkaLogs(rig.brokers().stock());
-        disturber = new Disturber(nodes, cluster.operator(), rig.brokers());
+        operator = cluster.operator();
+        disturber = new Disturber(nodes, operator, rig.brokers());
         ledgers = new Ledgers(layout, logs);
         archive = new Archive(logs, rig.brokers().firstData(), rig.dir());
         spool = new FileSpool(rig.dir());
@@ -81,6 +86,7 @@ final class Tidewater implements Engine {
         if (spec.spare) {
             nodes.start("worker-" + spec.workers);
         }
+        accounts = new AccountLog(operator);
         return Cohorts.read(ledgers, Shard.ALL, watched);
     }
 
@@ -95,6 +101,11 @@ final class Tidewater implements Engine {
     }
 
     @Override
+    public String explain(Latencies.Phase phase) {
+        return accounts == null ? "" : accounts.table(phase);
+    }
+
+    @Override
     public Verdict verify() throws InterruptedException {
         if (trimmer != null) {
             trimmer.finish();
@@ -104,6 +115,9 @@ final class Tidewater implements Engine {
 
     @Override
     public void close() {
+        if (accounts != null) {
+            accounts.close();
+        }
         if (trimmer != null) {
             trimmer.close();
         }

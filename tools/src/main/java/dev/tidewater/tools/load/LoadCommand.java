@@ -133,7 +133,7 @@ public final class LoadCommand implements Callable<Integer> {
                 kafka,
                 route,
                 options.traffic(vehicles, stateBytes),
-                options.settings(cluster.kafka(), kafka, shard, rate));
+                options.settings(cluster.kafka(), kafka, shard, rate, false));
     }
 
     private int measure(Load load, Cohorts cohorts) throws IOException, InterruptedException {

@@ -80,7 +80,9 @@ public final class TrafficOptions {
     }
 
     /// For a load of this rate over all shards.
-    public Load.Settings settings(KafkaConfig kafka, StockKafka stock, Shard shard, double rate) {
+    ///
+    /// @param prefersStock whether Kafka's own producer is the default
+    public Load.Settings settings(KafkaConfig kafka, StockKafka stock, Shard shard, double rate, boolean prefersStock) {
         boolean compressed = shapes.contains(Shape.COMPRESSED);
         if (compressed && producer == Kind.BATCH) {
             throw new IllegalArgumentException("Only the stock producer compresses. Leave out --producer batch.");
@@ -89,7 +91,7 @@ public final class TrafficOptions {
         Client batch = new BatchClient(kafka);
         Client ordinary = new StockClient(stock, compressed ? "zstd" : "none");
         return new Load.Settings(
-                compressed || producer == Kind.STOCK ? ordinary : batch,
+                compressed || (producer == null ? prefersStock : producer == Kind.STOCK) ? ordinary : batch,
                 (consumer == null ? ownRate <= MOST_FOR_STOCK : consumer == Kind.STOCK) ? ordinary : batch,
                 shard,
                 threads == null ? (int) Math.ceil(ownRate / RATE_PER_THREAD) : threads,

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.view;
 
+import dev.tidewater.core.message.Account;
 import dev.tidewater.core.model.JobVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public record StatusView(
     /// @param busy the mean share of the time that its threads work
     /// @param p50Us of its slowest thread, as are `p99Us` and `lagMs`
     /// @param copyBytesPerSecond how fast pacing lets it copy
+    /// @param account of its slowest thread's last second, or null if it has not reported one
     public record WorkerView(
             String name,
             boolean alive,
@@ -53,7 +55,8 @@ public record StatusView(
             long lagMs,
             boolean draining,
             boolean leaving,
-            long copyBytesPerSecond) {}
+            long copyBytesPerSecond,
+            @Nullable Account account) {}
 
     /// The job's later versions.
     ///

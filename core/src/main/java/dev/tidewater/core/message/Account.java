@@ -1,0 +1,49 @@
+package dev.tidewater.core.message;
+
+import java.util.Map;
+
+/// Where one second of a thread went, and what its output waited for. All figures are in microseconds.
+///
+/// @param spentUs on each activity; they add up to the second
+/// @param longestUs the longest unbroken stretch of each, which an event may have had to sit out
+/// @param heldUs for how long the events of some lane stood still for each cause
+/// @param applyP99Us from an event's log time until it has been applied: the broker, the fetch and the queue
+/// @param sendP99Us from then until its output is acknowledged
+public record Account(
+        Map<Activity, Long> spentUs,
+        Map<Activity, Long> longestUs,
+        Map<Hold, Long> heldUs,
+        long applyP99Us,
+        long sendP99Us) {
+    /// What a thread does.
+    public enum Activity {
+        /// Applying the events of sources.
+        EVENTS,
+        /// Sorting and firing their timers, apart from those that an event has to run first.
+        TIMERS,
+        /// Taking in and applying the records of exchanges.
+        LATER_STAGES,
+        /// Bringing a follower level.
+        REPLAYS,
+        /// The state backend's own work, such as evicting cells and taking in cold reads.
+        STATE,
+        /// Capturing bins.
+        CHECKPOINTS,
+        /// Ledgers, loading bins, scans, handoffs and reports.
+        UPKEEP,
+        /// Sending and receiving while it has more to do.
+        LOG,
+        /// Waiting for I/O, and taking in what ends the wait.
+        IDLE
+    }
+
+    /// Why events that have arrived are not being applied.
+    public enum Hold {
+        /// The next event needs a cell that is not in memory, or timers that it may not pass.
+        CELL_OR_TIMERS,
+        /// Too much output is unacknowledged.
+        OUTPUT_BACKLOG,
+        /// Changed cells fill the memory.
+        MEMORY
+    }
+}

@@ -1,0 +1,86 @@
+package dev.tidewater.tools.bench;
+
+import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
+import dev.tidewater.core.message.Account;
+import dev.tidewater.node.Operator;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.tools.load.Latencies.Phase;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/// Keeps every worker's account of each second of a run, and shows where the time went in the slowest.
+final class AccountLog implements AutoCloseable {
+    private static final int SECONDS_SHOWN = 8;
+
+    private record Entry(long second, WorkerView worker, Account account) {}
+
+    private final List<Entry> entries = new CopyOnWriteArrayList<>();
+    private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor();
+
+    AccountLog(Operator operator) {
+        var _ = poller.scheduleAtFixedRate(() -> poll(operator), 0, 1, TimeUnit.SECONDS);
+    }
+
+    private void poll(Operator operator) {
+        try {
+            for (WorkerView worker : operator.status().workers()) {
+                if (worker.account() != null) {
+                    entries.add(new Entry(Instant.now().getEpochSecond(), worker, worker.account()));
+                }
+            }
+        } catch (UserError _) {
+            // No coordinator leads in this second.
+        }
+    }
+
+    /// The median second and the slowest ones, with times in milliseconds and the longest stretch after a slash.
+    String table(Phase phase) {
+        List<Entry> slowestFirst = entries.stream()
+                .filter(entry -> entry.second() >= phase.from() && entry.second() < phase.to())
+                .filter(entry -> entry.worker().p99Us() > 0)
+                .sorted(Comparator.comparingLong(entry -> -entry.worker().p99Us()))
+                .toList();
+        if (slowestFirst.isEmpty()) {
+            return "";
+        }
+        return "median: " + line(slowestFirst.get(slowestFirst.size() / 2), phase)
+                + slowestFirst.stream()
+                        .limit(SECONDS_SHOWN)
+                        .map(entry -> line(entry, phase))
+                        .collect(Collectors.joining());
+    }
+
+    private static String line(Entry entry, Phase phase) {
+        Account account = entry.account();
+        return "%d s %s: apply %d, send %d; %s; held by %s%n"
+                .formatted(
+                        entry.second() - phase.from(),
+                        entry.worker().name(),
+                        account.applyP99Us() / 1000,
+                        account.sendP99Us() / 1000,
+                        shares(account.spentUs(), account.longestUs()),
+                        shares(account.heldUs(), Map.of()));
+    }
+
+    private static <K extends Enum<K>> String shares(Map<K, Long> us, Map<K, Long> longestUs) {
+        String text = us.entrySet().stream()
+                .filter(each -> each.getValue() >= 1000)
+                .map(each -> each.getKey().name().toLowerCase(Locale.ROOT) + " " + each.getValue() / 1000
+                        + (longestUs.isEmpty() ? "" : "/" + longestUs.getOrDefault(each.getKey(), 0L) / 1000))
+                .collect(Collectors.joining(", "));
+        return text.isEmpty() ? "nothing" : text;
+    }
+
+    @Override
+    public void close() {
+        poller.shutdownNow();
+    }
+}
