@@ -37,8 +37,7 @@ public final class Guard {
     }
 
     /// Ends a call that threw `thrown`, or null. Returns that, or the error that stopped the call even if the job's
-    /// code
-    /// caught it.
+    /// code caught it.
     public @Nullable Throwable leave(@Nullable Throwable thrown) {
         calls.setOpaque(calls.getPlain() + 1 & ~1L);
         LimitExceeded stopped = stop;

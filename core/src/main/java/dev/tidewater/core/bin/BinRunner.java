@@ -265,8 +265,7 @@ public final class BinRunner {
     }
 
     /// Makes the call that a source's event will get, to no effect but that it may become a [Suspect]. The bin must
-    /// have
-    /// applied all that comes before it for its key.
+    /// have applied all that comes before it for its key.
     public void tryEvent(Bin bin, LogRecord record, long timeMs) {
         Origin origin = originOf(record);
         if (!isKeyless(record.key()) && homeOf(record).equals(lane) && (origin == null || bin.isFirstCopy(origin))) {

@@ -85,8 +85,7 @@ final class SentCheck implements AutoCloseable {
     }
 
     /// Whether an owner fired all the timers before a bin's cut. A scan's cut is only the time of the latest output,
-    /// and
-    /// an owner that gets no further passes that on.
+    /// and an owner that gets no further passes that on.
     private boolean hasFiredTimers(int bin) {
         long cutMs = ledger.lastCut(bin).timeMs();
         Transfer move = ledger.transfer(bin);

@@ -86,8 +86,7 @@ public class FixedOrder {
     }
 
     /// Makes a constant's hash code follow from its name, where the JDK would draw one. That fixes its place, and that
-    /// of
-    /// any record which holds it, in a `HashMap`. Call this before anything has hashed it.
+    /// of any record which holds it, in a `HashMap`. Call this before anything has hashed it.
     public static void fixHash(Enum<?> constant) {
         try {
             // Zero would mean that none has been drawn yet.
