@@ -25,9 +25,11 @@ public final class BrokerMain {
         Properties settings = Utils.loadProps(args[0]);
         Members members = Members.of(settings);
         Disk disk = Disk.of(settings);
-        List<String> listeners = list(settings.getProperty("listeners"));
+        List<String> listeners = Listeners.list(settings.getProperty("listeners"));
         InetSocketAddress own = members.doors().get(members.self());
-        Door door = new Door(controller(listeners).map(BrokerMain::bindable).orElse(Wire.resolved(own)), disk);
+        boolean hasPeers = members.ids().size() > 1;
+        Door door =
+                new Door(controller(listeners).map(BrokerMain::bindable).orElse(Wire.resolved(own)), disk, hasPeers);
         Path waiting = file.resolveSibling(LocalBroker.WAITING_FILE);
         Files.deleteIfExists(waiting);
         Notice notice = new Notice(waiting);
@@ -35,20 +37,17 @@ public final class BrokerMain {
             new Admission(members, disk, file).await(notice);
         }
         door.admit();
-        if (members.ids().size() > 1) {
+        if (hasPeers) {
             new Steward(members, disk, notice).start();
         }
         List<String> words = new ArrayList<>(List.of(args));
         if (controller(listeners).isPresent()) {
-            List<String> advertised = list(settings.getProperty("advertised.listeners", String.join(",", listeners)));
+            List<String> advertised =
+                    Listeners.list(settings.getProperty("advertised.listeners", String.join(",", listeners)));
             words.add("--override=listeners=" + withController(listeners, door.controller()));
             words.add("--override=advertised.listeners=" + withController(advertised, own));
         }
         Kafka.main(words.toArray(String[]::new));
-    }
-
-    private static List<String> list(String text) {
-        return List.of(text.strip().split("\\s*,\\s*"));
     }
 
     private static Optional<String> controller(List<String> listeners) {

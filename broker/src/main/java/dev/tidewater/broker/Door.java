@@ -22,13 +22,16 @@ final class Door implements Closeable {
     private static final Duration IDLE = Duration.ofMinutes(15);
 
     private final Disk disk;
+    private final boolean hasPeers;
     private final ServerSocket listener = new ServerSocket();
     /// Bound but not listening, which keeps the port for Kafka and still lets Kafka bind it.
     private final Socket inner = new Socket();
 
     private volatile boolean admitted;
 
-    Door(InetSocketAddress address, Disk disk) throws IOException {
+    /// @param hasPeers a lone broker may demand a login of its clients, so it hands out no records here
+    Door(InetSocketAddress address, Disk disk, boolean hasPeers) throws IOException {
+        this.hasPeers = hasPeers;
         this.disk = disk;
         inner.setReuseAddress(true);
         inner.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
@@ -89,6 +92,9 @@ final class Door implements Closeable {
             case PARTITIONS -> wire.sendJson(disk.metadata().partitions());
             case ENDS -> wire.sendJson(disk.ends(question.partitions()));
             case BATCHES -> {
+                if (!hasPeers) {
+                    return;
+                }
                 LogFiles files = new LogFiles(disk.folder(question.partitions().getFirst()));
                 wire.sendJson(files.start());
                 OutputStream out = new BufferedOutputStream(wire.out(), 1 << 16);

@@ -53,7 +53,12 @@ public record LocalBroker(int id, List<Endpoint> cluster, Path dir, int cores, M
     }
 
     /// Writes the properties file, and returns the command that starts or restarts the broker.
+    ///
+    /// @throws IllegalArgumentException if the overrides would keep the brokers from comparing their disks
     public List<String> prepare() throws IOException {
+        if (cluster.size() > 1) {
+            new Listeners(properties()).demandPlain(cluster.get(id).port());
+        }
         Path file = Files.createDirectories(dir).resolve("server.properties").toAbsolutePath();
         Properties properties = new Properties();
         properties.putAll(properties());

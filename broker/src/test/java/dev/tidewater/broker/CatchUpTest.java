@@ -43,7 +43,7 @@ class CatchUpTest {
         for (int id = 0; id < 3; id++) {
             Path data = Files.createDirectories(dir.resolve("broker-" + id));
             disks.add(new Disk(List.of(data), data));
-            doors.add(new Door(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), disks.getLast()));
+            doors.add(new Door(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), disks.getLast(), true));
         }
     }
 
@@ -62,6 +62,16 @@ class CatchUpTest {
         assertThat(catchUp()).isTrue();
         assertThat(own()).containsExactly("0=1a", "1=1b", "2=2c");
         assertThat(catchUp()).isFalse();
+    }
+
+    @Test
+    void aLoneBrokerHandsOutNoRecords() throws Exception {
+        segment(1, 0, "1a");
+        try (Door lone = new Door(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), disks.get(1), false)) {
+            Peer peer = new Peer(lone.address());
+            assertThat(peer.ends(List.of(PARTITION)).getFirst().offset()).isEqualTo(1);
+            assertThatThrownBy(() -> peer.tail(PARTITION, 0).close()).isInstanceOf(IOException.class);
+        }
     }
 
     @Test

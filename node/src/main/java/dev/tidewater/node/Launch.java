@@ -193,6 +193,8 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
             return new LocalBroker(id, all, data(config), cores, config.under(Setting.BROKER_PREFIX)).prepare();
         } catch (IOException e) {
             throw new UserError("Cannot set up " + name + ": " + e, e);
+        } catch (IllegalArgumentException e) {
+            throw new UserError("Cannot start " + name + ": " + e.getMessage(), e);
         }
     }
 }
