@@ -55,6 +55,16 @@ public final class BadJob implements Job {
         switch (trick) {
             case "linkage" -> context.emit("" + Broken.NUMBER);
             case "loop" -> halve(0);
+            case "swallow" -> {
+                while (true) {
+                    try {
+                        halve(0);
+                        return;
+                    } catch (Throwable e) {
+                        // It tries again.
+                    }
+                }
+            }
             case "deep" -> depth(30_000);
             case "bottomless" -> depth(-1);
             case "array" -> context.emit("" + new long[1 << 30].length);

@@ -134,6 +134,7 @@ final class CallWatch {
                 return false;
             }
             error.setStackTrace(stack);
+            error.isRepeated = guard.stop != null;
             guard.stop = error;
             return true;
         });

@@ -2,8 +2,19 @@ package dev.tidewater.api.guard;
 
 /// Ends a call of job code that has gone past its [Limits].
 public class LimitExceeded extends Error {
+    /// Whether the call has gone on after an earlier stop.
+    boolean isRepeated;
+
     LimitExceeded(String message) {
         super("the job's code was stopped, since " + message);
+    }
+
+    /// Begins each `catch` of a job's jar that a stop may reach. The first stop is caught as any error is, so that
+    /// resources are closed.
+    public static void passOn(Object caught) {
+        if (caught instanceof LimitExceeded stop && stop.isRepeated) {
+            throw stop;
+        }
     }
 
     /// The call was filling the heap.

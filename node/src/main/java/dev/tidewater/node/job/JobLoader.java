@@ -18,7 +18,7 @@ import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 
 /// Loads one jar of a job. The jar's classes and resources come before the engine's, as they do in the job's tests,
-/// except for the API: see [ClassHomes]. Its classes pass through [OrderRewriter].
+/// except for the API: see [ClassHomes]. Its classes pass through [OrderRewriter] and [CatchRewriter].
 final class JobLoader extends URLClassLoader {
     private static final String SERVICES = "META-INF/services/";
 
@@ -60,7 +60,7 @@ final class JobLoader extends URLClassLoader {
                 throw new ClassNotFoundException(name);
             }
             describePackage(name.substring(0, Math.max(0, name.lastIndexOf('.'))));
-            byte[] bytes = OrderRewriter.rewrite(in.readAllBytes());
+            byte[] bytes = CatchRewriter.rewrite(OrderRewriter.rewrite(in.readAllBytes()));
             return defineClass(name, bytes, 0, bytes.length, source);
         } catch (IOException e) {
             throw new ClassNotFoundException(name, e);
