@@ -60,12 +60,30 @@ compiled ones. One that overflows even that is rejected with no decision, which 
 - **That an input's own records and the frontier are evidence enough.** One seed in 700 rejected an input that had only changed state, although a later
   record in an exchange counted on it. The check of replays stopped the bin. The witnesses in a takeover's cut now count as sent too.
 - **That repeating a stop would get through any `catch`.** A loop that catches `Throwable` and goes round again survived five seconds of stops.
-  Such a call still hangs its thread, and the worker is evicted as before.
+  See "Calls that outlast a stop".
 - **That one trip to the ledger for each record would be fast enough.** See below. While a cursor waits, it now makes the very call that each
   other key's next input will get, and those decisions share the trip. The bad records of one key still take a trip each.
 
 One seed still does not settle in the simulator's 90 s: 199, when it is poisoned. It has 40 s of input with many bad calls, fetches of three records, and
 moves that each call for another scan. It keeps making decisions, and no output is wrong.
+
+## Calls that outlast a stop
+
+| Option for a loop that catches `Throwable` | Verdict |
+|---|---|
+| Pop its frames through the tool interface | As far as we know, HotSpot grants that only to an agent that is loaded at the start. Not tried. |
+| Give up on the thread | See below. Not built. |
+| **Begin each such `catch` with a call that throws a repeated stop on** | Chosen. A new job's classes are rewritten as they load anyway. It costs nothing until something is caught, and the stop then takes the usual way to the ledger. |
+
+The first stop is still caught, since `try` with resources is such a `catch` too. Of the 28,452 classes in the release's jars, the rewriting changes 719.
+The JVM linked 706 of those with no error, and the other 13 need libraries that are absent. On a local cluster, other keys went on 11 s after such
+a loop in an event, 10 s after one in a timer and 4 s after four more behind an exchange. `verify` passed after both workers had been killed.
+
+A wait in native code or for a monitor still hangs each owner. No error reaches such a thread, and one wait proves nothing about the input: a
+dead disk looks the same, and a monitor may be held by another input's call. A sound rejection would take three things. The leader would have to
+keep which input each hung writer was in, and blame it only once it had hung in two processes. The next owner would have to treat it as a suspect
+without running it, so that the check for sent output still applies. And each hung process would have to be replaced, since its monitors stay
+held and innocent inputs would hang on them.
 
 ## What a cluster did
 

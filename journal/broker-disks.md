@@ -65,6 +65,11 @@ a running broker vouch for one that it had seen fenced, and left it, since any s
 **The 30 s wait for an absent leader** is a judgement. In `synced` mode the two that are back have everything at once. In
 `replicated` mode the third may have more after a power cut, and machines do not boot together.
 
+**Several secured brokers are refused.** The manual of 0.1.0 said that these brokers have neither TLS nor a login, but `broker.` settings could give
+them both. The comparison's requests have neither, so such brokers would have started once and then waited for ever at a restart. Teaching those
+requests to log in would not be enough: the quorum port hands out whole logs, so it would need the same login, or it would undo the security. A lone
+broker compares with nobody, so it may be secured, and it hands out no records.
+
 ## What went wrong
 
 - The first version crashed a former controller leader with an empty disk. Its peer told it that it led, and Kafka halts on
