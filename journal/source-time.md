@@ -66,5 +66,24 @@ In the last row the old job ran on the new release, with its old time. `verify` 
 ## Jobs of the first format
 
 They keep their lanes, so their bins still read the first partitions. A new tenure sends all forwards again from the checkpoint, and ignores the count. Turning the
-count into an offset would repeat less, but an old node in a rolling upgrade would read it as a count and skip records. Their bridge's rejects are still counted,
-which is wrong if a rejected record is removed between two readings. New jobs reject in the home lane for that reason.
+count into an offset would repeat less, but an old node in a rolling upgrade would read it as a count and skip records.
+
+Their bridge's lane also rejects records itself, and at first those were still counted. If a rejected record was removed between two
+readings, a later reject took its number and was never sent. The simulator had been told not to remove records in such runs. New jobs
+reject in the home lane, and are immune. We built only the last of these options.
+
+| Option | Verdict |
+|---|---|
+| Reject in the home lane once the format is raised | A replay across the switch would reject a record in both lanes. So the switch needs an offset in the ledger, which followers and `verify` must obey too. |
+| Put the offset in the digest field | It has 32 bits. Worse, a cut by `37ff8eb` has a real digest there, which would be read as an offset. |
+| **A header with the offset, and the same in the cut** | Old nodes ignore both, so it needs no gate. Where it is missing, the count still serves. |
+
+The offset says which rejects are new, but not their number, since a scan finds nothing in a sink that has been quiet. So the owner
+writes the count of what it really sent into each checkpoint, and a successor that knows no offset loads that checkpoint again instead
+of trusting its follower's copy. That costs a takeover of such a bridge a load or two, which we did not time. A move loads nothing
+once its owner has taken a checkpoint.
+
+The first attempt repeated rejects in 5 of 300 seeds. The scan kept one header's slice while it looked up another, and the log reuses it.
+
+One gap is left. What `37ff8eb` sent after its last checkpoint has no offset, and can only be counted. A record that is later than the
+cut's time is certainly new, which confines the gap to the time that the old worker had reached.
