@@ -1,5 +1,6 @@
 package dev.tidewater.sim;
 
+import static dev.tidewater.sim.world.Scheduler.EPOCH_MS;
 import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -42,7 +43,8 @@ class RemovedRejectsTest {
         }
     }
 
-    /// Rejects come in spells, so that some checkpoints have none after them.
+    /// Rejects come in spells, so that some checkpoints have none after them. All have the same timestamp, so that
+    /// time cannot tell them apart.
     private record Keyless(Layout layout) implements Workload {
         @Override
         public void feed(World world, long durationNs) {
@@ -58,9 +60,9 @@ class RemovedRejectsTest {
             switch (dice.below(10)) {
                 case 0 -> partition.trim(partition.end() - dice.between(0, 20));
                 case 1 -> Cleaner.compact(partition);
-                case 2, 3 -> partition.produce(new Payload(value, value, Map.of()));
-                case 4, 5 -> partition.produce(new Payload(null, value, Map.of()));
-                default -> partition.produce(new Payload(new byte[0], value, Map.of()));
+                case 2, 3 -> partition.replay(0, EPOCH_MS, new Payload(value, value, Map.of()));
+                case 4, 5 -> partition.replay(0, EPOCH_MS, new Payload(null, value, Map.of()));
+                default -> partition.replay(0, EPOCH_MS, new Payload(new byte[0], value, Map.of()));
             }
         }
     }

@@ -18,6 +18,7 @@ import dev.tidewater.core.ledger.LedgerRecord.Follow;
 import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.state.CheckpointId;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +77,16 @@ class LaneLedgerTest {
         ignores(new Unfollow(1, BIN, A.id()));
         counts(new Unfollow(1, BIN, B.id()));
         assertThat(ledger.retained().live()).containsOnlyKeys(id(3), id(4));
+    }
+
+    @Test
+    void parkedCutCountsOnlyAfterTheFenceAndStartsThere() {
+        Cut first = ledger.lastCut(0);
+        counts(new LedgerRecord.Parked(1, BIN, List.of(cut(7))), evicted(A));
+        assertThat(ledger.lastCut(0)).isEqualTo(first);
+
+        counts(fenced(A));
+        assertThat(ledger.lastCut(0)).isEqualTo(cut(7).parkedBefore(fenced(A).offsets()));
     }
 
     @Test

@@ -9,10 +9,16 @@ import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.Params;
+import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Channel;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -140,6 +146,56 @@ class ReplayCheckTest {
         WorkerRig successor = succeed(toExchange("a"), ending, toExchange("b"));
 
         assertStopped(successor, successor.layout.stage(1).topic());
+    }
+
+    @Test
+    void aTenureThatIsSupersededBeforeItsCheckEndsSendsNothing() {
+        WorkerRig rig = new WorkerRig(toExchange("a"));
+        int channels = rig.layout.stage(0).channels().size();
+        int exchange = rig.layout.stage(0).channels().indexOf(new Channel.Exchange(1));
+        Cut afterFive = new Cut(
+                3,
+                Collections.nCopies(channels, 0L),
+                Collections.nCopies(channels, 0),
+                List.of(new Cut.Witness(exchange, 5, 77, 3)),
+                List.of(),
+                false,
+                0);
+        rig.assign(1, OTHER, Tenure.AT_ONCE);
+        rig.assign(2, SELF, Tenure.AT_ONCE);
+        rig.record(new LedgerRecord.Released(1, WorkerRig.BIN, 3, List.of(afterFive)));
+        rig.append(1, 4);
+        rig.assign(3, OTHER, Tenure.AT_ONCE);
+        for (int bounds = 0; bounds < 4; bounds++) {
+            rig.work();
+            rig.time.nowMs += WorkerSettings.DEFAULT.handoffBoundMs();
+        }
+
+        assertThat(rig.worker.holdsBins()).isFalse();
+        assertThat(sent(rig, rig.layout.stage(1).topic())).isZero();
+    }
+
+    @Test
+    void aBinIsParkedOnlyOnceItsOutputIsAcknowledged() {
+        List<MemoryLog> cutOffByAnEvent = new ArrayList<>();
+        WorkerRig rig = new WorkerRig(toSink(in -> in.map(value -> {
+            cutOffByAnEvent.forEach(MemoryLog::cutOff);
+            return value;
+        })));
+        cutOffByAnEvent.add(rig.log);
+        rig.assign(1, SELF, Tenure.AT_ONCE);
+        rig.work();
+        rig.append(1, 1);
+        rig.work();
+        Appender ledger = rig.log.appender(rig.layout.ledger(WorkerRig.LANE));
+        long before = ledger.appended();
+
+        assertThat(rig.worker.park()).isFalse();
+        assertThat(ledger.appended()).isEqualTo(before);
+
+        rig.log.heal();
+        assertThat(rig.worker.park()).isTrue();
+        assertThat(ledger.appended()).isEqualTo(before + 1);
     }
 
     @Test
