@@ -147,5 +147,23 @@ merged cursors and captures.
 | No capture once a tenure has an end | No seed. `CheckpointerTest`. |
 | Merged cursors know the versions of both | Nothing. Cursors at one offset have met the same upgrades, so it was taken off the list. |
 
+The list then went stale unnoticed: nine entries no longer found their text, and `sim/mutate` stopped at the first. `EditsTest` now
+applies every entry, though it does not compile them. The mended entries and ten new ones were run at `252a6fa`, with 400 seeds each.
+
+| Rule removed | Caught by |
+|---|---|
+| Only an assignment stops an owner; a fence retires a writer; a released cut is not below the inherited one; a copied handoff record moves no end | Seeds 0, 11, 12 and 33 |
+| An event passes no timer of its key; an early timer does not run again; it may set another | Seeds 52, 3 and 79 |
+| A writer starts each generation at most once | Seed 1034, in a longer run |
+| No capture before all is sent, or once a tenure has an end | No seed. `CheckpointerTest`. |
+| A tenure sends only once its replay is compared, and not if it differs | No seed, since simulated jobs are deterministic. `ReplayCheckTest`. |
+| A tenure that gives up on its check sends nothing; a bin is parked only when its output is acknowledged | Nothing at first. Each got a case in `ReplayCheckTest`. |
+| A parked cut counts only after the fence | No seed. `ReplayCheckTest`, and a new case in `LaneLedgerTest`. |
+| A bridge tells its rejects apart by offset | Seed 34, and `RemovedRejectsTest` |
+| A scan finds that offset; a checkpoint counts the rejects that were sent | No seed. `RemovedRejectsTest`. |
+| A bridge is captured only past its sent rejects; its successor counts from the current checkpoint | No seed. `RemovedRejectsTest`, but only with 300 runs in place of its 30. |
+
+`RemovedRejectsTest` at first passed without the offsets, because its records' times told them apart. They now share one timestamp.
+
 Two more rules have no mutation. Only a started tenure releases or publishes, because a worker has nothing to release
 or capture before it starts. That no batch is skipped is the log client's rule, which `LogContract` tests.

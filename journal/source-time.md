@@ -85,5 +85,9 @@ once its owner has taken a checkpoint.
 
 The first attempt repeated rejects in 5 of 300 seeds. The scan kept one header's slice while it looked up another, and the log reuses it.
 
+On a real cluster, `37ff8eb` created a job and rejected five records. The topic was emptied during the upgrade, and again after
+a kill, with five more records at each step and a checkpoint interval of ten minutes. All 20 were rejected once and in order. `verify`
+still fails such a job, as it cannot match a reject whose original is gone.
+
 One gap is left. What `37ff8eb` sent after its last checkpoint has no offset, and can only be counted. A record that is later than the
 cut's time is certainly new, which confines the gap to the time that the old worker had reached.
