@@ -28,6 +28,8 @@ final class LocalCache {
     static final long SPARE_MS = 300_000;
     /// The room for spare files is larger by this many packs, since a small state is rewritten within seconds.
     private static final int SPARE_PACKS = 4;
+    /// Each move leaves a few tiny files, so their number is bounded too: by this, or by the most that were claimed.
+    private static final int LEAST_SPARE_FILES = 32;
     /// Shared files younger than this are not compacted, since merges soon empty most of them anyway.
     static final long COMPACT_AFTER_MS = 30_000;
 
@@ -85,6 +87,7 @@ final class LocalCache {
     private long claimedBytes;
     private long spareBytes;
     private long peakBytes;
+    private int peakFiles = LEAST_SPARE_FILES;
     private volatile long storeWholeMs = Long.MIN_VALUE / 2;
     private volatile long capacityBytes;
 
@@ -298,6 +301,7 @@ final class LocalCache {
         if (bytes > 0 && claimed.add(pack)) {
             claimedBytes += pack.length;
             peakBytes = Math.max(peakBytes, claimedBytes);
+            peakFiles = Math.max(peakFiles, claimed.size());
             spareBytes -= spare.remove(pack) ? pack.length : 0;
         } else if (pack.claimedBytes == 0) {
             claimed.remove(pack);
@@ -325,7 +329,8 @@ final class LocalCache {
                         .sum()
                 - maxBytes;
         for (Pack pack : List.copyOf(spare)) {
-            if (pack.sinceMs <= oldMs || (excessBytes > 0 && !pack.isInherited)) {
+            boolean isOneTooMany = spare.size() > peakFiles && pack.sinceMs < storeWholeMs;
+            if (pack.sinceMs <= oldMs || ((excessBytes > 0 || isOneTooMany) && !pack.isInherited)) {
                 excessBytes -= pack.isInherited ? 0 : pack.length;
                 dropSpare(pack);
             }
