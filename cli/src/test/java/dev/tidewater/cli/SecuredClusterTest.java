@@ -46,7 +46,7 @@ class SecuredClusterTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final Pattern CALL = Pattern.compile("`(GET|POST) (/api/\\S+|/metrics)`");
     private static final String METRIC_LINE =
-            "# HELP \\w+ .+|# TYPE \\w+ (gauge|counter)|\\w+(\\{\\w+=\"[^\"]+\"})? \\d+(\\.\\d+(E-?\\d+)?)?";
+            "# HELP \\w+ .+|# TYPE \\w+ (gauge|counter)|\\w+(\\{\\w+=\"[^\"]+\"(,\\w+=\"[^\"]+\")?})? \\d+(\\.\\d+(E-?\\d+)?)?";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path dir;
