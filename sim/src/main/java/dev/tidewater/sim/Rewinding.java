@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.Needs;
 import dev.tidewater.core.coordinator.RefusedException;
+import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.LaneId;
@@ -192,8 +193,11 @@ public final class Rewinding implements Invariant {
                 .filter(this::isHalted)
                 .mapToInt(lane -> layout.stage(lane.stage()).binsPerLane())
                 .sum();
-        int waiting = requireNonNull(cluster.leader()).status().binsWaiting();
-        if (waiting != halted) {
+        StatusView status = requireNonNull(cluster.leader()).status();
+        int waiting = status.binsWaiting();
+        // If the only workers that are awake have been drained, nobody may take a sleeper's other bins.
+        boolean hasTaker = status.workers().stream().anyMatch(worker -> worker.alive() && !worker.draining());
+        if (hasTaker ? waiting != halted : waiting < halted) {
             throw broken("%d bins wait after a loss in %s, which %d use".formatted(waiting, lost, halted));
         }
     }

@@ -1,10 +1,15 @@
 package dev.tidewater.sim.state;
 
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+
 import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.sim.world.Actor;
 
 /// A worker's disk, which outlives its process, and the state that the process keeps on it.
 public interface Drive {
+    /// A read that begins on a slow disk can take this long, even if the disk recovers meanwhile.
+    long SLOWEST_READ_NS = 5 * SECOND;
+
     StateBackend open(long writer, Actor thread);
 
     void close(StateBackend backend);

@@ -139,7 +139,8 @@ public final class SimBackend implements StateBackend {
     }
 
     void fromDisk(Runnable arrival) {
-        actor.postAfter(disk.isSlow() ? dice.scale(10 * MS, 5 * SECOND) : dice.between(50, 1_000) * US, arrival);
+        actor.postAfter(
+                disk.isSlow() ? dice.scale(10 * MS, Drive.SLOWEST_READ_NS) : dice.between(50, 1_000) * US, arrival);
     }
 
     boolean missesMemory() {
