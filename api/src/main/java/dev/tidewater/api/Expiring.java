@@ -3,6 +3,7 @@ package dev.tidewater.api;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ExpiringCells.Cell;
+import dev.tidewater.api.graph.OwnTimers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Gives some of a function's states a time to live. Each live value has one timer, which removes it, or is set again
 /// if the value has been put since.
-final class Expiring<K, I, O> implements KeyedFunction<K, I, O> {
+final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers {
     private static final byte[] NO_ENTRY = {};
 
     private final KeyedFunction<K, I, O> function;
@@ -49,8 +50,13 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O> {
     }
 
     @Override
+    public boolean isOwnTimer(long tag) {
+        return tag < TimeToLive.LEAST_TAG;
+    }
+
+    @Override
     public void onTimer(long tag, Context<K, O> context) {
-        if (tag >= TimeToLive.LEAST_TAG) {
+        if (!isOwnTimer(tag)) {
             function.onTimer(tag, new View(context));
             return;
         }

@@ -2,12 +2,13 @@ package dev.tidewater.api;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.graph.Settled;
 import java.util.List;
 import java.util.Map;
 
 /// Tumbling and sliding windows. An open window is one entry and one timer, both named by the window's start.
-final class FixedWindowing<K, V, A> implements KeyedFunction<K, V, Windowed<A>>, Settled {
+final class FixedWindowing<K, V, A> implements KeyedFunction<K, V, Windowed<A>>, Settled, OwnTimers {
     private final Windows<V> windows;
     private final Aggregate<V, A> aggregate;
 

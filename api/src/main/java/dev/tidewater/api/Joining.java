@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.graph.Settled;
 import java.util.List;
 import java.util.Map;
@@ -7,7 +8,7 @@ import java.util.stream.Stream;
 
 /// Pairs each value with those that the other side still holds, and then holds it for the join's interval. A timer's
 /// tag is a left ticket, or the complement of a right one.
-final class Joining<K, L, R> implements KeyedFunction<K, Either<L, R>, Joined<L, R>>, Settled {
+final class Joining<K, L, R> implements KeyedFunction<K, Either<L, R>, Joined<L, R>>, Settled, OwnTimers {
     private final Shelf<L> lefts;
     private final Shelf<R> rights;
     private final long withinMs;

@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.graph.Settled;
 import java.time.Duration;
 import java.util.List;
@@ -8,7 +9,7 @@ import java.util.function.ToLongFunction;
 
 /// Holds each value until its own time plus the delay. Each has its own timer, so one that is rejected takes no
 /// other with it.
-final class Ordering<K, V> implements KeyedFunction<K, V, Ordering.Sorted<V>>, Settled {
+final class Ordering<K, V> implements KeyedFunction<K, V, Ordering.Sorted<V>>, Settled, OwnTimers {
     /// To hold a value for years, because its sender's clock is wrong, would be to lose it.
     private static final long MAX_EARLY_MS = Duration.ofDays(1).toMillis();
 

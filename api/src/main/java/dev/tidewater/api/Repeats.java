@@ -2,6 +2,7 @@ package dev.tidewater.api;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.api.graph.OwnTimers;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -10,7 +11,7 @@ import java.util.stream.Stream;
 /// is the id's ticket.
 ///
 /// It stores when an id passed, not when to forget it, so an upgrade's new interval holds for remembered ids too.
-final class Repeats<K, V, I> implements KeyedFunction<K, V, V> {
+final class Repeats<K, V, I> implements KeyedFunction<K, V, V>, OwnTimers {
     private final Function<V, I> idOf;
     private final long withinMs;
     private final MapState<I, Long> passedMs;

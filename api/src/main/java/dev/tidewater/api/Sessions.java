@@ -1,6 +1,7 @@
 package dev.tidewater.api;
 
 import dev.tidewater.api.graph.Edition;
+import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.graph.Settled;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,7 @@ import java.util.Map;
 ///
 /// A session stores the gap that its end was worked out with, so an upgrade's new gap holds for it too. In the first
 /// edition it does not, and the gap must stay.
-final class Sessions<K, V, A> implements KeyedFunction<K, V, Windowed<A>>, Settled {
+final class Sessions<K, V, A> implements KeyedFunction<K, V, Windowed<A>>, Settled, OwnTimers {
     /// @param endMs a timer fires for it by then
     private record Session<A>(long startMs, long endMs, long gapMs, A total) {}
 

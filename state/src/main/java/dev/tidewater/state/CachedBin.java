@@ -83,6 +83,12 @@ final class CachedBin implements BinState {
         return Cell.flags(cell) != Cell.DEAD && Cell.matches(cell, number, key.array(), key.offset(), key.length());
     }
 
+    /// A fetch that is under way has a place.
+    @Override
+    public boolean hasStartedFetch() {
+        return lastPlace == NOWHERE;
+    }
+
     @Override
     public int lastPlace() {
         return lastPlace;

@@ -125,6 +125,15 @@ class BackendTest extends OnFakeTime {
     }
 
     @Test
+    void onlyTheFirstReadOfAColdCellStartsAFetch() throws IOException {
+        BinState bin = boot(disk, 2 * MIB).filled(0, 10_000, 1_000);
+        for (boolean isFirst : new boolean[] {true, false}) {
+            assertThat(bin.get(Driver.key(1), new ByteWriter())).isEqualTo(Lookup.COLD);
+            assertThat(bin.hasStartedFetch()).isEqualTo(isFirst);
+        }
+    }
+
+    @Test
     void holdsCellsOfFourMebibytes() throws IOException {
         Driver a = boot(disk, 16 * MIB);
         CheckpointId id = a.checkpoint(List.of(a.filled(0, 8, 4 * MIB)));

@@ -241,27 +241,39 @@ public final class BinRunner {
     }
 
     /// Runs up to `limit` of the timers and records that wait until `throughMs` to no effect, so that their cold cells
-    /// are fetched together. Returns how many.
-    public int rehearseDue(Bin bin, long throughMs, int limit) {
+    /// are fetched together.
+    public Rehearsed rehearseDue(Bin bin, long throughMs, int limit) {
         return dueRunner.rehearse(bin, throughMs, limit);
     }
 
     /// Runs a later event to no effect, so that the first cold cell which it needs is fetched beside the others.
     ///
     /// Job code meets only what it would have met, had the event come at `timeMs`. That must be no earlier than
-    /// anything that the bin has applied.
-    public void rehearse(Bin bin, LogRecord record, long timeMs) {
+    /// anything that the bin has applied. Returns false if another rehearsal could find more.
+    public boolean rehearse(Bin bin, LogRecord record, long timeMs) {
         Slice key = record.key();
-        if (stage.kind() == Stage.Kind.SOURCE
-                && !isKeyless(key)
-                && homeOf(record).equals(lane)
-                && (bin.nextDueMs() > timeMs || dueRunner.hasRunAll(bin, committer.timerPrefix(key), timeMs))) {
-            step.begin(bin.cells, timeMs, key);
-            step.cause = eventCause;
-            step.isRehearsal = true;
-            programs.at(timeMs).runRecord(record.value());
-            step.isRehearsal = false;
+        if (stage.kind() != Stage.Kind.SOURCE
+                || isKeyless(key)
+                || !homeOf(record).equals(lane)) {
+            return true;
         }
+        if (bin.nextDueMs() <= timeMs && !dueRunner.hasRunAll(bin, committer.timerPrefix(key), timeMs)) {
+            return false;
+        }
+        step.begin(bin.cells, timeMs, key);
+        step.cause = eventCause;
+        step.isRehearsal = true;
+        programs.at(timeMs).runRecord(record.value());
+        step.isRehearsal = false;
+        return !step.isCold;
+    }
+
+    /// Whether an input has met a cold cell that no rehearsal had asked for, since the last call. More rehearsals are
+    /// then worth their cost. While inputs only wait for reads that are under way, they are not.
+    public boolean takeSurprise() {
+        boolean wasSurprised = step.wasSurprised;
+        step.wasSurprised = false;
+        return wasSurprised;
     }
 
     /// Makes the call that a source's event will get, to no effect but that it may become a [Suspect]. The bin must

@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 /// Decides when each of an agenda's entries runs, and when its output is produced. Output always keeps its turn, but a
 /// timer may run earlier, for an event that passes it.
 final class DueRunner {
+    private interface Visitor {
+        /// Job code may run only for a key's first entry, since the next would miss what that changes.
+        void visit(Moment moment, int index, boolean isFirstOfKey);
+    }
+
     private static final int REHEARSED_ENTRIES = 256;
     /// Sorting an entry, or producing output that is known, costs about this much less than running one.
     private static final int LIGHT_PER_ITEM = 4;
@@ -25,6 +30,8 @@ final class DueRunner {
     private final ByteWriter kept = new ByteWriter();
     private final ByteReader in = new ByteReader();
     private byte[] rehearsedFrom = {};
+    private int rehearsals;
+    private int coldRehearsals;
 
     DueRunner(Programs programs, Committer committer) {
         this.programs = programs;
@@ -70,10 +77,14 @@ final class DueRunner {
     /// Returns why the entry is rejected, or null. Nothing reaches the bin yet.
     private @Nullable String run(Bin bin, long timeMs, Slice due) {
         entry.read(due);
-        step.begin(bin.cells, timeMs, entry.key);
-        step.cause = entryCause;
+        begin(bin, timeMs);
         Program program = programs.at(timeMs);
         return Entries.isTimer(due) ? program.runTimer(entry.node, entry.tag) : program.runRecord(entry.value);
+    }
+
+    private void begin(Bin bin, long timeMs) {
+        step.begin(bin.cells, timeMs, entry.key);
+        step.cause = entryCause;
     }
 
     private void produce(Bin bin, Moment moment, byte[] output) {
@@ -91,25 +102,59 @@ final class DueRunner {
     }
 
     /// See [BinRunner#rehearseDue].
-    int rehearse(Bin bin, long throughMs, int limit) {
+    Rehearsed rehearse(Bin bin, long throughMs, int limit) {
         step.isRehearsal = true;
-        int done = runAhead(bin, throughMs, limit, () -> true);
+        rehearsals = 0;
+        coldRehearsals = 0;
+        int seen = visit(bin, throughMs, limit, (moment, index, isFirst) -> rehearse(bin, moment, index, isFirst));
         step.isRehearsal = false;
-        return done;
+        return new Rehearsed(seen, rehearsals, coldRehearsals);
     }
 
-    /// Runs entries to no effect. Only a key's first one runs, since the next would miss what that changes.
-    int runAhead(Bin bin, long throughMs, int limit, BooleanSupplier mayRun) {
+    /// An entry is rehearsed again and again until it has found all of its cells, and then no more.
+    private void rehearse(Bin bin, Moment moment, int index, boolean isFirstOfKey) {
+        if (moment.isRehearsed(index)) {
+            return;
+        }
+        Program program = programs.at(moment.timeMs);
+        if (isFirstOfKey) {
+            run(bin, moment.timeMs, moment.entry(index));
+        } else if (Entries.isTimer(moment.entry(index)) && program.isOwnTimer(entry.node, entry.tag)) {
+            begin(bin, moment.timeMs);
+            program.rehearseOwnTimer(entry.node, entry.tag);
+        } else {
+            return;
+        }
+        rehearsals++;
+        if (step.isCold) {
+            coldRehearsals++;
+        } else {
+            moment.setRehearsed(index);
+        }
+    }
+
+    /// Runs each key's first entry to no effect.
+    void runAhead(Bin bin, long throughMs, int limit, BooleanSupplier mayRun) {
+        visit(bin, throughMs, limit, (moment, index, isFirst) -> {
+            if (isFirst && mayRun.getAsBoolean()) {
+                run(bin, moment.timeMs, moment.entry(index));
+            }
+        });
+    }
+
+    /// Reads each entry that has yet to run into [#entry], and visits it. Returns how many it looked at.
+    private int visit(Bin bin, long throughMs, int limit, Visitor visitor) {
         Set<Integer> keys = new HashSet<>();
         int done = 0;
         for (Moment moment : bin.agenda.whole(throughMs)) {
             moment.sortStep();
             for (int index = 0; moment.isSorted() && index < moment.size() && done < limit; index++, done++) {
-                entry.read(moment.entry(index));
-                if (moment.earlyOutput(index) == null
-                        && keys.add(KeyHash.of(entry.key.array(), entry.key.offset(), entry.key.length()))
-                        && mayRun.getAsBoolean()) {
-                    run(bin, moment.timeMs, moment.entry(index));
+                if (moment.earlyOutput(index) == null) {
+                    entry.read(moment.entry(index));
+                    visitor.visit(
+                            moment,
+                            index,
+                            keys.add(KeyHash.of(entry.key.array(), entry.key.offset(), entry.key.length())));
                 }
             }
             if (!moment.isSorted() || done == limit) {

@@ -14,12 +14,13 @@ final class Moment {
     static final int CROWDED_ENTRIES = 16;
 
     private static final int LEAST_FOR_TABLE = 64;
+    private static final int REHEARSED = -1;
 
     final long timeMs;
 
     private final Shelf shelf = new Shelf();
     private long[] places = new long[2];
-    /// An entry's note on the shelf is one more than the index of its early output here, or 0.
+    /// An entry's note on the shelf is one more than the index of its early output here, [#REHEARSED], or 0.
     private @Nullable List<byte[]> earlyOutputs;
 
     private int next;
@@ -185,7 +186,7 @@ final class Moment {
 
     private byte @Nullable [] earlyOutputIn(long place) {
         int note = earlyOutputs == null ? 0 : shelf.note(place);
-        return note == 0 ? null : requireNonNull(earlyOutputs).get(note - 1);
+        return note <= 0 ? null : requireNonNull(earlyOutputs).get(note - 1);
     }
 
     /// Notes that a timer has run and changed its cells, because an event of its key passed it. Its output, in the
@@ -194,6 +195,15 @@ final class Moment {
         earlyOutputs = earlyOutputs == null ? new ArrayList<>() : earlyOutputs;
         earlyOutputs.add(output);
         shelf.setNote(place, earlyOutputs.size());
+    }
+
+    /// Notes that an entry, which has not run early, has met no cold cell in a rehearsal.
+    void setRehearsed(int index) {
+        shelf.setNote(place(index), REHEARSED);
+    }
+
+    boolean isRehearsed(int index) {
+        return shelf.note(place(index)) == REHEARSED;
     }
 
     /// Null unless the entry has run early.

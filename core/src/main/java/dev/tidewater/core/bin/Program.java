@@ -8,6 +8,7 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.guard.Failure;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Channel;
@@ -35,6 +36,9 @@ final class Program {
     private final Stage stage;
     private final ClassLoader loader;
     private final Map<Integer, KeyedOperator> keyed = new TreeMap<>();
+    /// Twins of the operators with [OwnTimers], which drop what they emit.
+    private final Map<Integer, KeyedOperator> muted = new HashMap<>();
+
     private final ByteWriter cause = new ByteWriter();
     private final Slice scratch = new Slice();
     private final Codec<Object> keyCodec;
@@ -96,6 +100,9 @@ final class Program {
                     KeyedOperator operator = new KeyedOperator(
                             function, stage.index(), step, readersOf(function.id(), timed || hasTimers(function)));
                     keyed.put(function.id(), operator);
+                    if (function.function() instanceof OwnTimers) {
+                        muted.put(function.id(), new KeyedOperator(function, stage.index(), step, _ -> {}));
+                    }
                     readers.add(operator);
                 }
                 case Node.Sink sink when sink.input() == input -> readers.add(sink(sink, timed));
@@ -188,6 +195,19 @@ final class Program {
     String runTimer(int node, long tag) {
         KeyedOperator operator = requireNonNull(keyed.get(node));
         return guarded(() -> operator.onTimer(tag));
+    }
+
+    /// Whether a timer is among the [OwnTimers] of a built-in operator.
+    boolean isOwnTimer(int node, long tag) {
+        return layout.graph().nodes().get(node) instanceof Node.Keyed function
+                && function.function() instanceof OwnTimers operator
+                && operator.isOwnTimer(tag);
+    }
+
+    /// Rehearses the step that has begun on such a timer, and on nothing downstream of it.
+    void rehearseOwnTimer(int node, long tag) {
+        KeyedOperator operator = requireNonNull(muted.get(node));
+        guarded(() -> operator.onTimer(tag));
     }
 
     /// Why the key of the step that has begun cannot be decoded, or null.

@@ -35,6 +35,8 @@ final class Step {
 
     /// Whether it has met a cold cell, or is a [Suspect] that has to wait.
     boolean isCold;
+    /// See [BinRunner#takeSurprise]. It outlasts the input.
+    boolean wasSurprised;
     /// A failure of the state itself, which must never pass for bad input.
     @Nullable
     RuntimeException failure;
@@ -68,6 +70,7 @@ final class Step {
         BinState.Lookup lookup = lookUp();
         if (lookup == BinState.Lookup.COLD) {
             isCold = true;
+            noteFetch();
             throw new Abandoned();
         }
         return lookup == BinState.Lookup.FOUND ? cells.value : null;
@@ -77,7 +80,12 @@ final class Step {
     void expect() {
         if (coldExpected < MOST_COLD_EXPECTED && lookUp() == BinState.Lookup.COLD) {
             coldExpected++;
+            noteFetch();
         }
+    }
+
+    private void noteFetch() {
+        wasSurprised |= !isRehearsal && cells.bin().hasStartedFetch();
     }
 
     private BinState.Lookup lookUp() {

@@ -19,6 +19,11 @@ public interface BinState extends AutoCloseable {
     /// Reads a cell, and appends its value to `into` if it is found.
     Lookup get(Slice cell, ByteWriter into);
 
+    /// After a [#get] that was [Lookup#COLD]: whether it started the fetch, and did not find one under way.
+    default boolean hasStartedFetch() {
+        return false;
+    }
+
     /// Where the last [#get] found its cell, or [#NOWHERE]. It holds until the backend next does its own work.
     default int lastPlace() {
         return NOWHERE;

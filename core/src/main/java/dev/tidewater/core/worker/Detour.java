@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
+import java.util.HashSet;
+import java.util.Set;
 
 /// Goes on past a source's record that has met a cold cell, while its [Cursor] stands still. Bins that need not wait
 /// apply their records now. The others rehearse theirs, so that their cold reads overlap with the first.
@@ -24,6 +26,9 @@ final class Detour {
     private final Lookahead lookahead;
     private final Members members;
     private final Applier applier;
+    /// The offsets of the records that have been rehearsed since the detour began, and may need more cells.
+    private final Set<Long> unfinished = new HashSet<>();
+
     private long seenThrough = -1;
     private long rehearsedThrough = -1;
     private long appliedThrough = -1;
@@ -43,11 +48,16 @@ final class Detour {
         return record.offset() <= requireNonNull(holding.copy).aheadThrough;
     }
 
-    /// Has a bin try a later record at its own time, unless it has applied it.
-    static void rehearse(BinRunner runner, Holding holding, LogRecord record) {
+    /// Has a bin try a later record at its own time, unless it has applied it. Returns false if another rehearsal
+    /// could find more.
+    static boolean rehearse(BinRunner runner, Holding holding, LogRecord record) {
         Holding.Copy copy = requireNonNull(holding.copy);
-        if (!hasApplied(holding, record)) {
-            runner.rehearse(copy.bin, record, copy.timeMs());
+        return hasApplied(holding, record) || runner.rehearse(copy.bin, record, copy.timeMs());
+    }
+
+    private void rehearse(Holding holding, LogRecord record) {
+        if (!rehearse(runner, holding, record)) {
+            unfinished.add(record.offset());
         }
     }
 
@@ -61,12 +71,26 @@ final class Detour {
     }
 
     /// Starts at the reader's next record, which is `cold`'s and at `position`, unless the last detour covered that.
+    /// Then, if the record has met a cell which that missed, the others that were cold look for their next.
     void take(LogReader records, Holding cold, long position, long laneMs) {
+        boolean wasSurprised = runner.takeSurprise();
         if (position > seenThrough) {
+            unfinished.clear();
             requireNonNull(cold.copy).blockedAt = position;
             timeMs = laneMs;
             lookahead.scan(records, Lookahead.MAX_RECORDS);
             records.preview(Lookahead.MAX_RECORDS, record -> pass(record, position));
+            runner.takeSurprise(); // Those that it has applied do not count.
+        } else if (wasSurprised && !unfinished.isEmpty()) {
+            int ahead = (int) Math.min(Math.max(seenThrough, rehearsedThrough) + 1 - position, MOST_AHEAD);
+            records.preview(ahead, this::rehearseAgain);
+        }
+    }
+
+    private void rehearseAgain(LogRecord record) {
+        Holding holding = unfinished.remove(record.offset()) ? members.get(runner.binOf(record)) : null;
+        if (holding != null) {
+            rehearse(holding, record);
         }
     }
 
@@ -80,7 +104,7 @@ final class Detour {
                 if (record.offset() > after) {
                     rehearsedThrough = record.offset();
                     if (runner.binOf(record) == cold.number) {
-                        rehearse(runner, cold, record);
+                        rehearse(cold, record);
                     }
                 }
             });
@@ -110,7 +134,7 @@ final class Detour {
             appliedThrough = Math.max(appliedThrough, record.offset());
         } else {
             copy.blockedAt = position;
-            rehearse(runner, holding, record);
+            rehearse(holding, record);
         }
     }
 }

@@ -57,7 +57,9 @@ final class Scout implements AutoCloseable {
     void rehearseAgendas(long throughMs) {
         int limit = Math.max(LEAST_ENTRIES_PER_BIN, MOST_AHEAD / members.all().size());
         for (Holding holding; allowance.remains() && (holding = members.from(nextBin)) != null; ) {
-            allowance.spend(holding, runner.rehearseDue(Members.binOf(holding), throughMs, limit));
+            allowance.spend(
+                    holding,
+                    runner.rehearseDue(Members.binOf(holding), throughMs, limit).seen());
             allowance.spendOnGlance();
             nextBin = holding.number + 1;
         }

@@ -21,6 +21,7 @@ final class Timetable {
     private final Members members;
     private final Allowance allowance;
     private final Alarms alarms;
+    private final AgendaSearch search;
     /// While work is due: each value that [#untouchedMs] has taken, with the offset of the record that brought it.
     private final TreeMap<Long, Long> triggers = new TreeMap<>();
 
@@ -37,6 +38,7 @@ final class Timetable {
         this.members = members;
         this.allowance = allowance;
         this.alarms = new Alarms(stage.binsPerLane());
+        this.search = new AgendaSearch(runner, this, allowance);
         this.timeMs = startMs;
         this.frontierMs = startMs;
     }
@@ -146,6 +148,9 @@ final class Timetable {
         headItems += done;
         setAlarm(holding);
         SuspectSearch.inAgendas(runner, this);
+        if (done == 0) {
+            search.whileWaiting(holding);
+        }
         return done > 0;
     }
 

@@ -11,6 +11,7 @@ import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.core.bin.OneBin.Event;
 import dev.tidewater.core.model.Stage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -116,6 +117,29 @@ class BinRunnerTest {
 
         assertThat(seen).containsExactly("/1/0/t0", "/0/t0", "/say");
         assertThat(watched.outputs).allMatch(List::isEmpty);
+    }
+
+    @Test
+    void aBuiltInOperatorsLaterTimersAskForTheirCellsButShowTheJobNothing() {
+        List<String> seen = new ArrayList<>();
+        OneBin ordered = new OneBin(
+                0,
+                ROOMY,
+                in -> in.orderBy("by-time", Long::parseLong, Duration.ofMillis(10), Codecs.strings())
+                        .inOrder()
+                        .filter(seen::add)
+                        .sink("out", Codecs.strings()));
+        List.of(Event.of(1, "a", "1"), Event.of(2, "a", "2")).forEach(ordered::applyInTurn);
+
+        ordered.cells.isCold = () -> true;
+        assertThat(ordered.runner.rehearseDue(ordered.bin, 20, 100)).isEqualTo(new Rehearsed(2, 2, 2));
+        ordered.cells.isCold = () -> false;
+        assertThat(ordered.runner.rehearseDue(ordered.bin, 20, 100)).isEqualTo(new Rehearsed(2, 2, 0));
+        assertThat(ordered.runner.rehearseDue(ordered.bin, 20, 100)).isEqualTo(new Rehearsed(2, 0, 0));
+        assertThat(seen).containsExactly("1");
+
+        ordered.workOff(20);
+        assertThat(ordered.outputs.get(1)).containsExactly("11 a=1", "12 a=2");
     }
 
     private static OneBin watching(List<String> seen) {

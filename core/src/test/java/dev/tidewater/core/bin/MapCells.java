@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// Cells on the heap, whose reads are cold when a test says so.
-public final class MapCells implements BinState {
+public class MapCells implements BinState {
     final Map<ByteBuffer, byte[]> cells = new HashMap<>();
     public BooleanSupplier isCold = () -> false;
 

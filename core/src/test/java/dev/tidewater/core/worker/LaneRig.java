@@ -14,6 +14,7 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.Prefetcher;
 import dev.tidewater.core.state.StateBackend;
@@ -69,13 +70,21 @@ final class LaneRig {
     }
 
     void append(long timeMs, byte[] key) {
-        events.add(new MemoryLog.Stored(events.size(), timeMs, Slice.of(key), Slice.of(new byte[0]), Map.of()));
+        append(timeMs, key, new byte[0]);
+    }
+
+    void append(long timeMs, byte[] key, byte[] value) {
+        events.add(new MemoryLog.Stored(events.size(), timeMs, Slice.of(key), Slice.of(value), Map.of()));
     }
 
     /// Adds a bin whose output goes to `observer`, and then to its holding.
     Holding hold(int number, BooleanSupplier isCold, Consumer<Output> observer) {
         MapCells cells = new MapCells();
         cells.isCold = () -> isCold.getAsBoolean();
+        return hold(number, cells, observer);
+    }
+
+    Holding hold(int number, BinState cells, Consumer<Output> observer) {
         Holding holding = new Holding(number, outlet, host.held());
         Bin bin = new Bin(cells, layout.stage(0), 1 << 20, observer.andThen(holding));
         holding.copy = new Holding.Copy(bin, cursor, CheckpointId.ORIGIN);

@@ -27,6 +27,7 @@ final class SimBin implements BinState {
     private Map<ByteBuffer, byte[]> changed = new HashMap<>();
     private Urgency urgency;
     private boolean closed;
+    private boolean hasStartedFetch;
     private @Nullable String damage;
 
     SimBin(SimBackend backend, LaneId lane, List<SimFile> restored, Urgency urgency) {
@@ -57,7 +58,13 @@ final class SimBin implements BinState {
         return Lookup.FOUND;
     }
 
+    @Override
+    public boolean hasStartedFetch() {
+        return hasStartedFetch;
+    }
+
     private boolean isCold(ByteBuffer cell, boolean isEvicted) {
+        hasStartedFetch = false;
         if (damage != null || fetching.contains(cell)) {
             return true;
         }
@@ -65,6 +72,7 @@ final class SimBin implements BinState {
             return false;
         }
         fetching.add(cell);
+        hasStartedFetch = true;
         Runnable arrive = () -> {
             fetching.remove(cell);
             fetched.add(cell);
