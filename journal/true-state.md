@@ -41,3 +41,41 @@ A [forecast](forecasts.md) ran a timer early on true state, but its output was s
 run's output was thrown away unseen. That had lost a record once, and it hid any difference between the two runs. It had brought
 windows from 124 to 82 ms at 100,000 vehicles, against a target of 50, and it covered too few timers to matter at the fleet's size.
 The sorting ahead that came with it runs no job code, and stays as `TimerSorter`.
+
+## Cold reads that followed each other
+
+`chaos --job operators --seed 712 --faults 50` failed after 20 faults, because output did not resume within 120 s. Two workers
+with about 250 MB of state each were 80 to 130 s behind, at 760 and 1,650 events a second, and only 50 to 60% busy.
+
+We guessed that the rule above was to blame, since an event's second cold cell was no longer found ahead. That was the smaller
+part. We counted who started each cold read. In three spans of 5 s on a worker that was behind, timers started 15,596 in their real
+runs, and events 1,965. A real run's read stops the cursor for a trip, which takes at least one duty cycle. Memory was not
+full in those spans, and no page of an agenda was cold.
+
+Timers were rehearsed only along with others of the same bin and millisecond, unless a takeover's `Scout` was at work. That suits
+windows, which close together. A timer that removes an expired value is due alone, and its cells are the coldest of all.
+
+`ColdTripsTest` counts trips for a backlog of 30,000 events on 1,000 keys, which needs about 44,700 cold cells. With no cold
+cell, the job makes 374,851 reads.
+
+| Change | Trips | Reads, with rehearsals |
+|---|---|---|
+| None | 36,710 | 635,977 |
+| A. A detour rehearses its cold events again | 31,402 | 674,677 |
+| B. `AgendaSearch` rehearses each key's first entry of the next 5 s, across bins | 6,480 | 700,674 |
+| A and B | 1,685 | 739,799 |
+| B, and C: built-in operators' later timers too (`OwnTimers`) | 4,895 | 735,474 |
+| **A, B and C** | **153** | 774,515 |
+| The same, without noting which entries have found all their cells | 155 | 986,590 |
+
+A and B start only when a real run has had to start a read itself. A timer or a count of cycles would repeat the work while
+the same reads are still under way. Warm inputs reach none of this code.
+
+C keeps the rule. A key's second timer may not run job code before its first, but a built-in operator's timer calls none, once
+what it emits is dropped. A job's own timers still get only B.
+
+We did not build two other ideas. Fetching all of a key's value states would not help, since the cold cells here are map entries.
+Nor would `Context.expect` in the library's timers, since one cell holds the name of the next.
+
+With these changes the same command passed all 50 faults, on 8 cores of a machine that was busy with other work. Output resumed
+37, 78 and 11 s after the faults paused, against the limit of 120.
