@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.Needs;
 import dev.tidewater.core.coordinator.RefusedException;
-import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.LaneId;
@@ -189,15 +188,18 @@ public final class Rewinding implements Invariant {
         if (!outputs().equals(before) || !names(lost)) {
             throw broken("lanes go on though " + lost + " lost records");
         }
+        // A new leader that hears no owner first waits for the missing workers, as at a start.
+        await(
+                "the leader has stopped waiting for workers",
+                () -> requireNonNull(cluster.leader()).status().problems().stream()
+                        .noneMatch(problem -> problem.startsWith("the leader waits for workers")));
+        scheduler.runFor(3 * SECOND);
         int halted = layout.lanes().stream()
                 .filter(this::isHalted)
                 .mapToInt(lane -> layout.stage(lane.stage()).binsPerLane())
                 .sum();
-        StatusView status = requireNonNull(cluster.leader()).status();
-        int waiting = status.binsWaiting();
-        // If the only workers that are awake have been drained, nobody may take a sleeper's other bins.
-        boolean hasTaker = status.workers().stream().anyMatch(worker -> worker.alive() && !worker.draining());
-        if (hasTaker ? waiting != halted : waiting < halted) {
+        int waiting = requireNonNull(cluster.leader()).status().binsWaiting();
+        if (waiting != halted) {
             throw broken("%d bins wait after a loss in %s, which %d use".formatted(waiting, lost, halted));
         }
     }
