@@ -69,18 +69,29 @@ class RemovedRejectsTest {
 
     @Test
     void laterRejectsAreSentOnceAndNumberedWithoutAGap() {
+        Tally total = run(FAULTS);
+        assertThat(total.handoffs()).isPositive();
+        assertThat(total.takeovers()).isPositive();
+    }
+
+    /// The owner loses its disk too, so nobody can repair it, and the topic is trimmed past the checkpoint before.
+    @Test
+    void bridgeGoesOnWithoutItsDamagedCheckpoint() {
+        assertThat(run(List.of(Fault.CORRUPT_CHECKPOINT)).takeovers()).isPositive();
+    }
+
+    private static Tally run(List<Fault> faults) {
         JobSpec spec = new JobSpec(1, 2, 1, 1, "secret", Map.of("feed", List.of(0L, 0L, 0L)), Formats.FIRST);
         Layout layout = new Layout(Flow.graphOf(new Copying(), Map.of()), spec);
         Tally total = Tally.NONE;
         for (long seed = 0; seed < 30; seed++) {
             Scenario scenario =
-                    new Scenario(seed, Setup.draw(new Dice(seed)), new Keyless(layout), FAULTS, true, 10 * SECOND);
+                    new Scenario(seed, Setup.draw(new Dice(seed)), new Keyless(layout), faults, true, 10 * SECOND);
             Simulation simulation = new Simulation(scenario, null);
             total = total.plus(simulation.run());
             assertThat(simulation.world().brokers().partitions(layout.graph().rejectsTopic()))
                     .anyMatch(partition -> !partition.records().isEmpty());
         }
-        assertThat(total.handoffs()).isPositive();
-        assertThat(total.takeovers()).isPositive();
+        return total;
     }
 }

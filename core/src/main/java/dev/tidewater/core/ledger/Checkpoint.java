@@ -1,5 +1,6 @@
 package dev.tidewater.core.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.state.CheckpointId;
@@ -13,19 +14,21 @@ import org.jspecify.annotations.Nullable;
 /// @param sinkOffsets for each of the lane's sinks, an offset no later than its bins' next output
 /// @param versions the upgrade in force at that time and those that are to follow it, with this lane's times
 /// @param landmark the last batch of the lane that had been fetched, or null if that is not known
+/// @param rejects for a bridge, how many its bin had sent, which is all of its state; null if that is not known
 public record Checkpoint(
         CheckpointId id,
         long offset,
         long timeMs,
         List<Long> sinkOffsets,
         List<JobVersion> versions,
-        @Nullable Landmark landmark) {
+        @Nullable Landmark landmark,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long rejects) {
     public Checkpoint(CheckpointId id, long offset, long timeMs, List<Long> sinkOffsets, List<JobVersion> versions) {
-        this(id, offset, timeMs, sinkOffsets, versions, null);
+        this(id, offset, timeMs, sinkOffsets, versions, null, null);
     }
 
     /// The same state, at other places in logs that have gone back.
     public Checkpoint with(long newOffset, List<Long> newSinkOffsets, @Nullable Landmark newLandmark) {
-        return new Checkpoint(id, newOffset, timeMs, newSinkOffsets, versions, newLandmark);
+        return new Checkpoint(id, newOffset, timeMs, newSinkOffsets, versions, newLandmark, rejects);
     }
 }

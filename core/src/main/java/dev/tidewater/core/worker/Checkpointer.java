@@ -8,6 +8,7 @@ import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.message.Account.Activity;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;
 import dev.tidewater.core.state.StateBackend;
@@ -245,8 +246,11 @@ final class Checkpointer {
                         part.getKey().base()))
                 .toList();
         CheckpointId id = new CheckpointId(host.writer().id(), ++sequence);
+        Long rejects = host.layout().stage(lane.stage()).kind() == Stage.Kind.BRIDGE
+                ? requireNonNull(first.copy).bin.produced(Stage.REJECTS)
+                : null;
         Checkpoint checkpoint = new Checkpoint(
-                id, cursor.position(), cursor.frontierMs(), sinkEnds, cursor.versions(), cursor.landmark());
+                id, cursor.position(), cursor.frontierMs(), sinkEnds, cursor.versions(), cursor.landmark(), rejects);
         return new Storing(
                 new LedgerRecord.Published(checkpoint, parts),
                 copies,

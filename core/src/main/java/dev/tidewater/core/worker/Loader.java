@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -31,15 +32,21 @@ import org.slf4j.LoggerFactory;
 
 /// Loads a lane's bins from checkpoints, going back to an earlier one when a checkpoint is damaged. A bin that has had
 /// to go back to the lane's start keeps trying its checkpoints meanwhile, since they may be repaired.
+///
+/// A bridge's topic may no longer hold what an earlier checkpoint would need. Its bin is made from the ledger's record
+/// of
+/// the current one instead.
 final class Loader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Loader.class);
     private static final int LEAST_AGENDA_BYTES = 4 << 10;
     private static final long FIRST_RETRY_MS = 500;
     private static final long LAST_RETRY_MS = 5_000;
 
+    /// @param isStored whether the bins come from the store; otherwise the ledger says all that they have
     /// @param apart the one bin that it is for, if that is to share no cursor
     private record Source(
             Checkpoint checkpoint,
+            boolean isStored,
             StateBackend.Urgency urgency,
             @Nullable Holding apart) {}
 
@@ -167,33 +174,47 @@ final class Loader implements AutoCloseable {
         Checkpoint first = status.isHeadedBy(me)
                 ? status.current()
                 : requireNonNull(status.pins().get(me));
+        boolean isInLedger = status.current().rejects() != null;
+        List<Checkpoint> candidates =
+                isInLedger ? List.of(first, status.current()) : List.of(first, status.current(), status.previous());
         Failures failed = failures.get(holding);
-        Checkpoint checkpoint = List.of(first, status.current(), status.previous()).stream()
+        Optional<Checkpoint> usable = candidates.stream()
                 .filter(candidate -> ledger.rejections().suffice(holding.number, candidate))
                 .filter(candidate -> failed == null || failed.counts.getOrDefault(candidate.id(), 0) < 2)
                 .filter(candidate -> gainsFrom(holding, candidate))
-                .findFirst()
-                .orElse(ledger.origin());
+                .findFirst();
         return new Source(
-                checkpoint,
+                usable.orElse(isInLedger ? status.current() : ledger.origin()),
+                usable.isPresent() && !usable.get().id().equals(CheckpointId.ORIGIN),
                 holding.isAssigned ? StateBackend.Urgency.NOW : StateBackend.Urgency.PACED,
                 holding.isApart ? holding : null);
     }
 
     private void start(Source source, List<Holding> holdings) {
         holdings.sort(Comparator.comparingInt(holding -> holding.number));
-        CheckpointId id = source.checkpoint().id();
-        if (id.equals(CheckpointId.ORIGIN)) {
-            Cursor cursor = newCursor.apply(source.checkpoint());
-            holdings.forEach(holding ->
-                    install(holding, newBin(holding, host.state().empty(lane, holding.number)), cursor, id));
-            cursor.checkWarmth();
+        if (!source.isStored()) {
+            startEmpty(source.checkpoint(), holdings);
             return;
         }
+        CheckpointId id = source.checkpoint().id();
         BinSet bins = BinSet.of(holdings.stream().mapToInt(holding -> holding.number));
         Load load = new Load(source, holdings, host.state().restore(lane, id, bins, source.urgency()));
         loads.add(load);
         holdings.forEach(holding -> awaited.put(holding, load));
+    }
+
+    /// Such copies build on no files, wherever they start.
+    private void startEmpty(Checkpoint checkpoint, List<Holding> holdings) {
+        Cursor cursor = newCursor.apply(checkpoint);
+        for (Holding holding : holdings) {
+            holding.unload();
+            Bin bin = newBin(holding, host.state().empty(lane, holding.number));
+            if (checkpoint.rejects() != null) {
+                bin.setRejects(checkpoint.rejects());
+            }
+            install(holding, bin, cursor, CheckpointId.ORIGIN);
+        }
+        cursor.checkWarmth();
     }
 
     private void finish(Load load) {
