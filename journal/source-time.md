@@ -89,5 +89,11 @@ On a real cluster, `37ff8eb` created a job and rejected five records. The topic 
 a kill, with five more records at each step and a checkpoint interval of ten minutes. All 20 were rejected once and in order. `verify`
 still fails such a job, as it cannot match a reject whose original is gone.
 
+That count made the bridge depend on the store. With a damaged checkpoint it [waited for a repair](store-repair.md#what-the-simulator-found)
+if the records before it had been removed. Four seeds between 103479 and 110486 then stopped for good, since the only other copy was on
+a disk that was lost. Skipping the records would misnumber later rejects, and the last one in the sink may have expired. But the
+count is all the state that the bin has, so the checkpoint's record in the ledger now holds it too, and the bin is made from that
+when the files fail. The four seeds pass. A checkpoint by `37ff8eb` has no such count, and can still leave a bridge waiting.
+
 One gap is left. What `37ff8eb` sent after its last checkpoint has no offset, and can only be counted. A record that is later than the
 cut's time is certainly new, which confines the gap to the time that the old worker had reached.
