@@ -79,3 +79,7 @@ Nor would `Context.expect` in the library's timers, since one cell holds the nam
 
 With these changes the same command passed all 50 faults, on 8 cores of a machine that was busy with other work. Output resumed
 37, 78 and 11 s after the faults paused, against the limit of 120.
+
+We then counted again, in a run of the same seed that we ended after 30 faults. Before, a worker that was behind had 10,000 to 14,000
+reads answered in 5 s, and the first stage's real runs started 48% of them. Now three such spans had 51,000 to 63,000, of which they
+started 2 to 5%. In one of these the thread found memory full in 181 of its 465 cycles, which may be the next limit.
