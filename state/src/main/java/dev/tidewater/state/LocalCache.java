@@ -21,15 +21,20 @@ import org.slf4j.LoggerFactory;
 ///
 /// A file that nobody claims is deleted at once, unless a restore or a repair might still want it. Such a *spare* file
 /// may be the last copy, so it stays until the store has been found whole a few minutes later. The oldest go sooner
-/// if spare files take much more room than the claimed ones once did, and all go when a write fails.
+/// if spare files take much more room than the claimed ones once did, and all go when a write fails. Their number is
+/// no reason to drop any: each move leaves a few tiny ones, and those are gathered into one.
 ///
 /// What an earlier process left does not count against that room: it has waited longest, but no repair has seen it.
 final class LocalCache {
     static final long SPARE_MS = 300_000;
     /// The room for spare files is larger by this many packs, since a small state is rewritten within seconds.
     private static final int SPARE_PACKS = 4;
-    /// Each move leaves a few tiny files, so their number is bounded too: by this, or by the most that were claimed.
-    private static final int LEAST_SPARE_FILES = 32;
+    /// With more tiny spare files than this, they are gathered.
+    private static final int MOST_TINY_FILES = 16;
+    /// A file is tiny below this part of a pack.
+    private static final int TINY_PER_PACK = 16;
+    /// A file with this many extents is not tiny, since gathering takes a read for each.
+    private static final int TINY_EXTENTS = 128;
     /// Shared files younger than this are not compacted, since merges soon empty most of them anyway.
     static final long COMPACT_AFTER_MS = 30_000;
 
@@ -62,6 +67,8 @@ final class LocalCache {
         private int claims;
         /// Whether any claim has ended as reusable. The bins that share a manifest may leave at different times.
         private boolean isReusable;
+        /// When its last claim ended.
+        private long releasedMs;
 
         private Extent(PackFooter.Entry entry, Pack pack) {
             id = entry.id();
@@ -87,7 +94,6 @@ final class LocalCache {
     private long claimedBytes;
     private long spareBytes;
     private long peakBytes;
-    private int peakFiles = LEAST_SPARE_FILES;
     private volatile long storeWholeMs = Long.MIN_VALUE / 2;
     private volatile long capacityBytes;
 
@@ -135,6 +141,7 @@ final class LocalCache {
     synchronized void release(Extent extent, boolean reusable) {
         extent.isReusable |= reusable;
         if (--extent.claims == 0) {
+            extent.releasedMs = clock.nowMs();
             if (!extent.isReusable) {
                 byId.remove(extent.id, extent);
             }
@@ -200,17 +207,20 @@ final class LocalCache {
         Pack pack = new Pack(name, length, clock.nowMs());
         for (int i = 0; i < moved.size(); i++) {
             Extent extent = moved.get(i);
-            if (extent.claims > 0) {
+            if (extent.claims > 0 || isSpare(extent)) {
                 Pack old = extent.place.pack();
                 extent.place = new Place(pack, entries.get(i).offset());
                 pack.extents.add(extent);
-                addClaimed(pack, extent.length);
-                addClaimed(old, -extent.length);
+                if (extent.claims > 0) {
+                    addClaimed(pack, extent.length);
+                    addClaimed(old, -extent.length);
+                }
             }
         }
-        if (pack.extents.isEmpty()) {
-            delete(pack);
+        if (pack.claimedBytes == 0) {
+            spareOrDelete(pack);
         }
+        spare.stream().filter(old -> !holdsSpare(old)).toList().forEach(this::dropSpare);
     }
 
     /// Makes what room it can, and returns the exception to throw.
@@ -227,12 +237,25 @@ final class LocalCache {
         }
     }
 
-    /// Expires spare files, and moves the claimed runs out of shared files that are mostly dead.
+    /// Expires spare files, gathers tiny ones, and moves the claimed runs out of shared files that are mostly dead.
     void tidy(int maxBytes) {
+        try {
+            rewrite(stragglers(maxBytes));
+            rewrite(tinySpares(maxBytes));
+            measureCapacity();
+        } catch (IOException e) {
+            LOG.debug("Compacting has to wait", e);
+        }
+    }
+
+    private void rewrite(List<Extent> extents) throws IOException {
+        if (extents.isEmpty()) {
+            return;
+        }
         List<Extent> moved = new ArrayList<>();
         try (PackWriter out = newPack()) {
             byte[] bytes = {};
-            for (Extent extent : stragglers(maxBytes)) {
+            for (Extent extent : extents) {
                 bytes = bytes.length < extent.length ? new byte[extent.length] : bytes;
                 // Corrupt bytes stay corrupt: their checksums are in the manifest and in memory, not in this file.
                 if (read(extent, 0, bytes, extent.length)) {
@@ -242,9 +265,6 @@ final class LocalCache {
                 }
             }
             out.finishMove(moved);
-            measureCapacity();
-        } catch (IOException e) {
-            LOG.debug("Compacting has to wait", e);
         }
     }
 
@@ -268,6 +288,31 @@ final class LocalCache {
                         .filter(extent -> extent.claims > 0 && isIn(pack, extent))
                         .forEach(found::add);
                 bytes += pack.claimedBytes;
+            }
+        }
+        return found;
+    }
+
+    /// Each extent expires by its own age here, or a file that is gathered again and again would keep all for ever.
+    private synchronized List<Extent> tinySpares(int maxBytes) {
+        List<Pack> tiny = spare.stream()
+                .filter(pack -> !pack.isInherited
+                        && pack.length < maxBytes / TINY_PER_PACK
+                        && pack.extents.size() < TINY_EXTENTS)
+                .toList();
+        List<Extent> found = new ArrayList<>();
+        long bytes = 0;
+        for (int i = 0; tiny.size() > MOST_TINY_FILES && i < tiny.size() && bytes < maxBytes; i++) {
+            Pack pack = tiny.get(i);
+            bytes += pack.length;
+            for (Extent extent : pack.extents) {
+                if (isIn(pack, extent) && isSpare(extent)) {
+                    if (hasExpired(extent.releasedMs)) {
+                        byId.remove(extent.id);
+                    } else {
+                        found.add(extent);
+                    }
+                }
             }
         }
         return found;
@@ -301,36 +346,44 @@ final class LocalCache {
         if (bytes > 0 && claimed.add(pack)) {
             claimedBytes += pack.length;
             peakBytes = Math.max(peakBytes, claimedBytes);
-            peakFiles = Math.max(peakFiles, claimed.size());
             spareBytes -= spare.remove(pack) ? pack.length : 0;
         } else if (pack.claimedBytes == 0) {
             claimed.remove(pack);
             claimedBytes -= pack.length;
-            if (holdsSpare(pack)) {
-                pack.sinceMs = clock.nowMs();
-                spare.add(pack);
-                spareBytes += pack.length;
-            } else {
-                delete(pack);
-            }
+            spareOrDelete(pack);
+        }
+    }
+
+    private void spareOrDelete(Pack pack) {
+        if (holdsSpare(pack)) {
+            pack.sinceMs = clock.nowMs();
+            spare.add(pack);
+            spareBytes += pack.length;
+        } else {
+            delete(pack);
         }
     }
 
     private boolean holdsSpare(Pack pack) {
-        return pack.extents.stream()
-                .anyMatch(extent -> extent.claims == 0 && isIn(pack, extent) && extent.equals(byId.get(extent.id)));
+        return pack.extents.stream().anyMatch(extent -> isIn(pack, extent) && isSpare(extent));
+    }
+
+    private boolean isSpare(Extent extent) {
+        return extent.claims == 0 && extent.equals(byId.get(extent.id));
+    }
+
+    private boolean hasExpired(long sinceMs) {
+        return sinceMs <= storeWholeMs - SPARE_MS;
     }
 
     private void dropSpare(long maxBytes) {
-        long oldMs = storeWholeMs - SPARE_MS;
         long excessBytes = spare.stream()
                         .filter(pack -> !pack.isInherited)
                         .mapToLong(pack -> pack.length)
                         .sum()
                 - maxBytes;
         for (Pack pack : List.copyOf(spare)) {
-            boolean isOneTooMany = spare.size() > peakFiles && pack.sinceMs < storeWholeMs;
-            if (pack.sinceMs <= oldMs || ((excessBytes > 0 || isOneTooMany) && !pack.isInherited)) {
+            if (hasExpired(pack.sinceMs) || (excessBytes > 0 && !pack.isInherited)) {
                 excessBytes -= pack.isInherited ? 0 : pack.length;
                 dropSpare(pack);
             }

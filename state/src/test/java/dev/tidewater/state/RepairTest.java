@@ -124,6 +124,29 @@ class RepairTest extends OnFakeTime {
         assertThat(repair(id, 2, a).isWhole()).isTrue();
     }
 
+    /// The store is whole when the bins have left, and is lost before anybody else has taken a checkpoint of them.
+    @Test
+    void manyBinsThatLeftKeepTheirCopiesInFewFiles() throws IOException {
+        Driver a = boot(disk, 8 * MIB);
+        List<CheckpointId> ids =
+                IntStream.range(0, 100).mapToObj(_ -> comeAndGo(a, 1_000)).toList();
+        assertThat(disk.files).hasSizeLessThan(40);
+        store.files.clear();
+
+        for (int i = 0; i < ids.size(); i += 11) {
+            assertThat(repair(ids.get(i), 1, a).isWhole()).isTrue();
+        }
+    }
+
+    @Test
+    void gatheredCopiesStillExpire() throws IOException {
+        Driver a = boot(disk, 8 * MIB);
+        IntStream.range(0, 20).forEach(_ -> comeAndGo(a, LocalCache.SPARE_MS / 20));
+        long early = disk.bytes();
+        IntStream.range(0, 100).forEach(_ -> comeAndGo(a, LocalCache.SPARE_MS / 20));
+        assertThat(disk.bytes()).isLessThan(2 * early);
+    }
+
     @Test
     void aCorruptCopyIsNeverWritten() throws IOException {
         Driver a = boot(disk, 8 * MIB);
@@ -210,6 +233,16 @@ class RepairTest extends OnFakeTime {
         StoreFindings refused = sweep(id, 1, Set.of());
         assertThat(refused.isWhole()).isTrue();
         assertThat(refused.uncollected()).contains("killed");
+    }
+
+    /// A small bin is saved and leaves. Then the store is found whole, and time passes.
+    private static CheckpointId comeAndGo(Driver worker, long pauseMs) {
+        BinState bin = worker.filled(0, 2, 100);
+        CheckpointId id = worker.checkpoint(List.of(bin));
+        bin.close();
+        worker.backend.heed(new StoreNotice(true, List.of()));
+        worker.pass(pauseMs);
+        return id;
     }
 
     /// Ten seconds of sweeps and notices. Returns what the last sweep found.
