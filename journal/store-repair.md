@@ -50,6 +50,13 @@ by the time that I stopped it.
 
 Then all 2,559 seeds below 30,000 that damage the store passed.
 
+A later range found three more, at `b8ae882`.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 100959, 106639 | A bound of 32 on the number of spare files (`f7aef4a`) dropped them once the store had been found whole. But a whole store says nothing of whether their checkpoint is still current. A retired writer's last copies went within a second, with under 100 kB spare, and then the store lost its own. | Tiny spare files are gathered into one. Taking the bound away also passed both seeds, but lets each move add files for five minutes. |
+| 115996 | A manifest had no copy left, and the bin's next owner was idle. It takes two checkpoints to push one out, and an idle bin took one a minute. No state was at risk, but trimming waited. | A bin whose previous checkpoint is damaged is taken again at its next turn. Damage to the current one alone does not count, since the new one might share it and push out a whole one. |
+
 ## On a cluster
 
 Three workers on one busy machine, 1,000 events/s, input kept for 15 s, and `verify --follow`, which passed both times.
@@ -71,5 +78,6 @@ With so little state, later checkpoints replaced some of the directory's files b
 
 - If the store is put back and the owner's disk is lost too, the older checkpoints that came back are not used, even
   where their input is still there. The ledger counts only a checkpoint that builds on a kept one.
+- A worker does not know which spare files are still current, so the limits in bytes and time can drop a last copy.
 - Cells in memory are not a source for a repair. Jars and recipes under `versions/` are not checked.
 - Nothing was run at the size that the costs above are worked out for.

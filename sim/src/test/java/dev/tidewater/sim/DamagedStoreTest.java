@@ -43,7 +43,7 @@ class DamagedStoreTest {
     private final Runnable loseEveryFile = store.backUp();
     private final WorkerNode first = cluster.workers().getFirst();
 
-    private static Setup realState(Setup usual) {
+    static Setup realState(Setup usual) {
         return new Setup(
                 usual.workers(),
                 usual.threads(),

@@ -9,8 +9,10 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.fleet.Golden;
 import dev.tidewater.sim.cluster.Cluster;
+import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.cluster.World;
 import dev.tidewater.sim.invariant.Ledgers;
 import dev.tidewater.sim.world.Dice;
@@ -39,6 +41,32 @@ class IdleTest {
                         .zipSatisfy(
                                 ledger.fenceOffsets(),
                                 (start, fence) -> assertThat(start).isGreaterThan(fence)));
+        cluster.nodes().forEach(Node::kill);
+    }
+
+    @Test
+    void aPreviousCheckpointThatIsBeyondRepairIsSoonReplaced() {
+        World world =
+                World.of(LAYOUT, DamagedStoreTest.realState(Setup.standard(1, 1)), new Scheduler(null), new Dice(1));
+        Ledgers ledgers = new Ledgers(LAYOUT, world.brokers(), world.scheduler());
+        Cluster cluster = new Cluster(world);
+        Janitor.employ(cluster, _ -> {});
+        world.scheduler().runFor(130 * SECOND);
+        WorkerNode worker = cluster.workers().getFirst();
+        worker.kill();
+        worker.drive().wipe();
+        worker.start();
+        world.scheduler().runFor(10 * SECOND);
+
+        LaneId lane = new LaneId(0, 0);
+        world.store()
+                .corruptManifest(lane, ledgers.of(lane).status(0).previous().id());
+        world.scheduler().runFor(20 * SECOND);
+
+        var store = requireNonNull(requireNonNull(cluster.leader()).status().store());
+        assertThat(store.lastFoundMs()).isPositive();
+        assertThat(store.repairedFiles()).isZero();
+        assertThat(store.damagedFiles()).isZero();
         cluster.nodes().forEach(Node::kill);
     }
 }

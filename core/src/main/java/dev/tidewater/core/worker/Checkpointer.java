@@ -68,7 +68,7 @@ final class Checkpointer {
     private Phase phase;
     private long sequence;
 
-    /// The bins that have not been captured since `refreshedMs`.
+    /// The bins that have not been captured since `refreshedMs`, or since word of damage.
     private final BitSet stale = new BitSet();
 
     private long refreshedMs;
@@ -148,6 +148,15 @@ final class Checkpointer {
             }
         });
         return unsupported;
+    }
+
+    /// Has even an idle bin taken again if its previous checkpoint is damaged, since that holds up trimming and
+    /// may be beyond repair. Damage to the current one alone is no reason: a new one might share it, and push
+    /// out a whole one.
+    void onDamaged(List<CheckpointId> damaged) {
+        ledger.groups().stream()
+                .filter(group -> damaged.contains(group.status().previous().id()))
+                .forEach(group -> group.bins().stream().forEach(stale::set));
     }
 
     private Phase rest() {

@@ -11,6 +11,7 @@ import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.wire.Control;
 import java.util.Collection;
 import java.util.List;
@@ -218,6 +219,10 @@ final class LaneWorker implements AutoCloseable {
     @Nullable
     Holding holding(int bin) {
         return holdings.get(bin);
+    }
+
+    void onDamaged(List<CheckpointId> checkpoints) {
+        checkpointer.onDamaged(checkpoints);
     }
 
     boolean isEvicted() {

@@ -12,7 +12,9 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.VersionLoader;
 import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.state.DamagedFile;
 import dev.tidewater.core.state.StateBackend;
+import dev.tidewater.core.state.StoreNotice;
 import dev.tidewater.core.wire.Signer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -203,7 +205,17 @@ public final class Worker implements AutoCloseable {
         host.state().setCopyRate(directions.copyBytesPerSecond());
         frontiers.setInterval(directions.frontierIntervalMs());
         if (directions.store() != null) {
-            host.state().heed(directions.store());
+            heed(directions.store());
+        }
+    }
+
+    private void heed(StoreNotice notice) {
+        host.state().heed(notice);
+        for (DamagedFile file : notice.damaged()) {
+            LaneWorker lane = known.get(file.lane());
+            if (lane != null) {
+                lane.onDamaged(file.neededBy());
+            }
         }
     }
 
