@@ -4,8 +4,7 @@ import dev.tidewater.core.model.Clock;
 
 /// Paces a lane's followers while they replay what their checkpoint lacks, so that owners' latency does not show it.
 ///
-/// An event passes through the thread's loop several times, and waits for a slice each time, so slices are small. The
-/// replay runs a few times faster than the lane did, which bounds its load on the machine and on the brokers.
+/// The replay runs a few times faster than the lane did, which bounds its load on the machine and on the brokers.
 final class CatchUp {
     private static final long MS = 1_000_000;
     private static final double SPEED = 4;
@@ -13,35 +12,26 @@ final class CatchUp {
     private static final double BEHIND_MS_PER_SPEED = 5_000;
     /// A quiet lane's time jumps, and there is no load in that to spread out.
     private static final long LONGEST_REST_NS = 2 * MS;
-    private static final int SLICE_DIVISOR = 16;
-    /// For a thread whose turns are long anyway, where small slices would never catch up.
-    private static final int BUSY_SLICE_DIVISOR = 4;
 
     private final Clock clock;
-    private final int sliceItems;
     private long dueNs = Long.MIN_VALUE / 2;
-    private long sliceEndNs = Long.MIN_VALUE / 2;
     private boolean isResting;
 
-    CatchUp(Clock clock, int sliceItems) {
+    CatchUp(Clock clock) {
         this.clock = clock;
-        this.sliceItems = sliceItems;
     }
 
-    /// How many events and timers may be replayed in this turn, which may be none.
-    int grant() {
-        long nowNs = clock.nowNs();
-        boolean isBusy = !isResting && nowNs - sliceEndNs > MS;
-        isResting = nowNs < dueNs;
-        return isResting ? 0 : Math.ceilDiv(sliceItems, isBusy ? BUSY_SLICE_DIVISOR : SLICE_DIVISOR);
+    /// Whether a follower may have a turn now.
+    boolean mayGoOn() {
+        isResting = clock.nowNs() < dueNs;
+        return !isResting;
     }
 
     /// Notes how far a slice has moved a follower's time.
     void onReplayed(long fromMs, long toMs) {
         double speed = SPEED + Math.max(clock.wallMs() - toMs, 0) / BEHIND_MS_PER_SPEED;
-        sliceEndNs = clock.nowNs();
         // The thread sleeps for whole milliseconds, and a little credit makes up for that.
-        dueNs = Math.max(dueNs, sliceEndNs - LONGEST_REST_NS)
+        dueNs = Math.max(dueNs, clock.nowNs() - LONGEST_REST_NS)
                 + Math.min((long) ((toMs - fromMs) / speed * MS), LONGEST_REST_NS);
     }
 

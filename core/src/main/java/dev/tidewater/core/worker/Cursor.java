@@ -35,7 +35,7 @@ final class Cursor implements AutoCloseable {
     private static final long FRESH_MS = 1_000;
 
     /// After this long, events wait for all timers that are due. It is the last resort of an overloaded thread.
-    private static final long LONGEST_DEFERRAL_MS = Leeway.PATIENCE_MS + 5_000;
+    private static final long LONGEST_DEFERRAL_MS = Handoff.CROWD_WAIT_MS + 5_000;
 
     private static final long SCOUTED_MS = 5_000;
     /// An exchange's records come from every writer, and are of no use until a frontier follows them.
@@ -128,12 +128,9 @@ final class Cursor implements AutoCloseable {
             host.account().onHeld(Hold.CELL_OR_TIMERS);
         }
         if (mayDefer ? isMidRecord || !isLogCongested : !isMidRecord) {
-            host.account().turnTo(activity(Activity.TIMERS));
-            // Timers that may be passed get less while events are waiting too.
-            int dueItems = Math.ceilDiv(items, hasFreshEventsWaiting ? 8 : 2);
-            worked |= (isPrompt && mayDefer && !isMidRecord)
-                    ? host.leeway().run(dueItems, this::applyDue)
-                    : applyDue(dueItems);
+            worked |= isPrompt && mayDefer && !isMidRecord
+                    ? host.bulk().offer(turnItems -> applyDue(Math.min(turnItems, items)))
+                    : applyDue(Math.ceilDiv(items, 2));
         }
         host.account().turnTo(before);
         return worked;
@@ -148,10 +145,12 @@ final class Cursor implements AutoCloseable {
 
     /// Works off what is due, and then gets ready for what will be. Returns whether it got anywhere.
     private boolean applyDue(int items) {
+        Activity before = host.account().turnTo(activity(Activity.TIMERS));
         allowance.grant(items);
         if (timetable.applyDue() && mayDefer) {
             timerSorter.prepare(timeMs());
         }
+        host.account().turnTo(before);
         return allowance.isUsed();
     }
 
@@ -340,10 +339,6 @@ final class Cursor implements AutoCloseable {
     /// Whether its last slice was too short for the events of the present.
     boolean hasFreshEventsWaiting() {
         return hasFreshEventsWaiting;
-    }
-
-    boolean isInCrowd() {
-        return timetable.isInCrowd();
     }
 
     boolean isInExchange() {

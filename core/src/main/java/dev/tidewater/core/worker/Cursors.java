@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /// A writer's cursors in one lane. It shares the thread between them and merges those that meet.
 final class Cursors implements AutoCloseable {
-    private static final int GIVING_WAY_DIVISOR = 8;
-
     private final Host host;
     private final Outlet outlet;
     private final List<Cursor> cursors = new ArrayList<>();
@@ -20,13 +18,11 @@ final class Cursors implements AutoCloseable {
     private boolean isCatchingUp;
     private long missingBytes;
     private int turn;
-    private boolean givesWay;
-    private boolean replaysGiveWay;
 
     Cursors(Host host, Outlet outlet) {
         this.host = host;
         this.outlet = outlet;
-        this.catchUp = new CatchUp(host.clock(), host.settings().sliceItems());
+        this.catchUp = new CatchUp(host.clock());
     }
 
     List<Cursor> all() {
@@ -37,8 +33,8 @@ final class Cursors implements AutoCloseable {
         cursors.add(cursor);
     }
 
-    /// Gives a slice to each cursor that sends or keeps up with the lane, and a paced one to the rearmost of the
-    /// others. The rest wait for it to take them along, so that the lane is read once for all of them.
+    /// Gives a slice to each source's cursor that keeps up with the lane. The other prompt ones are bulk work, as
+    /// is the rearmost follower. The rest wait for it to take them along, so that the lane is read once for all.
     boolean advance() {
         if (host.state().isFull() || outlet.hasBacklogOver(host.settings().backlogBytes())) {
             host.account().onHeld(host.state().isFull() ? Hold.MEMORY : Hold.OUTPUT_BACKLOG);
@@ -53,15 +49,18 @@ final class Cursors implements AutoCloseable {
             Cursor cursor = cursors.get((turn + i) % cursors.size());
             cursor.setLogCongested(isCongested);
             if (cursor.isPrompt()) {
-                worked |= cursor.isInExchange()
-                        ? advanceInLeeway(cursor, sliceOf(cursor))
-                        : advance(cursor, sliceOf(cursor));
+                worked |= cursor.isInExchange() || cursor.isReplaying()
+                        ? host.bulk().offer(items -> advance(cursor, items))
+                        : advance(cursor, host.settings().sliceItems());
             } else if (canMerge(cursor) && (rearmost == null || cursor.position() < rearmost.position())) {
                 rearmost = cursor;
             }
         }
         isCatchingUp = rearmost != null;
-        worked |= rearmost != null && catchUp(rearmost);
+        if (rearmost != null) {
+            Cursor follower = rearmost;
+            worked |= host.bulk().offer(items -> catchUp(follower, items));
+        }
         for (int i = cursors.size() - 1; i >= 0; i--) {
             if (cursors.get(i).members().isEmpty()) {
                 cursors.remove(i).close();
@@ -70,27 +69,17 @@ final class Cursors implements AutoCloseable {
         return worked;
     }
 
-    private int sliceOf(Cursor cursor) {
-        boolean isShort = givesWay || (replaysGiveWay && cursor.isReplaying());
-        return Math.ceilDiv(host.settings().sliceItems(), isShort ? GIVING_WAY_DIVISOR : 1);
-    }
-
-    private boolean catchUp(Cursor cursor) {
-        int items = catchUp.grant();
-        if (items == 0) {
+    private boolean catchUp(Cursor cursor, int items) {
+        if (!catchUp.mayGoOn()) {
             return false;
         }
         long fromMs = cursor.timeMs();
-        boolean worked = advanceInLeeway(cursor, items);
+        boolean worked = advance(cursor, items);
         catchUp.onReplayed(fromMs, cursor.timeMs());
         if (cursor.isAtEnd()) {
             cursor.makePrompt();
         }
         return worked;
-    }
-
-    private boolean advanceInLeeway(Cursor cursor, int usualItems) {
-        return host.leeway().run(usualItems, items -> advance(cursor, items));
     }
 
     private boolean advance(Cursor cursor, int items) {
@@ -153,15 +142,6 @@ final class Cursors implements AutoCloseable {
         return false;
     }
 
-    boolean isInCrowd() {
-        for (Cursor cursor : cursors) {
-            if (cursor.isInCrowd()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     /// Whether it sends the output of the present, which somebody may be waiting for.
     boolean sendsFreshOutput() {
         for (Cursor cursor : cursors) {
@@ -170,12 +150,6 @@ final class Cursors implements AutoCloseable {
             }
         }
         return false;
-    }
-
-    /// Which cursors are to take short slices from now on.
-    void giveWay(boolean all, boolean replays) {
-        givesWay = all;
-        replaysGiveWay = replays;
     }
 
     int sendingCount() {

@@ -23,6 +23,9 @@ final class Handoff {
     /// A planned time is never waited for longer than this, in case this worker's clock is behind.
     private static final long LONGEST_WAIT_MS = 30_000;
 
+    /// For how long a handoff that has no planned time waits for a crowd of timers to be worked off.
+    static final long CROWD_WAIT_MS = 10_000;
+
     private final int generation;
     private final BinSet bins;
     private final Outlet outlet;
@@ -49,7 +52,7 @@ final class Handoff {
         this.running = new ArrayList<>(holdings);
         this.host = host;
         this.plannedMs = plannedMs;
-        this.announceByMs = host.clock().nowMs() + (plannedMs == Tenure.AT_ONCE ? Leeway.PATIENCE_MS : 0);
+        this.announceByMs = host.clock().nowMs() + (plannedMs == Tenure.AT_ONCE ? CROWD_WAIT_MS : 0);
     }
 
     /// Returns the record for the lane, once. It waits out a burst of timers, which the bins' events would wait for.

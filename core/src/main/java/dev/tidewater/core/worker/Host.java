@@ -19,7 +19,7 @@ record Host(
         Clock clock,
         Signer signer,
         HeldOutput.Budget held,
-        Leeway leeway,
+        BulkScheduler bulk,
         TimeAccount account) {
     /// The present by the log's clock, with which a lane's time can be compared even if this machine's clock is wrong.
     long presentMs() {

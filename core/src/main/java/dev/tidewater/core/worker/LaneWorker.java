@@ -79,7 +79,7 @@ final class LaneWorker implements AutoCloseable {
     }
 
     /// @throws TrimmedException if records of the ledger that it had to act on are gone
-    boolean doWork(long nowMs) {
+    boolean doWork() {
         boolean worked = readLedger();
         if (isEvicted()) {
             return true;
@@ -88,7 +88,12 @@ final class LaneWorker implements AutoCloseable {
         worked |= loader.doWork();
         worked |= tenures.advanceScans();
         worked |= cursors.advance();
-        worked |= bridge != null && bridge.doWork(holding(Stage.HOUSEKEEPING_BIN), nowMs);
+        return worked;
+    }
+
+    /// The rest of its turn, which acts on where the cursors have come to.
+    boolean finishTurn(long nowMs) {
+        boolean worked = bridge != null && bridge.doWork(holding(Stage.HOUSEKEEPING_BIN), nowMs);
         tenures.advanceHandoffs(nowMs);
         worked |= rejecter.advance(nowMs);
         scribe.record(checkpointer.advance(nowMs));

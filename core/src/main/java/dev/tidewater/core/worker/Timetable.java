@@ -68,11 +68,6 @@ final class Timetable {
         return Turn.timeMs(alarms.firstTurn());
     }
 
-    /// Whether it is working off a time that has turned out to be crowded.
-    boolean isInCrowd() {
-        return isCrowded(nextDueMs());
-    }
-
     private boolean isCrowded(long dueMs) {
         return headItems >= CROWD_ITEMS && dueMs == headMs;
     }

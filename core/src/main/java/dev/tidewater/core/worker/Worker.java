@@ -69,7 +69,7 @@ public final class Worker implements AutoCloseable {
                 clock,
                 new Signer(layout.spec()),
                 new HeldOutput.Budget(settings.heldBytes()),
-                new Leeway(clock),
+                new BulkScheduler(clock, settings.sliceItems()),
                 new TimeAccount(clock));
         this.link = link;
         this.frontiers = new FrontierReporter(link);
@@ -116,15 +116,19 @@ public final class Worker implements AutoCloseable {
         host.account().beginCycle(startNs);
         boolean worked = doStateWork();
         stride.beginCycle(Stride.backlogs(lanes));
-        favourFreshEvents(nowMs);
+        host.bulk().beginCycle(servesFreshEvents(), startNs);
         for (int i = 0; i < lanes.size() && !retirement.hasBegun(); i++) {
-            worked |= giveTurn(lanes.get(i), nowMs);
+            worked |= giveTurn(lanes.get(i));
             if (lanes.get(i).isEvicted()) {
                 retirement.begin("evicted in the ledger of lane " + lanes.get(i).id);
             }
         }
         if (retirement.hasBegun()) {
             return false;
+        }
+        worked |= host.bulk().runSlice(areEventsWaiting());
+        for (LaneWorker lane : lanes) {
+            worked |= !witness.stops(lane.id) && lane.finishTurn(nowMs);
         }
         while (host.held().isOverdrawn()) {
             lanes.forEach(lane -> lane.holdings().forEach(holding -> holding.held.dropOlderHalf()));
@@ -143,31 +147,32 @@ public final class Worker implements AutoCloseable {
         return worked;
     }
 
-    /// A closing brings a later stage as many records as there are keys, and events must not queue behind those. If
-    /// the thread is overloaded, its events soon stop being fresh, and the stages share it evenly again.
-    /// Nor must events queue behind the replay of a lost writer's bins, which gets the time that they leave.
-    private void favourFreshEvents(long nowMs) {
-        boolean areWaiting = false;
-        boolean areServed = false;
-        boolean isCrowded = false;
+    /// If the thread is overloaded, its events soon stop being fresh, and all work shares it evenly again.
+    private boolean servesFreshEvents() {
         for (LaneWorker lane : lanes) {
-            areWaiting |= lane.cursors.hasFreshEventsWaiting();
-            areServed |= lane.stage.kind() != Stage.Kind.EXCHANGE && lane.cursors.sendsFreshOutput();
-            isCrowded |= lane.cursors.isInCrowd();
+            if (lane.stage.kind() != Stage.Kind.EXCHANGE && lane.cursors.sendsFreshOutput()) {
+                return true;
+            }
         }
-        host.leeway().beginCycle(areServed && isCrowded, nowMs);
-        for (LaneWorker lane : lanes) {
-            lane.cursors.giveWay(areWaiting && lane.stage.kind() == Stage.Kind.EXCHANGE, areServed);
-        }
+        return false;
     }
 
-    private boolean giveTurn(LaneWorker lane, long nowMs) {
+    private boolean areEventsWaiting() {
+        for (LaneWorker lane : lanes) {
+            if (lane.cursors.hasFreshEventsWaiting()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean giveTurn(LaneWorker lane) {
         if (witness.stops(lane.id)) {
             return false;
         }
         boolean worked;
         try {
-            worked = lane.doWork(nowMs);
+            worked = lane.doWork();
         } catch (TrimmedException e) {
             retirement.resign("it fell too far behind in a ledger: " + e.getMessage(), lanes);
             return false;

@@ -6,9 +6,7 @@ import dev.tidewater.core.model.Clock;
 import org.junit.jupiter.api.Test;
 
 class CatchUpTest implements Clock {
-    private static final int SLICE_ITEMS = 512;
-
-    private final CatchUp catchUp = new CatchUp(this, SLICE_ITEMS);
+    private final CatchUp catchUp = new CatchUp(this);
     private long nowNs = 10_000_000_000_000L;
 
     @Override
@@ -32,20 +30,11 @@ class CatchUpTest implements Clock {
         assertThat(msToCatchUp(6_000, 0.05)).isLessThan(50);
     }
 
-    @Test
-    void slicesGrowOnlyWhileTheThreadsTurnsAreLong() {
-        catchUp.onReplayed(wallMs(), wallMs());
-        nowNs += 100_000;
-        assertThat(catchUp.grant()).isEqualTo(SLICE_ITEMS / 16);
-        nowNs += 3_000_000;
-        assertThat(catchUp.grant()).isEqualTo(SLICE_ITEMS / 4);
-    }
-
     private long msToCatchUp(long behindMs, double eventsPerMs) {
         long startMs = wallMs();
         double laneMs = (double) (startMs - behindMs);
         while (laneMs < wallMs()) {
-            int items = catchUp.grant();
+            int items = catchUp.mayGoOn() ? BulkScheduler.TURN_ITEMS : 0;
             nowNs += items == 0 ? 1_000_000 : 100_000;
             if (items > 0) {
                 catchUp.onReplayed((long) laneMs, (long) (laneMs + items / eventsPerMs));

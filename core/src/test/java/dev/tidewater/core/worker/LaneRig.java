@@ -57,7 +57,7 @@ final class LaneRig {
                 clock,
                 new Signer(layout.spec()),
                 new HeldOutput.Budget(0),
-                new Leeway(clock),
+                new BulkScheduler(clock, WorkerSettings.DEFAULT.sliceItems()),
                 new TimeAccount(clock));
         outlet = new Outlet(log, layout, LANE, _ -> false);
         cursor = newCursor();
