@@ -3,12 +3,13 @@ package dev.tidewater.api;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.graph.OwnTimers;
+import dev.tidewater.api.graph.Sealing;
 import dev.tidewater.api.graph.Settled;
 import java.util.List;
 import java.util.Map;
 
 /// Tumbling and sliding windows. An open window is one entry and one timer, both named by the window's start.
-final class FixedWindowing<K, V, A> implements KeyedFunction<K, V, Windowed<A>>, Settled, OwnTimers {
+final class FixedWindowing<K, V, A> implements KeyedFunction<K, V, Windowed<A>>, Settled, OwnTimers, Sealing {
     private final Windows<V> windows;
     private final Aggregate<V, A> aggregate;
 
@@ -48,6 +49,9 @@ final class FixedWindowing<K, V, A> implements KeyedFunction<K, V, Windowed<A>>,
         Long entry = startMs;
         Stamped<A> total = context.get(open, entry);
         if (total == null || total.stamp() <= context.timeMs()) {
+            if (total != null && context instanceof Sealing.Passing passing) {
+                passing.onSealedCell();
+            }
             long closingMs = windows.closing.timeMs(startMs, startMs + windows.sizeMs, context.timeMs());
             context.setTimer(closingMs, startMs);
             context.put(open, entry, new Stamped<>(closingMs, aggregate.first().apply(value)));

@@ -115,24 +115,43 @@ public final class BinRunner {
         return programs.at(timeMs).isTimed(channel);
     }
 
-    /// Applies an event of a source although the bin has timers due, if that changes no channel's order. The key's own
-    /// timers run first, and their output waits for their turn.
+    /// Applies an event of a source although the bin has timers due, if that changes no channel's order. Where the
+    /// key's own
+    /// timers can matter to it they run first, and their output waits for their turn.
     public Passing applyAhead(Bin bin, LogRecord record, long timeMs, Prefetcher prefetcher) {
         Slice key = record.key();
         if (isKeyless(key) || !homeOf(record).equals(lane)) {
             return Passing.WAITS_FOR_TIMERS;
         }
-        step.isCold = false;
-        if (dueRunner.runEarly(bin, committer.timerPrefix(key), timeMs)) {
-            committer.offset = record.offset();
-            prefetcher.beginKey(record.keyHash());
-            boolean applied = event(bin, record, timeMs, true);
-            prefetcher.endKey();
-            if (applied) {
-                return Passing.APPLIED;
+        if (programs.isSealing()) {
+            step.ignoresTimers = true;
+            Passing passing = pass(bin, record, timeMs, prefetcher);
+            if (step.ignoresTimers) {
+                step.ignoresTimers = false;
+                return passing;
             }
         }
+        step.isCold = false;
+        return dueRunner.runEarly(bin, committer.timerPrefix(key), timeMs)
+                ? pass(bin, record, timeMs, prefetcher)
+                : obstacle();
+    }
+
+    private Passing pass(Bin bin, LogRecord record, long timeMs, Prefetcher prefetcher) {
+        committer.offset = record.offset();
+        prefetcher.beginKey(record.keyHash());
+        boolean applied = event(bin, record, timeMs, true);
+        prefetcher.endKey();
+        return applied ? Passing.APPLIED : obstacle();
+    }
+
+    private Passing obstacle() {
         return step.isCold ? Passing.WAITS_FOR_CELL : Passing.WAITS_FOR_TIMERS;
+    }
+
+    /// Whether every event that passes timers has to look for its key's.
+    public boolean looksForTimers() {
+        return !programs.isSealing();
     }
 
     private boolean hasTimedOutput() {

@@ -9,6 +9,7 @@ import dev.tidewater.api.MapState;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.graph.Sealing;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;
 import java.util.Arrays;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /// Runs one keyed function, and is the context that it sees.
 ///
 /// Each access calls its codec itself. Small enough to be inlined into the function, it then has a known codec to call.
-final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
+final class KeyedOperator implements Consumer<Object>, Context<Object, Object>, Sealing.Passing {
     private final Node.Keyed node;
     private final int stage;
     private final Step step;
@@ -77,6 +78,11 @@ final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
                 into.put(nameOf(state), value.toString());
             }
         }
+    }
+
+    @Override
+    public void onSealedCell() {
+        step.awaitTimers();
     }
 
     @Override

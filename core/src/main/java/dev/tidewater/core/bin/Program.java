@@ -9,6 +9,7 @@ import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.OwnTimers;
+import dev.tidewater.api.graph.Sealing;
 import dev.tidewater.api.guard.Failure;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Channel;
@@ -46,6 +47,7 @@ final class Program {
     private final @Nullable Function<Object, Object> tombstone;
     private final Consumer<Object> first;
     private final BitSet timedChannels = new BitSet();
+    private boolean isSealing = true;
 
     Program(Layout layout, Stage stage, Step step, Suspects suspects) {
         this.step = step;
@@ -68,6 +70,11 @@ final class Program {
     /// Whether anything in the agenda can produce for a channel.
     boolean isTimed(int channel) {
         return timedChannels.get(channel);
+    }
+
+    /// Whether its timers touch only cells that are [Sealing]'s. A function that they feed would have its own.
+    boolean isSealing() {
+        return isSealing;
     }
 
     private static boolean hasTimers(Node.Keyed node) {
@@ -99,6 +106,7 @@ final class Program {
                 when function.input() == input -> {
                     KeyedOperator operator = new KeyedOperator(
                             function, stage.index(), step, readersOf(function.id(), timed || hasTimers(function)));
+                    isSealing &= !timed && (function.function() instanceof Sealing || !hasTimers(function));
                     keyed.put(function.id(), operator);
                     if (function.function() instanceof OwnTimers) {
                         muted.put(function.id(), new KeyedOperator(function, stage.index(), step, _ -> {}));

@@ -16,6 +16,7 @@ final class Programs {
     final Suspects suspects;
     private final int stage;
     private final boolean[] timedChannels;
+    private boolean isSealing = true;
     /// Newest first.
     private Timed[] versions = {};
 
@@ -43,6 +44,7 @@ final class Programs {
         versions = Stream.concat(Arrays.stream(versions), Stream.of(new Timed(number, fromMs, program)))
                 .sorted(Comparator.comparingInt(Timed::number).reversed())
                 .toArray(Timed[]::new);
+        isSealing &= program.isSealing();
         for (int channel = 0; channel < timedChannels.length; channel++) {
             timedChannels[channel] |= program.isTimed(channel);
         }
@@ -51,5 +53,10 @@ final class Programs {
     /// Whether timers can produce for a channel in any version: those that an event would pass may be another's.
     boolean isTimed(int channel) {
         return timedChannels[channel];
+    }
+
+    /// See [Program#isSealing]. It holds only if it does in every version.
+    boolean isSealing() {
+        return isSealing;
     }
 }

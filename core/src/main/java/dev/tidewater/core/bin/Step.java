@@ -33,6 +33,9 @@ final class Step {
     /// Whether the input is run ahead of its turn, to no effect. How it fails then says nothing about its real run.
     boolean isRehearsal;
 
+    /// Whether it runs although its key may have timers due. It is cleared if one of them turns out to matter.
+    boolean ignoresTimers;
+
     /// Whether it has met a cold cell, or is a [Suspect] that has to wait.
     boolean isCold;
     /// See [BinRunner#takeSurprise]. It outlasts the input.
@@ -74,6 +77,15 @@ final class Step {
             throw new Abandoned();
         }
         return lookup == BinState.Lookup.FOUND ? cells.value : null;
+    }
+
+    /// Abandons the input, as if a cell were cold, if its key's due timers may not have run.
+    void awaitTimers() {
+        if (ignoresTimers) {
+            ignoresTimers = false;
+            isCold = true;
+            throw new Abandoned();
+        }
     }
 
     /// Starts to fetch the cell that is named, if it is cold.

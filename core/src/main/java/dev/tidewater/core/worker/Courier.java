@@ -35,7 +35,7 @@ final class Courier {
         this.allowance = allowance;
         this.prefetcher = prefetcher;
         this.lookahead = new Lookahead(
-                new TimerPrefetcher(prefetcher, stage, members, timetable),
+                new TimerPrefetcher(prefetcher, runner, stage, members, timetable),
                 keyHash -> members.get(stage.binOf(keyHash)) != null);
         this.detour = new Detour(runner, upgrades, lookahead, members, this::applyAt);
     }

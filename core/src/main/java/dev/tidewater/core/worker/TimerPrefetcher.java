@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker;
 
+import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.state.Prefetcher;
 
@@ -8,6 +9,7 @@ import dev.tidewater.core.state.Prefetcher;
 /// Each link of the chain is followed for several keys in a loop of its own, so that the processor overlaps the misses.
 final class TimerPrefetcher implements Prefetcher {
     private final Prefetcher cells;
+    private final BinRunner runner;
     private final Stage stage;
     private final Members members;
     private final Timetable timetable;
@@ -15,8 +17,9 @@ final class TimerPrefetcher implements Prefetcher {
     @SuppressWarnings("unused") // Without a place for their results, the compiler would drop the loads.
     private long loaded;
 
-    TimerPrefetcher(Prefetcher cells, Stage stage, Members members, Timetable timetable) {
+    TimerPrefetcher(Prefetcher cells, BinRunner runner, Stage stage, Members members, Timetable timetable) {
         this.cells = cells;
+        this.runner = runner;
         this.stage = stage;
         this.members = members;
         this.timetable = timetable;
@@ -24,7 +27,7 @@ final class TimerPrefetcher implements Prefetcher {
 
     @Override
     public void expect(int[] keyHashes, int from, int count) {
-        if (timetable.frontierMs() < timetable.timeMs()) {
+        if (runner.looksForTimers() && timetable.frontierMs() < timetable.timeMs()) {
             for (int i = from; i < from + count; i++) {
                 Holding holding = members.get(stage.binOf(keyHashes[i]));
                 if (holding != null && timetable.hasDue(holding)) {
