@@ -10,6 +10,7 @@ import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.World;
+import dev.tidewater.sim.fault.Fault;
 import dev.tidewater.sim.fault.Nemesis;
 import dev.tidewater.sim.fault.Operator;
 import dev.tidewater.sim.invariant.AgreedTimeHolds;
@@ -31,6 +32,7 @@ import dev.tidewater.sim.invariant.StepsAccountForReleases;
 import dev.tidewater.sim.invariant.SummariesAreTrue;
 import dev.tidewater.sim.invariant.TenuresTile;
 import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.state.Drive;
 import dev.tidewater.sim.workload.Traffic;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
@@ -162,6 +164,9 @@ public final class Simulation {
         if (scenario.workload() instanceof Traffic traffic && world.dice().chance(0.1)) {
             ledgers.unwatch(agreedTime);
             plans.setChecking(false);
+            if (scenario.faults().contains(Fault.SLOW_DISK)) {
+                scheduler.runFor(Drive.SLOWEST_READ_NS); // Until then it is no steady state.
+            }
             new FirstStageWaitsForNobody(cluster, ledgers, outputs).probe(traffic);
             progress.await(operator::tidyUp);
         }

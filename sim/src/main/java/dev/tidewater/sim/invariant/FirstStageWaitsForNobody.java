@@ -11,7 +11,6 @@ import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.cluster.World;
-import dev.tidewater.sim.state.Drive;
 import dev.tidewater.sim.workload.Workload;
 import dev.tidewater.testkit.Output;
 import java.util.List;
@@ -35,7 +34,6 @@ public final class FirstStageWaitsForNobody implements Invariant {
 
     /// Pauses all processes of a settled cluster but one worker, sends more input, and expects that worker's part.
     public void probe(Workload workload) {
-        world.scheduler().runFor(Drive.SLOWEST_READ_NS); // Until then it is no steady state.
         WorkerNode survivor = world.dice().pick(cluster.workers());
         List<Node> others =
                 cluster.nodes().stream().filter(node -> !node.equals(survivor)).toList();
