@@ -11,7 +11,8 @@ final class NotYet extends Exception {
     /// @param doubt why the brokers that do answer are not enough
     static NotYet without(Object brokers, String doubt) {
         return new NotYet(("Brokers %s do not answer, and may hold acknowledged records that nobody else has: %s."
-                        + " Start them. If one's disk is lost for good, start it with an empty one.")
+                        + " Start them. One that runs release 0.1.0 cannot answer, so kill it and start it with this one."
+                        + " If one's disk is lost for good, start it with an empty one.")
                 .formatted(brokers, doubt));
     }
 }
