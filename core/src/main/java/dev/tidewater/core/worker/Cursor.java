@@ -128,7 +128,7 @@ final class Cursor implements AutoCloseable {
             host.account().onHeld(Hold.CELL_OR_TIMERS);
         }
         if (mayDefer ? isMidRecord || !isLogCongested : !isMidRecord) {
-            worked |= isPrompt && mayDefer && !isMidRecord
+            worked |= (isPrompt && mayDefer && !isMidRecord)
                     ? host.bulk().offer(turnItems -> applyDue(Math.min(turnItems, items)))
                     : applyDue(Math.ceilDiv(items, 2));
         }
