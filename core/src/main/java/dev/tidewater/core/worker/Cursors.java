@@ -49,7 +49,7 @@ final class Cursors implements AutoCloseable {
             Cursor cursor = cursors.get((turn + i) % cursors.size());
             cursor.setLogCongested(isCongested);
             if (cursor.isPrompt()) {
-                worked |= cursor.isInExchange() || cursor.isReplaying()
+                worked |= (cursor.isInExchange() || cursor.isReplaying())
                         ? host.bulk().offer(items -> advance(cursor, items))
                         : advance(cursor, host.settings().sliceItems());
             } else if (canMerge(cursor) && (rearmost == null || cursor.position() < rearmost.position())) {
