@@ -154,6 +154,11 @@ final class Cursor implements AutoCloseable {
         return allowance.isUsed();
     }
 
+    /// A further reader, from the first record that its bins have not applied in full.
+    LogReader readAhead() {
+        return open(position);
+    }
+
     private LogReader open(long offset) {
         return LaneReaders.open(host.log(), host.layout(), host.signer(), lane, offset, landmark(), this::onSkip);
     }

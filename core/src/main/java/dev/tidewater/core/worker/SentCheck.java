@@ -3,6 +3,7 @@ package dev.tidewater.core.worker;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.Suspect;
+import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.Transfer;
 import dev.tidewater.core.model.Channel;
@@ -10,6 +11,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -27,6 +29,7 @@ final class SentCheck implements AutoCloseable {
     private final LaneLedger ledger;
     private final BinRunner runner;
     private final Map<Suspect, List<ExchangeScan>> scans = new HashMap<>();
+    private final Map<Suspect, KeyScan> keyScans = new LinkedHashMap<>();
     /// For each lane of an exchange, the last one that found nothing.
     private final Map<LaneId, ExchangeScan> latestScans = new HashMap<>();
 
@@ -68,6 +71,15 @@ final class SentCheck implements AutoCloseable {
                                 || isWitnessedLater(suspect.bin, copy.bin, channel))) {
             return Answer.SENT;
         }
+        long passedMs = isPassable && runner.looksForTimers() ? unreplayedMs(suspect.bin, copy.bin, ownership) : 0;
+        if (passedMs > timeMs) {
+            // An event of the timer's own key has run it first, so any output after that event counts on it.
+            KeyScan scan =
+                    keyScans.computeIfAbsent(suspect, _ -> new KeyScan(copy.cursor.readAhead(), suspect, passedMs));
+            if (scan.isFound() || !scan.isOver()) {
+                return scan.isFound() ? Answer.SENT : Answer.NOT_KNOWN_YET;
+            }
+        }
         if (timeMs > successionMs + ExchangeScan.SKEW_MS) {
             return Answer.NOT_SENT;
         }
@@ -76,6 +88,17 @@ final class SentCheck implements AutoCloseable {
             return Answer.SENT;
         }
         return own.stream().allMatch(ExchangeScan::isOver) ? Answer.NOT_SENT : Answer.NOT_KNOWN_YET;
+    }
+
+    /// The time of the latest output that an earlier tenure sent and the copy has yet to produce, or 0.
+    private long unreplayedMs(int number, Bin bin, Ownership ownership) {
+        Cut cut = ledger.lastCut(number);
+        boolean isBehindCut =
+                IntStream.range(0, stage.channels().size()).anyMatch(channel -> !ownership.hasReplayed(bin, channel));
+        return cut.witnesses().stream()
+                .filter(witness -> witness.count() > bin.produced(witness.channel()))
+                .mapToLong(Cut.Witness::timeMs)
+                .reduce(isBehindCut ? cut.timeMs() : 0, Math::max);
     }
 
     /// Whether the takeover's scan found a record in an exchange that the copy has yet to produce.
@@ -115,6 +138,9 @@ final class SentCheck implements AutoCloseable {
     /// Reads on, and returns whether it got anywhere.
     boolean advance() {
         boolean worked = false;
+        for (KeyScan scan : keyScans.values()) {
+            worked |= scan.advance();
+        }
         for (List<ExchangeScan> own : scans.values()) {
             for (ExchangeScan scan : own) {
                 if (scan.advance()) {
@@ -129,6 +155,10 @@ final class SentCheck implements AutoCloseable {
     }
 
     void forget(Suspect suspect) {
+        KeyScan ahead = keyScans.remove(suspect);
+        if (ahead != null) {
+            ahead.close();
+        }
         List<ExchangeScan> own = scans.remove(suspect);
         if (own != null) {
             own.forEach(ExchangeScan::close);
@@ -137,6 +167,7 @@ final class SentCheck implements AutoCloseable {
 
     @Override
     public void close() {
+        List.copyOf(keyScans.keySet()).forEach(this::forget);
         List.copyOf(scans.keySet()).forEach(this::forget);
     }
 }

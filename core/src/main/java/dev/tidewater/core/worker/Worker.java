@@ -265,13 +265,13 @@ public final class Worker implements AutoCloseable {
     }
 
     /// For a writer that has to stop although it holds bins. Call it in place of [#doWork] from then on, until it
-    /// returns true: its ledgers then say where its output ends, or it has been fenced and they never will.
+    /// returns true: its ledgers then say where its output ends, or it has been evicted and they never will.
     public boolean park() {
         boolean isDone = true;
         for (LaneWorker lane : lanes) {
             isDone &= retirement.hasBegun() || witness.stops(lane.id) || lane.park();
         }
-        return isDone || host.log().failure() != null;
+        return isDone || host.log().failure() != null || lanes.stream().anyMatch(LaneWorker::isEvicted);
     }
 
     /// Whether it has a tenure that has not ended.

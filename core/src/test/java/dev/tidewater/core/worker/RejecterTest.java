@@ -124,6 +124,23 @@ class RejecterTest {
         assertWaits("its output was sent");
     }
 
+    @ParameterizedTest
+    @CsvSource({"key, 0", "other, 1"})
+    void aTimerThatEventsHavePassedIsRejectedUnlessOneWasOfItsOwnKey(String passingKey, int rejects) {
+        rig = new WorkerRig(new BrokenAlarm());
+        takeOver(new Cut(40, List.of(0L, 3L, 0L, 0L), List.of(0, 0, 0, 0)));
+        send(rig, "sets it");
+        sendAt(30, passingKey);
+        sendAt(40, "last");
+        pass(10_000);
+        assertThat(decisions(rig)).hasSize(rejects);
+    }
+
+    private void sendAt(long timeMs, String key) {
+        rig.time.wallMs = timeMs;
+        rig.log.appender(rig.layout.stage(0).partition(0)).append(Slice.of(key.getBytes(UTF_8)), Slice.of(new byte[1]));
+    }
+
     @Test
     void aFailureOfTheMachineIsNoReject() {
         job.error = new OutOfMemoryError("Metaspace");
@@ -194,7 +211,8 @@ class RejecterTest {
         follow();
         rig.record(new LedgerRecord.Evicted(1, OTHER.id(), "silent"));
         rig.assign(2, SELF, Tenure.AT_ONCE);
-        rig.record(new LedgerRecord.Fenced(OTHER.id(), List.of(0L, 0L)));
+        rig.record(new LedgerRecord.Fenced(
+                OTHER.id(), Collections.nCopies(rig.layout.stage(0).sinks(0).size(), 0L)));
         rig.record(new LedgerRecord.Scanned(2, BIN, List.of(scanned), true));
     }
 
@@ -249,6 +267,38 @@ class RejecterTest {
                 .filter(LedgerRecord.Rejected.class::isInstance)
                 .map(record -> ((LedgerRecord.Rejected) record).rejection())
                 .toList();
+    }
+
+    /// Echoes each event. The first sets a timer, which fails on this worker.
+    private static final class BrokenAlarm implements Job, KeyedFunction<String, String, String> {
+        @Override
+        public String name() {
+            return "alarm";
+        }
+
+        @Override
+        public void define(Flow flow, Params params) {
+            KeyedStream<String, String> in = flow.source("in", Codecs.strings(), Codecs.strings());
+            in.sink("echoes", Codecs.strings());
+            in.process("alarm", this).sink("rings", Codecs.strings());
+        }
+
+        @Override
+        public List<State> states() {
+            return List.of();
+        }
+
+        @Override
+        public void onEvent(String value, Context<String, String> context) {
+            if (context.timeMs() < 20) {
+                context.setTimer(20, 0);
+            }
+        }
+
+        @Override
+        public void onTimer(long tag, Context<String, String> context) {
+            throw new NoClassDefFoundError("Rare");
+        }
     }
 
     /// Gives all of a key's values so far, to a sink and to an exchange. Some values then break it.
