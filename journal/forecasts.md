@@ -1,5 +1,7 @@
 # Forecasting a closing
 
+Forecasts were [removed in 0.2.0](true-state.md#forecasts-went-too).
+
 ## The problem
 
 In L1 the vehicle windows' p99 was 110 to 159 ms and the fleet windows' 165 to 223 ms, against 50. Each thread has

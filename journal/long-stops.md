@@ -22,3 +22,9 @@ place where the next scan starts. So the rules of tenures, their history and the
 
 A job that is *killed* and then left for longer than its sinks' retention still cannot know what it had sent. Nothing anywhere
 records it. Its bins stop and say why, until an operator accepts that some output may be repeated.
+
+We first left that to the command for [logs that go back](gone-back.md), without trying it. A check from outside found that the command saw
+no loss to accept, so the job still stopped for good. A scan now reports the expired records as one.
+
+The simulator found two faults in parking. It did not read the ledger, so its last output could wait for ever for a lease on the sink. And it
+went on waiting after the writer had been evicted.

@@ -167,3 +167,19 @@ applies every entry, though it does not compile them. The mended entries and ten
 
 Two more rules have no mutation. Only a started tenure releases or publishes, because a worker has nothing to release
 or capture before it starts. That no batch is skipped is the log client's rule, which `LogContract` tests.
+
+## Sweeps after the fixes of 0.2.0
+
+The 300 seeds of the test suite passed throughout. Longer sweeps found what they did not. None found a lost, doubled or altered output.
+
+| Sweep | Failed | Cause | Outcome |
+|---|---|---|---|
+| 16,000 seeds from 100000, shortly before 973bd40 | 100959, 106639 | A new bound on spare files dropped a last copy | Fixed in ca5f5fe |
+| | 115996 | An idle bin was slow to replace a damaged checkpoint | Fixed in 0eaf144 |
+| | Four of bridges | A damaged checkpoint, and retention at the topic's head | Fixed in 7e60267 |
+| | 113537 | The probe of steady state began while a read of 4.5 s from a slow disk was under way | The test was wrong, and now waits for such reads |
+| | 114288 | A new leader was still waiting for workers | The test was wrong, and now waits for it. We first blamed a drained worker, without looking, and loosened the count for one commit |
+| 60,000 seeds from 300000, at 94cb35c | 345286 | A timer failed on a successor after an event of its key had run it on the owner. It was rejected, and the bin stopped as not deterministic | Fixed in c5afae5 |
+| | 317239, 318059 | A parking writer that had been evicted waited for output that it could not send | Fixed in c5afae5 |
+| | 301047, 347548 | A timer succeeded on the owner with no output, and failed on its successor after a handoff. Its reject is dated before that tenure | **Open.** The ledger does not say whether a cut was passed on from a scan, and so whether its timers have fired |
+| | 316719 | A bridged lane's time was half a second ahead of the clock, so a planned time had passed and the handoff fell back | **Open.** The engine did as designed, but `AgreedTimeHolds` does not know of source time |
