@@ -14,8 +14,11 @@ final class Check {
     record Run(List<Row> sent, List<Row> live, List<Row> log, List<JsonNode> owners, List<JsonNode> moves,
             List<JsonNode> calm, List<JsonNode> versions) {
         static Run read(Path folder) throws IOException {
+            var log = new ArrayList<Row>();
+            if (Files.exists(folder.resolve("deleted"))) log.addAll(Row.read(folder.resolve("deleted")));
+            log.addAll(Row.read(folder.resolve("log")));
             return new Run(Row.read(folder.resolve("sent")), Row.read(folder.resolve("live")),
-                    Row.read(folder.resolve("log")), json(folder.resolve("owners")), json(folder.resolve("moves")),
+                    log, json(folder.resolve("owners")), json(folder.resolve("moves")),
                     json(folder.resolve("calm")), json(folder.resolve("versions")));
         }
     }
@@ -89,7 +92,7 @@ final class Check {
         var repeats = new HashSet<Row.Place>();
         for (Row copy : input) {
             if (copy.header() == null) continue;
-            long[] origin = numbers(copy.header(), 1, 3);
+            long[] origin = numbers(copy.header(), copy.header()[0] == 2 ? 2 : 1, 3);
             Row original = originals.get(new Row.Place((int) origin[1], origin[2]));
             if (original == null || !original.sameContent(copy) || !misplaced(original, lanes)
                     || misplaced(copy, lanes)) fail(Claim.SAVED_ONCE, copy + " is no copy of " + original);

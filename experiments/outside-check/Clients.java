@@ -18,6 +18,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 /// (acknowledgements), `live` (what a consumer got at the time) and `log` (every topic, read again at the end).
 /// With the further word `trimmed`, the input is copied to `log` as it comes, and `starts` has the first offset of each
 /// ledger and input lane, once a second. With `transactions`, a second producer commits, aborts and abandons some.
+/// Each further `NAME=VALUE` is a setting of the producers, which start from the manual's conditions.
 class Clients {
     static final List<String> SINKS = Row.TOPICS.subList(1, Row.TOPICS.size());
     static final int VEHICLES = 20_000;
@@ -29,6 +30,8 @@ class Clients {
 
     String kafka;
     Path folder;
+    final Map<String, Object> producerSettings = new HashMap<>(Map.of(
+            "metadata.recovery.strategy", "none", "max.in.flight.requests.per.connection", 1, "batch.size", 1 << 18));
     final AtomicLong wellFormed = new AtomicLong();
     volatile long stoppedUs = Long.MAX_VALUE;
 
@@ -36,6 +39,8 @@ class Clients {
         kafka = args[0];
         folder = Path.of(args[1]);
         long seed = Long.parseLong(args[3]);
+        Stream.of(args).skip(4).map(word -> word.split("=")).filter(pair -> pair.length == 2)
+                .forEach(pair -> producerSettings.put(pair[0], pair[1]));
         boolean trimmed = List.of(args).contains("trimmed");
         try (var log = create("log")) {
             Future<?> watching = start(this::watch);
@@ -51,6 +56,7 @@ class Clients {
             watching.get();
             copying.get();
             try (var consumer = consumer(trimmed ? SINKS : Row.TOPICS)) {
+                if (Files.exists(folder.resolve("deleted"))) consumer.seekToBeginning(consumer.assignment());
                 readToEnd(consumer, log);
             }
         }
@@ -163,7 +169,9 @@ class Clients {
         }
     }
 
-    static KafkaProducer<byte[], byte[]> producer(Map<String, Object> settings) {
+    KafkaProducer<byte[], byte[]> producer(Map<String, Object> own) {
+        var settings = new HashMap<>(producerSettings);
+        settings.putAll(own);
         return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
     }
 

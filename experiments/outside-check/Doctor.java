@@ -69,7 +69,8 @@ class Doctor {
         expect(Check.Claim.ONE_OWNER, "the successor's first score sent by an owner that fell back", Doctor::overrun);
         if (clean.counts.containsKey("calm spans")) expect(Check.Claim.MOVE_LATENCY, "slow scores in a move", run -> {
             long fromUs = find(run.calm(), "moving", "true").get("fromMs").asLong() * 1000;
-            run.live().replaceAll(r -> r.seenUs() < fromUs || r.seenUs() > fromUs + 500_000 ? r
+            run.live().replaceAll(r -> !r.topic().equals(Row.SCORES)
+                    || Math.floorDiv((long) Model.fields(r)[5] - fromUs, 500_000) != 0 ? r
                     : new Row(r.topic(), r.partition(), r.offset(), r.timestampMs(), r.seenUs() + 9_000_000,
                             r.key(), r.value(), r.header(), false));
         });

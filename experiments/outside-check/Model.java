@@ -161,7 +161,7 @@ final class Model {
         return fields;
     }
 
-    private static final class Telemetry {
+    static final class Telemetry {
         long seq, deviceMs, fleet, sentUs;
         int lat, lon;
         int[] signals;

@@ -3,6 +3,7 @@
 
 Without --config it starts a cluster in FOLDER/cluster and injects the faults. With it, it loads a new fleet job
 that has window=10s, and you cause the faults between the lines "faults begin" and "faults end".
+Creating FOLDER/end ends that time early.
 """
 import argparse, json, os, random, subprocess, sys, threading, time, urllib.request
 from pathlib import Path
@@ -19,6 +20,8 @@ parser.add_argument("--rate", default="8000")
 parser.add_argument("--calm", type=int, default=3, help="rounds of steady state and moves before any fault")
 parser.add_argument("--seconds", type=int, default=240, help="how long the faults go on")
 parser.add_argument("--retention", type=int, help="input-retention in seconds; the faults wait until all is trimmed")
+parser.add_argument("--input-only", action="store_true", help="with --retention: do not wait for the ledgers to be trimmed")
+parser.add_argument("--producer", action="append", default=[], help="a setting of the producers, as NAME=VALUE")
 parser.add_argument("--transactions", action="store_true", help="add a producer that commits and aborts")
 parser.add_argument("--upgrades", action="store_true", help="change the job's grace again and again")
 parser.add_argument("--at-commit", action="store_true", help="aim every fault at a step that waits for its release")
@@ -344,7 +347,8 @@ class Trims:
         self.tenures |= shown
 
     def starts(self):
-        return json.loads((args.folder / "starts").read_text().splitlines()[-1])
+        starts = json.loads((args.folder / "starts").read_text().splitlines()[-1])
+        return {name: offset for name, offset in starts.items() if not (args.input_only and "ledger" in name)}
 
     def await_first(self):
         deadline = time.time() + 900
@@ -363,7 +367,8 @@ class Trims:
         self.add(last)
         say("first offsets", self.starts(), "and", len(self.tenures) - len(last), "tenures trimmed")
         shown = tidewater("owners", "--history", stderr=subprocess.STDOUT)
-        if len(last) == len(self.tenures) or "have been trimmed" not in shown:
+        trimmed = len(last) < len(self.tenures)
+        if (trimmed or not args.input_only) and not (trimmed and "have been trimmed" in shown):
             problems.append("the history was not trimmed, or does not say so")
         (args.folder / "owners").write_text("".join(json.dumps(t) + "\n" for t in self.tenures.values()))
 
@@ -371,7 +376,7 @@ class Trims:
 def record():
     trims = Trims() if args.retention else None
     clients = java("Clients", settings["kafka"], args.folder, args.rate, args.seed,
-                   *["trimmed"] * bool(trims), *["transactions"] * args.transactions)
+                   *["trimmed"] * bool(trims), *["transactions"] * args.transactions, *args.producer)
     (args.folder / "calm").write_text("".join(json.dumps(span) + "\n" for span in calm_spans()))
     faults = None if args.config else Faults()
     operator = threading.Thread(target=operate, args=(random.Random(args.seed),))
@@ -385,7 +390,9 @@ def record():
     say("faults begin")
     for thread in threads:
         thread.start()
-    time.sleep(args.seconds)
+    deadline = time.time() + args.seconds
+    while time.time() < deadline and not (args.folder / "end").exists():
+        time.sleep(0.2)
     faults_over.set()
     for thread in operator, *threads:
         thread.join()
