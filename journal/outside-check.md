@@ -4,12 +4,125 @@
 So the claims of the README and the manual were listed without reading the engine's code, and checked by
 [a harness](../experiments/outside-check) that has none of Tidewater's classes on its class path.
 
+[The check of 0.2.0](#release-020) has a section of its own. For 0.1.0:
+
 **At `4df396c`, all six runs passed,** one of them on 11 machines with power cuts. They include upgrades of the nodes and of the job,
 trimming, transactions and faults aimed at a step's commit. No input was lost, no output was wrong, no bin had two owners and no node
 stopped by itself. Promise 4 held in both calm phases, but [fails on nearly full processors](small-moves.md).
 
 **At `b9c87c5`, the stopped upgrade failed one rule, and nothing has fixed that.** `moves` showed a step as rolled back that had moved its two bins.
 `9b4b55e` recorded that, before it was replaced. It did not happen again with the same seed. See [what is open](#open).
+
+## Release 0.2.0
+
+The sections after this one are about 0.1.0. This check was made in the same way, by somebody who had not read the engine.
+
+**At `94cb35c`, every run on separate machines passed, and three runs on one machine failed.** No run lost or doubled an acknowledged
+input or had a wrong output, except where all brokers' disks were put back on purpose. See [the failures](#failures).
+
+### What is promised
+
+| Promise | Where | At `94cb35c` |
+|---|---|---|
+| An acknowledged input counts once, also through a power cut of every server | Promise 1, deploying | Holds |
+| Outputs equal the reference, a bin has one owner, and results are never wrong | Promises 2, 3 and 5 | Holds |
+| Moves end, output resumes, and no node stops by itself | Promise 3, `chaos` | Holds for the fleet job. **Fails** for the operators job |
+| A move at most doubles p99 | Promise 4 | Held on ten machines (423 to 398 ms). **Failed** on one |
+| Brokers recover by themselves from one or two empty or old disks, in any order, and beside a paused broker | Brokers | Holds |
+| A producer that meets the five conditions doubles nothing, whatever its request time-out | Guarantees | Holds |
+| A worker that wakes after the brokers' producer expiry sends nothing | Guarantees | Holds |
+| Lost or damaged files of the store are repaired from workers' disks, and shown | Operating | Holds |
+| A job that was stopped cleanly needs nothing from its sinks | Formats | Holds |
+| A log that goes back stops the job, is named and fails `verify`. After `accept-loss --yes`, each later input counts once | Lost records | Holds |
+| A job of 0.1.0 goes on after a rolling or a stopped upgrade, and old nodes then stop | Changelog | Holds |
+
+### Scenes
+
+Each cluster had ten VMs: a client, three brokers, SeaweedFS, two coordinators and three workers, with one to three cores each. It was
+`synced`, took 1,000 events/s, and had its bins moved throughout. `host.sh SCENE` is given to all ten at once, and
+[the scenes](../experiments/outside-check/scenes.sh) fail unless the cluster is well within three minutes. A *cut* takes the power of all
+nine servers and drops unsynced writes. The *partitions* are five in 64 s, one of them one-way and one between brokers.
+Four clusters side by side take 19 minutes.
+
+| Run | Scenes, between `begin` and `record` at the start and `finish` at the end |
+|---|---|
+| Brokers | `pause-brokers`, `replace-disk 0`, cut, `bad-first 1 empty`, `beside-stale 0 empty`, `two-bad 1`, cut, `bad-first 0 former`, `clean-stop coordinator worker`, `beside-stale 1 old`, partitions, cut, `bad-first 2 old` |
+| Store | `long-pauses`, `spoil-store delete`, `store-back` twice, `no-caches`, cut, `restart`, `clean-stop worker coordinator`, `spoil-store damage`, partitions, `workers` |
+| Rolling | From `37ff8eb`: `upgrade` of seven nodes, `old-sleeper`, `replace-disk 1`, `bad-first 2 old`, cut, `restart`, `verify` |
+| Stopped | From `37ff8eb`: `stopped-upgrade`, `old-returns`, `workers`, `verify` |
+| Loss | `send`, `log-back`, `after-loss`. Then the same with workers and coordinators down until the log has grown again |
+
+The first two have `request.timeout.ms=3000`. Store has a producer expiry of 10 s, `input-retention=30s` and `cleanup-interval=5s`. Its
+producer must therefore give up after 9 s, so some sends are in doubt. The first round had fewer of these scenes, in another order.
+
+### Results
+
+| Commit | Run | Inputs acknowledged | Outputs | Longest wait for a score | Verdict |
+|---|---|--:|--:|--:|---|
+| `a83db1f` | Brokers | 1,550,335 | 2,700,975 | 82 s | Passed |
+| `a83db1f` | Store | | | For good | **Failed** |
+| `a83db1f` | Rolling | 685,311 | 1,189,058 | 52 s | Passed |
+| `a83db1f` | Stopped | 525,311 | 912,823 | 33 s | Passed |
+| `d75893f` | Store | 947,367 | 1,654,298 | 82 s | Passed |
+| `d75893f` | Loss, twice | 89,534 and 95,924 since | | | Passed |
+| `8ca04c0` | Brokers | 907,007 | 1,577,580 | 76 s | Passed |
+| `8ca04c0` | Store | 898,643 | 1,567,928 | 93 s | Passed |
+| `8ca04c0` | Rolling | 499,199 | 864,266 | 44 s | Passed |
+| `8ca04c0` | Stopped | 266,751 | 464,063 | 36 s | Passed |
+| `8ca04c0` | Loss, twice | 51,174 and 96,512 since | | | Passed |
+| `94cb35c` | Brokers | 905,215 | 1,569,907 | 75 s | Passed |
+| `94cb35c` | Store | 863,820 | 1,507,981 | 89 s | Passed |
+| `94cb35c` | Rolling | 499,455 | 865,406 | 43 s | Passed |
+| `94cb35c` | Stopped | 253,951 | 441,050 | 38 s | Passed |
+| `94cb35c` | Loss, twice | 70,449 and 138,974 since | | | Passed |
+
+Each of these had one VM of eight cores. A cell gives the seed, the faults and the inputs acknowledged. Those in bold failed.
+
+| Run | `a83db1f` | `8ca04c0` | `94cb35c` |
+|---|---|---|---|
+| `chaos` | 711, 80, 1,268,885 | 821, 80, 1,125,630 | 931, 80, 1,281,285 |
+| `chaos --job operators` | **712, 20, 1,584,595** | **822, 20, 1,452,325** | **712, 20, 2,025,908** and **822, 50, 2,131,626** |
+| The same with `--rate 1000` | 712, 50, 259,376, at `d75893f` | 827, 50, 238,216 | Not run |
+| `run.py` | 715, 28, 1,489,151 | 825, 12, 328,191 | **935, 15, 319,999** |
+| `run.py --at-commit` | 716, 12, 400,418 | 826, 10, 411,196 | 936, 13, 404,803 |
+| `run.py --old` | 713, 26, 569,055 | 823, 27, 708,199 | 933, 29, 576,754 |
+| `run.py --old --stopped` | 714, 20, 529,926 | 824, 23, 544,763 | 934, 23, 593,340 |
+
+### Failures
+
+**Open: two workers ended without a word.** In the operators job's seed 822 at `94cb35c`, they ended while the job took 118 s to catch up
+after 40 faults. Their logs have no error, and end in stalls while timers are rehearsed. The cause is not known. Outputs were right.
+
+**Open: the operators job does not catch up at the default rate on these VMs.** In its three other runs, output had not resumed 120 s after the
+first 20 faults, and in both of seed 712 steps stayed pending. At `94cb35c` two workers were 101 and 229 s behind, and 90% busy. Outputs were
+right in the end. The runs at a quarter of the rate point to capacity and not to a hang, and do not replace the failed ones.
+
+**Open: promise 4 failed in seed 935.** At 1,500 events/s, p99 went from 250 to 809 ms. One move of 2 s accounts for it, in which the producer's
+own p99 was 838 ms. So the log was slow, on a disk that it shared with the store and the workers. Whether the move caused that is not known.
+
+**A store that was put back stopped a bin for good at `a83db1f`.** The bin had just moved, and its new owner was killed before it had written a
+checkpoint. The old owner repaired the pack but neither manifest, and the input had been trimmed. `c0518e9` keeps such manifests. The scene has
+passed four times since, but it also passed once before that commit, so it does not always hit the case.
+
+**A rolling upgrade left Kafka down for over five minutes** in seed 823, which still kept every promise. A new broker was killed just as the second was
+stopped. The third was running 0.1.0 and could not answer them, so both waited, and their advice was to start it or to empty its disk. With no
+quorum, it then took five minutes to obey SIGTERM. `94cb35c` changed the message and the manual, and not the wait.
+
+**The harness had faults too,** all but the last in the first round.
+
+- One further run of the store's scenes had a producer with impossible time-outs, sent nothing, and is not counted.
+- The store's disk filled at the end of the Brokers run, since SeaweedFS frees space late. `status` said so.
+- Two scenes of the Rolling run overlapped, which made them harsher.
+- `Doctor` missed its slow scores, which it chose by arrival. It now chooses by when they were due, and at `8ca04c0` all 25 corruptions were noticed.
+- At `94cb35c` it noticed 24. It cannot judge the last on a record that already breaks promise 4.
+
+### Not checked
+
+Apart from what `chaos` checks by itself, only the fleet job was run, with under 1 GB of state. Not checked were a Kafka other than Tidewater's,
+`replicated` durability, a fourth broker, two brokers going on without the third after a restart, stopped clocks, the refusal of an expiry under
+10 s, output that expires after a kill, the values of state after an accepted loss, poison records, codecs, TLS and logins.
+No upgrade of the job was checked: `--upgrades` changes `grace`, which 0.2.0 refuses. In long runs the oldest plans are no longer listed, so
+releases were not matched with steps.
 
 ## Method
 
