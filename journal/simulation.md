@@ -184,3 +184,4 @@ The 300 seeds of the test suite passed throughout. Longer sweeps found what they
 | | 301047, 347548 | A timer succeeded on the owner with no output, and failed on its successor after a handoff. Its reject is dated before that tenure | **Open.** The ledger does not say whether a cut was passed on from a scan, and so whether its timers have fired |
 | | 316719 | A bridged lane's time was half a second ahead of the clock, so a planned time had passed and the handoff fell back | **Open.** The engine did as designed, but `AgreedTimeHolds` does not know of source time |
 | 40,000 seeds from 400000, at c5afae5 | 401168 | The same as 316719 | **Open** |
+| | 436113 | An accepted loss took checkpoints of different times back to one offset. Whether their cursors had merged then decided which records were repeats, so a later replay differed and its bin stopped | Fixed: such a cursor merges only once the lane has moved its time on |

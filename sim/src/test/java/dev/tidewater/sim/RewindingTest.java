@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RewindingTest {
     /// Those that follow the ones which [SeedsTest] runs.
@@ -16,6 +17,7 @@ class RewindingTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
+    @ValueSource(longs = 436_113) // Checkpoints of different times go back to one offset of an exchange.
     void aLogThatGoesBackHaltsItsLanesUntilTheLossIsAccepted(long seed) {
         assertThatNoException().isThrownBy(new Rewinding(seed, null)::run);
     }

@@ -200,6 +200,10 @@ public final class BinRunner {
         return header == null ? null : Origin.read(header, signer, lane, record.key(), record.value());
     }
 
+    public boolean hasRewound() {
+        return !rewinds.all().isEmpty();
+    }
+
     /// Says where the lane's offsets have been used again.
     public void setRewinds(Rewinds accepted) {
         rewinds = accepted;

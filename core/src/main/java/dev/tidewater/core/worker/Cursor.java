@@ -60,6 +60,10 @@ final class Cursor implements AutoCloseable {
     private final Scout scout;
     private final @Nullable Landmark startLandmark;
 
+    /// Up to this time it may differ from other cursors at its position: an accepted loss takes checkpoints of
+    /// different times back to one offset.
+    private final long ownMs;
+
     private @Nullable LogReader reader;
     private long position;
     /// Whether the record at the position has begun to take effect.
@@ -96,6 +100,7 @@ final class Cursor implements AutoCloseable {
                 allowance,
                 host.state().prefetcher());
         this.position = start.offset();
+        this.ownMs = runner.hasRewound() ? start.timeMs() : -1;
         this.startLandmark = start.landmark();
     }
 
@@ -316,6 +321,11 @@ final class Cursor implements AutoCloseable {
     /// Ends its pacing, since output waits for it or it has only to keep up with the lane.
     void makePrompt() {
         isPrompt = true;
+    }
+
+    /// Whether its time follows from the lane's records alone. Until then a merge would change its bins' results.
+    boolean hasLanesTime() {
+        return timeMs() > ownMs;
     }
 
     boolean isPrompt() {

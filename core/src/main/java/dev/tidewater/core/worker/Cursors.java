@@ -86,7 +86,7 @@ final class Cursors implements AutoCloseable {
         if (cursor.members().isEmpty()) {
             return false;
         }
-        Cursor ahead = canMerge(cursor) ? nearestAhead(cursor) : null;
+        Cursor ahead = (canMerge(cursor) && cursor.hasLanesTime()) ? nearestAhead(cursor) : null;
         boolean worked = cursor.advance(ahead == null ? Long.MAX_VALUE : ahead.position(), items);
         if (ahead != null && cursor.position() >= ahead.position()) {
             merge(cursor, ahead);
@@ -118,6 +118,7 @@ final class Cursors implements AutoCloseable {
         for (Cursor other : cursors) {
             if (!other.equals(cursor)
                     && canMerge(other)
+                    && other.hasLanesTime()
                     && other.position() >= cursor.position()
                     && (nearest == null || other.position() < nearest.position())) {
                 nearest = other;
