@@ -30,13 +30,14 @@ are p99 of scores in ms, steady and then with the move. *Wait* is the seconds th
 |---|---|---|---|---|
 | One scheduler (aa466db) | 33 → 260, 18 → 51, 21 → 42 | 43, 1, 19 | 23 → 211, 21 → 132, 25 → 48 | 9, 7, 5 |
 | Sealed windows (fdd35f4), with the scheduler | 27 → 281, 21 → 67, 24 → 29 | 19, 5, 18 | **18 → 21, 16 → 21, 19 → 20** | 1, 5, 2 |
-| The scheduler, with sealed windows | 37 → 27, 20 → 26, 19 → 23 | 6 to 107 | 18 → 20, 31 → 26, 25 → 24 | 6 to 107 |
+| The scheduler, with sealed windows | 37 → 27, 20 → 26, 19 → 23 | 6, 50, 41 | 18 → 20, 31 → 26, 25 → 24 | 16, 107, 38 |
 
 Sealed windows are the gain. Their runs in the second row also had the quieter host, but the third row shows the same on a noisy one. In
 their slowest seconds events took 280 to 630 ms, where they had taken 610 to 830, and the worst second's p99 fell from between 45 and
 365 ms to between 28 and 32.
 
-**The scheduler gained nothing that these runs can show.** It stays because it is one rule in place of four: `Leeway`, and three sets of
+**The scheduler gained nothing in p99 that these runs can show.** Beside sealed windows it did lower the worst second's in each pair, from 42, 82
+and 53 ms to 25, 40 and 32. It stays for that, and because it is one rule in place of four: `Leeway`, and three sets of
 divisors. It was not timed on M3, which `Leeway` was made for, nor on NEXMark.
 
 ## Sealed windows without tables
@@ -46,7 +47,7 @@ open windows. But a window's cell already holds its closing time, and its timer 
 key's timers until it reads a cell whose time has passed, which only a late event does. It is then stopped, and takes the old path.
 
 That holds only where every timer of the stage is a fixed window's, and no keyed function reads a window's results. Other stages are as
-before. Timers still cost what they did, so **windows still take 1.5 to 2.1 s, against a target of 500 ms.** Tables, and totals combined
+before. Timers still cost what they did, so **windows still take 1.5 to 2.2 s, against a target of 500 ms.** Tables, and totals combined
 before the exchange, are what is left for that. Neither was built.
 
 ## What an event costs now
