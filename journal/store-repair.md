@@ -50,7 +50,7 @@ by the time that I stopped it.
 
 Then all 2,559 seeds below 30,000 that damage the store passed.
 
-A later range found three more, at `b8ae882`.
+A later range found three more.
 
 | Seeds | Cause | Change |
 |---|---|---|
