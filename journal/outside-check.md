@@ -88,7 +88,18 @@ Each of these had one VM of eight cores. A cell gives the seed, the faults and t
 | `run.py --old` | 713, 26, 569,055 | 823, 27, 708,199 | 933, 29, 576,754 |
 | `run.py --old --stopped` | 714, 20, 529,926 | 824, 23, 544,763 | 934, 23, 593,340 |
 
+The same programs were run again at `e6339a3`, this time by one of the engine's authors, on one VM of eight cores each. All outputs were right.
+
+| Run | Faults | Inputs acknowledged | Verdict |
+|---|--:|--:|---|
+| `chaos --seed 1043 --faults 40` | 40 | 706,169 | Passed |
+| `run.py --seed 1041 --rate 1500 --seconds 180` | 18 | 409,087 | Passed. A move took p99 from 300 to 372 ms |
+| `run.py --seed 1042 --rate 2000 --calm 0 --transactions --at-commit --seconds 200` | 20 | 439,940 | **Failed** |
+
 ### Failures
+
+**Open: a release without a step.** In seed 1042, one of 8,593 released tenures matched no step that `moves` listed. Its bin had one owner
+throughout. The cause is not known. The simulator's seed 511819 fails the same rule, and can be replayed.
 
 **Open: two workers ended without a word.** In the operators job's seed 822 at `94cb35c`, they ended while the job took 118 s to catch up
 after 40 faults. Their logs have no error, and end in stalls while timers are rehearsed. The cause is not known. Outputs were right.

@@ -20,9 +20,10 @@ class SeedsTest {
     }
 
     /// The first puts a corrupt file under both of a bin's kept checkpoints. In the second, a bin whose events have
-    /// passed its timers is damaged while it is being handed off.
+    /// passed its timers is damaged while it is being handed off. In the third, an input fails, and then an
+    /// earlier one of its key is rejected, after which it would succeed.
     @ParameterizedTest
-    @ValueSource(longs = {7674, 20012996})
+    @ValueSource(longs = {7674, 20012996, 505303})
     void aSeedThatFoundABugPasses(long seed) {
         assertThat(Seeds.run(seed, 1, 1, 1).failures()).isEmpty();
     }

@@ -49,6 +49,10 @@ public final class Suspect {
         return failure;
     }
 
+    boolean hasKey(byte[] other) {
+        return Arrays.equals(key, other);
+    }
+
     /// Whether this copy of the bin has come to it, and so has not applied it.
     public boolean holdsUp(Bin copy) {
         return copy.cells.equals(metBy);

@@ -77,6 +77,9 @@ public final class Suspects {
             if (failure == null || failure.blame() == Failure.Blame.CERTAIN) {
                 waiting.remove(id);
             }
+            if (failure == null) {
+                forgetLaterSuspectsOfKey();
+            }
         }
         return conclude(failure);
     }
@@ -115,8 +118,12 @@ public final class Suspects {
         hasNew = true;
         wasCheap = failure.blame() == Failure.Blame.LIKELY
                 && !(failure.thrown() instanceof LimitExceeded || failure.thrown() instanceof VirtualMachineError);
+        InputId failed = idOfStep();
+        if (!waiting.containsKey(failed)) {
+            forgetLaterSuspectsOfKey();
+        }
         Suspect suspect = waiting.computeIfAbsent(
-                idOfStep(),
+                failed,
                 id -> new Suspect(
                         stage.index(),
                         binOfStep(),
@@ -128,6 +135,12 @@ public final class Suspects {
         suspect.failure = failure;
         watch(suspect.bin, step.timeMs);
         return holdUp(suspect);
+    }
+
+    /// They failed after this step had ended otherwise. Their state will now differ, so they have to run again.
+    private void forgetLaterSuspectsOfKey() {
+        byte[] key = step.keyBytes.toArray();
+        waiting.values().removeIf(later -> later.id.timeMs() > step.timeMs && later.hasKey(key));
     }
 
     private @Nullable String holdUp(Suspect suspect) {
