@@ -95,6 +95,9 @@ The same programs were run again at `e6339a3`, this time by one of the engine's 
 | `chaos --seed 1043 --faults 40` | 40 | 706,169 | Passed |
 | `run.py --seed 1041 --rate 1500 --seconds 180` | 18 | 409,087 | Passed. A move took p99 from 300 to 372 ms |
 | `run.py --seed 1042 --rate 2000 --calm 0 --transactions --at-commit --seconds 200` | 20 | 439,940 | **Failed** |
+| At `1a47dc9`: `chaos --seed 1052 --faults 20` | 20 | 317,301 | Passed |
+| At `1a47dc9`: `chaos --seed 1053 --faults 20 --job operators --rate 1000` | 20 | 139,335 | Passed |
+| At `1a47dc9`: `run.py --seed 1051 --rate 1500 --calm 1 --seconds 120` | 15 | 307,199 | Passed |
 
 ### Failures
 
