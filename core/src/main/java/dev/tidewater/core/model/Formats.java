@@ -6,7 +6,9 @@ package dev.tidewater.core.model;
 /// it once every node reads the new one, and older nodes are refused from then on.
 public final class Formats {
     public static final int FIRST = 1;
-    public static final int NEWEST = 2;
+    public static final int SECOND = 2;
+    public static final int THIRD = 3;
+    public static final int NEWEST = THIRD;
 
     private Formats() {}
 

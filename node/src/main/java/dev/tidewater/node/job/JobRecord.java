@@ -35,7 +35,7 @@ public record JobRecord(
         Fencing fencing,
         Map<String, TopicIdentity> topics,
         String store) {
-    static final int VERSION = 2;
+    static final int VERSION = 3;
 
     private record Versioned(int version) {}
 
