@@ -35,9 +35,11 @@ class FormatRaiserTest {
     }
 
     private void assertRaised(boolean isRaised) {
-        assertThat(keys(rig.layout.clusterLedger()).contains("2")).isEqualTo(isRaised);
+        assertThat(keys(rig.layout.clusterLedger()).contains(String.valueOf(Formats.NEWEST)))
+                .isEqualTo(isRaised);
         for (LaneId lane : rig.layout.lanes()) {
-            assertThat(keys(rig.layout.ledger(lane)).contains("2")).isEqualTo(isRaised);
+            assertThat(keys(rig.layout.ledger(lane)).contains(String.valueOf(Formats.NEWEST)))
+                    .isEqualTo(isRaised);
         }
         assertThat(rig.records(LedgerRecord.FormatRaised.class))
                 .hasSize(isRaised ? rig.layout.lanes().size() : 0);

@@ -84,8 +84,8 @@ class JobRecordTest {
 
     @Test
     void aNewerFormatIsRefused() {
-        assertThatThrownBy(() -> JobRecord.decode("{\"version\": 3}".getBytes(UTF_8)))
-                .hasMessageContaining("format 3");
+        assertThatThrownBy(() -> JobRecord.decode("{\"version\": 99}".getBytes(UTF_8)))
+                .hasMessageContaining("format 99");
     }
 
     private JobCode jar(String sink, int build) throws IOException {
