@@ -14,7 +14,7 @@ import dev.tidewater.node.job.JobCode;
 import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.VersionStore;
 import dev.tidewater.node.local.Directory;
-import dev.tidewater.state.CheckpointStore;
+import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;

@@ -101,7 +101,7 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                 "-XX:CompileCommand=dontinline,dev.tidewater.kafka.Producer::*",
                 "-XX:CompileCommand=dontinline,dev.tidewater.kafka.Connection::*",
                 // A move takes branches here that were never taken. Inlined, that would discard an event's whole path.
-                "-XX:CompileCommand=dontinline,dev.tidewater.core.worker.Holding::accept",
+                "-XX:CompileCommand=dontinline,dev.tidewater.core.worker.holding.Holding::accept",
                 // Timers come in rare crowds, and must be fast from the first.
                 "-XX:CompileCommand=CompileThresholdScaling,dev.tidewater.core.bin.*::*,0.1",
                 // Vector code is a thousand times slower until it is optimised, which a new worker would feel.

@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.Needs;
-import dev.tidewater.core.coordinator.RefusedException;
+import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.LaneId;

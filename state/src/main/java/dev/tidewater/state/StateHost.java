@@ -1,7 +1,21 @@
 package dev.tidewater.state;
 
 import dev.tidewater.core.model.Clock;
-import dev.tidewater.state.Scheduler.Pool;
+import dev.tidewater.state.disk.Copies;
+import dev.tidewater.state.disk.DirectoryDisk;
+import dev.tidewater.state.disk.Disk;
+import dev.tidewater.state.disk.LocalCache;
+import dev.tidewater.state.files.Storage;
+import dev.tidewater.state.format.Sizes;
+import dev.tidewater.state.io.Jobs;
+import dev.tidewater.state.io.Scheduler;
+import dev.tidewater.state.io.Scheduler.Pool;
+import dev.tidewater.state.io.SystemClock;
+import dev.tidewater.state.io.ThreadScheduler;
+import dev.tidewater.state.memory.Memory;
+import dev.tidewater.state.store.CheckpointStore;
+import dev.tidewater.state.store.Remote;
+import dev.tidewater.state.upkeep.Mender;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;

@@ -14,6 +14,12 @@ import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;
 import dev.tidewater.core.state.StateBackend.Capture;
 import dev.tidewater.core.state.StateBackend.Urgency;
+import dev.tidewater.state.disk.DirectoryDisk;
+import dev.tidewater.state.disk.Disk;
+import dev.tidewater.state.format.Sizes;
+import dev.tidewater.state.io.SystemClock;
+import dev.tidewater.state.io.ThreadScheduler;
+import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -26,8 +32,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /// Plays the engine's part for one writer, on fake time or on real threads.
-final class Driver implements AutoCloseable {
-    static final LaneId LANE = new LaneId(0, 3);
+public final class Driver implements AutoCloseable {
+    public static final LaneId LANE = new LaneId(0, 3);
     static final Sizes SMALL = new Sizes(128 << 10, 256 << 10);
 
     /// So little that some files go through the page cache and some past it.
@@ -36,7 +42,7 @@ final class Driver implements AutoCloseable {
     private static final AtomicLong SEEDS = new AtomicLong();
 
     final StateHost host;
-    Backend backend;
+    public Backend backend;
     long writer;
 
     private final FakeTime time;
@@ -56,7 +62,7 @@ final class Driver implements AutoCloseable {
         backend = host.backend(writer, () -> {});
     }
 
-    static Driver onThreads(Path disk, CheckpointStore store, long memoryBytes, long writer) throws IOException {
+    public static Driver onThreads(Path disk, CheckpointStore store, long memoryBytes, long writer) throws IOException {
         Clock clock = new SystemClock();
         long seed = SEEDS.incrementAndGet();
         return new Driver(
@@ -73,11 +79,11 @@ final class Driver implements AutoCloseable {
                 writer);
     }
 
-    static Slice key(int number) {
+    public static Slice key(int number) {
         return Slice.of((number % 3 == 0 ? "" + number : "vehicle/" + number + "/cell").getBytes(UTF_8));
     }
 
-    static byte[] value(long seed, int length) {
+    public static byte[] value(long seed, int length) {
         byte[] bytes = new byte[length];
         new SplittableRandom(seed).nextBytes(bytes);
         return bytes;
@@ -90,14 +96,14 @@ final class Driver implements AutoCloseable {
         backend = host.backend(writer, () -> {});
     }
 
-    void step() {
+    public void step() {
         backend.doWork();
         if (time != null) {
             time.step(0);
         }
     }
 
-    void await(BooleanSupplier condition) {
+    public void await(BooleanSupplier condition) {
         long deadlineMs = clock.nowMs() + (time == null ? 120_000 : 1_000_000);
         while (!condition.getAsBoolean()) {
             if (clock.nowMs() > deadlineMs) {
@@ -112,23 +118,23 @@ final class Driver implements AutoCloseable {
         }
     }
 
-    <T> T await(CompletableFuture<T> future) {
+    public <T> T await(CompletableFuture<T> future) {
         await(future::isDone);
         return future.join();
     }
 
-    void pass(long ms) {
+    public void pass(long ms) {
         long untilMs = clock.nowMs() + ms;
         await(() -> clock.nowMs() >= untilMs);
     }
 
-    void put(BinState bin, int key, byte[] value) {
+    public void put(BinState bin, int key, byte[] value) {
         await(() -> !backend.isFull());
         bin.put(key(key), Slice.of(value));
     }
 
     /// A bin whose cell `i` is `value(i, valueBytes)`.
-    BinState filled(int bin, int cells, int valueBytes) {
+    public BinState filled(int bin, int cells, int valueBytes) {
         BinState state = backend.empty(LANE, bin);
         for (int i = 0; i < cells; i++) {
             put(state, i, value(i, valueBytes));
@@ -137,7 +143,7 @@ final class Driver implements AutoCloseable {
         return state;
     }
 
-    void assertFilled(BinState bin, int cells, int valueBytes) {
+    public void assertFilled(BinState bin, int cells, int valueBytes) {
         for (int i = 0; i < cells; i++) {
             assertThat(Arrays.equals(get(bin, i), value(i, valueBytes)))
                     .as("cell %d", i)
@@ -146,7 +152,7 @@ final class Driver implements AutoCloseable {
     }
 
     /// Null if the cell is absent. Throws if it stays cold because the bin is damaged.
-    byte[] get(BinState bin, int key) {
+    public byte[] get(BinState bin, int key) {
         ByteWriter value = new ByteWriter();
         Lookup[] lookup = new Lookup[1];
         await(() -> (lookup[0] = bin.get(key(key), value)) != Lookup.COLD || bin.damage() != null);
@@ -156,12 +162,12 @@ final class Driver implements AutoCloseable {
         return lookup[0] == Lookup.FOUND ? value.toArray() : null;
     }
 
-    CheckpointId nextId() {
+    public CheckpointId nextId() {
         return new CheckpointId(writer, ++sequence);
     }
 
     /// Captures the bins as numbers 0, 1 and so on.
-    CompletableFuture<Void> start(CheckpointId id, List<BinState> bins) {
+    public CompletableFuture<Void> start(CheckpointId id, List<BinState> bins) {
         return backend.checkpoint(
                 LANE,
                 id,
@@ -170,13 +176,13 @@ final class Driver implements AutoCloseable {
                         .toList());
     }
 
-    CheckpointId checkpoint(List<BinState> bins) {
+    public CheckpointId checkpoint(List<BinState> bins) {
         CheckpointId id = nextId();
         await(start(id, bins));
         return id;
     }
 
-    BinState restore(CheckpointId id, int bin, Urgency urgency) {
+    public BinState restore(CheckpointId id, int bin, Urgency urgency) {
         return await(backend.restore(LANE, id, BinSet.of(bin), urgency))
                 .getFirst()
                 .state();

@@ -1,5 +1,7 @@
 package dev.tidewater.state;
 
+import dev.tidewater.state.disk.Disk;
+import dev.tidewater.state.store.CheckpointStore;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -13,10 +15,10 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /// Files in memory, as a disk or as a store, which can be taken away, filled up and corrupted.
-final class FakeFiles implements Disk, CheckpointStore {
-    final TreeMap<String, byte[]> files = new TreeMap<>();
-    boolean away;
-    boolean full;
+public final class FakeFiles implements Disk, CheckpointStore {
+    public final TreeMap<String, byte[]> files = new TreeMap<>();
+    public boolean away;
+    public boolean full;
     Predicate<String> unreadable = _ -> false;
     Runnable whileWriting = () -> {};
     int requestBytes = CheckpointStore.super.requestBytes();
@@ -24,7 +26,7 @@ final class FakeFiles implements Disk, CheckpointStore {
     long puts;
     long reads;
     long refusedReads;
-    long bytesRead;
+    public long bytesRead;
     long bytesWritten;
 
     long bytes() {

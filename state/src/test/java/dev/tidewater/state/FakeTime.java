@@ -1,25 +1,26 @@
 package dev.tidewater.state;
 
 import dev.tidewater.core.model.Clock;
+import dev.tidewater.state.io.Scheduler;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Random;
 
 /// Runs background tasks on the caller's thread, in a seeded order, on a clock that moves only as they do.
-final class FakeTime implements Scheduler, Clock {
+public final class FakeTime implements Scheduler, Clock {
     private record Task(long dueNs, long order, Runnable action) {}
 
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::dueNs).thenComparingLong(Task::order));
     /// What goes on while a background task is held up, just after it has scheduled another.
-    Runnable meanwhile = () -> {};
+    public Runnable meanwhile = () -> {};
 
     private final Random random;
     private int runningTasks;
     private long nowNs;
     private long scheduled;
 
-    FakeTime(long seed) {
+    public FakeTime(long seed) {
         random = new Random(seed);
     }
 
@@ -34,7 +35,7 @@ final class FakeTime implements Scheduler, Clock {
     }
 
     /// Lets 50 microseconds pass, or up to `idleNs` if nothing is due sooner.
-    void step(long idleNs) {
+    public void step(long idleNs) {
         long untilDueNs = tasks.isEmpty() ? idleNs : tasks.peek().dueNs() - nowNs;
         nowNs += Math.max(50_000, Math.min(idleNs, untilDueNs));
         while (!tasks.isEmpty() && tasks.peek().dueNs() <= nowNs) {

@@ -5,6 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.state.disk.PackFooter;
+import dev.tidewater.state.format.Checksums;
+import dev.tidewater.state.format.Manifest;
+import dev.tidewater.state.format.RunIndex;
+import dev.tidewater.state.format.RunInfo;
+import dev.tidewater.state.store.Remote;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

@@ -6,14 +6,14 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 
 /// Writers with disks and a store in memory.
-abstract class OnFakeTime {
-    static final int MIB = 1 << 20;
+public abstract class OnFakeTime {
+    public static final int MIB = 1 << 20;
 
-    final FakeTime time = new FakeTime(1);
-    final FakeFiles disk = new FakeFiles();
-    final FakeFiles otherDisk = new FakeFiles();
-    final FakeFiles store = new FakeFiles();
-    final List<Driver> drivers = new ArrayList<>();
+    public final FakeTime time = new FakeTime(1);
+    public final FakeFiles disk = new FakeFiles();
+    public final FakeFiles otherDisk = new FakeFiles();
+    public final FakeFiles store = new FakeFiles();
+    public final List<Driver> drivers = new ArrayList<>();
 
     @AfterEach
     void close() throws IOException {
@@ -22,7 +22,7 @@ abstract class OnFakeTime {
         }
     }
 
-    Driver boot(FakeFiles local, long memoryBytes) throws IOException {
+    public Driver boot(FakeFiles local, long memoryBytes) throws IOException {
         Driver driver = new Driver(time, local, store, memoryBytes, time.nowNs() + drivers.size());
         drivers.add(driver);
         return driver;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.state.files.Run;
 import org.junit.jupiter.api.Test;
 
 class RunSearchTest {

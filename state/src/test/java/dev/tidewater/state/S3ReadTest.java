@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.tidewater.state.store.CheckpointStore;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;

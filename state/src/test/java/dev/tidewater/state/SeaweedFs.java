@@ -13,11 +13,11 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /// A SeaweedFS process that serves S3 on loopback.
-final class SeaweedFs implements AutoCloseable {
+public final class SeaweedFs implements AutoCloseable {
     private final Process process;
     private final int port;
 
-    SeaweedFs(Path weed, Path folder) throws IOException {
+    public SeaweedFs(Path weed, Path folder) throws IOException {
         Files.writeString(folder.resolve("s3.json"), """
                 {"identities": [{"name": "test", "credentials": [{"accessKey": "test", "secretKey": "testsecret"}],
                   "actions": ["Admin", "Read", "Write", "List"]}]}""");
@@ -56,7 +56,7 @@ final class SeaweedFs implements AutoCloseable {
     }
 
     /// Looks at `TIDEWATER_WEED`, then on the `PATH`, then in `~/.cache/tidewater/seaweedfs`.
-    static Optional<Path> find() {
+    public static Optional<Path> find() {
         return Stream.of(
                         Stream.ofNullable(System.getenv("TIDEWATER_WEED")).map(Path::of),
                         Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
@@ -67,7 +67,7 @@ final class SeaweedFs implements AutoCloseable {
                 .findFirst();
     }
 
-    String url(String bucketAndPrefix) {
+    public String url(String bucketAndPrefix) {
         return "s3://" + bucketAndPrefix + "?endpoint=http://127.0.0.1:" + port + "&region=us-east-1";
     }
 

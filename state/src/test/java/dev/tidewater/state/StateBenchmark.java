@@ -10,6 +10,8 @@ import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.Retained;
 import dev.tidewater.core.state.StateBackend.Capture;
 import dev.tidewater.core.wire.ByteReader;
+import dev.tidewater.state.store.CheckpointStore;
+import dev.tidewater.state.upkeep.Collector;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;

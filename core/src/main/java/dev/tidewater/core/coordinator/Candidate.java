@@ -1,5 +1,13 @@
 package dev.tidewater.core.coordinator;
 
+import dev.tidewater.core.coordinator.cluster.ClusterLedger;
+import dev.tidewater.core.coordinator.cluster.ClusterRecord;
+import dev.tidewater.core.coordinator.cluster.RefusedException;
+import dev.tidewater.core.coordinator.context.CoordinatorContext;
+import dev.tidewater.core.coordinator.lanes.Fencer;
+import dev.tidewater.core.coordinator.membership.Election;
+import dev.tidewater.core.coordinator.membership.Member;
+import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.ledger.LedgerReader;
 import dev.tidewater.core.ledger.LedgerRecord.Fenced;
 import dev.tidewater.core.log.LogGapException;
@@ -23,7 +31,7 @@ final class Candidate {
     private static final int READ_LIMIT = 256;
 
     private final String name;
-    private final Base base;
+    private final CoordinatorContext context;
     private final ClusterLedger ledger;
     private final Election election;
     private final Every minutes = new Every(60_000);
@@ -32,18 +40,18 @@ final class Candidate {
     private @Nullable Leader leader;
     private @Nullable String gap;
 
-    Candidate(String name, Base base) {
+    Candidate(String name, CoordinatorContext context) {
         this.name = name;
-        this.base = base;
-        this.ledger = base.ledger();
+        this.context = context;
+        this.ledger = context.ledger();
         this.election = new Election(
                 name,
-                base.settings().leaderTimeoutMs(),
-                base.log(),
-                base.layout(),
+                context.settings().leaderTimeoutMs(),
+                context.log(),
+                context.layout(),
                 ledger,
-                base.roster(),
-                base.clock());
+                context.roster(),
+                context.clock());
     }
 
     void onMessage(WorkerMessage message) {
@@ -53,9 +61,9 @@ final class Candidate {
                 leader.refuse(heartbeat);
             }
         } else if (message instanceof Heartbeat heartbeat) {
-            Member known = base.roster().find(heartbeat.writer().id());
+            Member known = context.roster().find(heartbeat.writer().id());
             boolean isNew = known == null || known.firstHeardMs() == Member.NEVER;
-            Member member = base.roster().onHeartbeat(heartbeat);
+            Member member = context.roster().onHeartbeat(heartbeat);
             if (leader != null) {
                 leader.onHeartbeat(member, isNew);
             }
@@ -77,8 +85,8 @@ final class Candidate {
             worked |= election.doWork();
             followElection();
             worked |= readLaneLedgers();
-            if (minutes.isDue(base.clock().nowMs())) {
-                base.roster().forgetDeparted();
+            if (minutes.isDue(context.clock().nowMs())) {
+                context.roster().forgetDeparted();
             }
             return (leader != null && leader.doWork()) || worked;
         } catch (LogGapException e) {
@@ -104,7 +112,7 @@ final class Candidate {
             stepDown();
         }
         if (leader == null && election.hasWon()) {
-            leader = new Leader(base);
+            leader = new Leader(context);
             LOG.info("{} leads in term {}", name, leader.term());
         }
     }
@@ -112,7 +120,7 @@ final class Candidate {
     void stepDown() {
         ledger.abandon();
         if (leader != null) {
-            base.log().landmarks().losses().forEach(leader.losses()::onOwnLoss);
+            context.log().landmarks().losses().forEach(leader.losses()::onOwnLoss);
             leader.close();
             leader = null;
         }
@@ -121,16 +129,16 @@ final class Candidate {
     /// A standby reads them too, so that it has nothing to catch up on when it takes over. A leader may be woken by
     /// every heartbeat, so it looks at them at most once a millisecond.
     private boolean readLaneLedgers() {
-        pollDue = !ledgerPolls.isDue(base.clock().nowMs());
+        pollDue = !ledgerPolls.isDue(context.clock().nowMs());
         if (pollDue) {
             return false;
         }
         boolean worked = false;
-        for (Map.Entry<LaneId, LedgerReader> lane : base.readers().entrySet()) {
+        for (Map.Entry<LaneId, LedgerReader> lane : context.readers().entrySet()) {
             LedgerReader.Entry entry;
             for (int count = 0; count < READ_LIMIT && (entry = lane.getValue().next()) != null; count++) {
                 if (entry.record() instanceof Fenced fenced) {
-                    base.fences().add(new Fencer.Fence(lane.getKey(), fenced.writer()), entry.timestampMs());
+                    context.fences().add(new Fencer.Fence(lane.getKey(), fenced.writer()), entry.timestampMs());
                 }
                 if (leader != null) {
                     leader.onEntry(lane.getKey(), entry);
@@ -159,11 +167,11 @@ final class Candidate {
     /// After a loss in a ledger, what it has read or is waiting to read back may be gone.
     @Nullable
     String failure() {
-        List<Sighting> losses = base.log().landmarks().losses();
+        List<Sighting> losses = context.log().landmarks().losses();
         if (!losses.isEmpty()) {
             return losses.getFirst().lossText();
         }
-        return gap != null ? gap : base.log().failure();
+        return gap != null ? gap : context.log().failure();
     }
 
     /// @throws RefusedException unless it leads

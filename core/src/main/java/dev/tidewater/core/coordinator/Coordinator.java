@@ -1,5 +1,21 @@
 package dev.tidewater.core.coordinator;
 
+import dev.tidewater.core.coordinator.cluster.ClusterLedger;
+import dev.tidewater.core.coordinator.cluster.ClusterRecord;
+import dev.tidewater.core.coordinator.cluster.RefusedException;
+import dev.tidewater.core.coordinator.cluster.StoredPlan;
+import dev.tidewater.core.coordinator.context.CoordinatorContext;
+import dev.tidewater.core.coordinator.frontier.ExchangeBoard;
+import dev.tidewater.core.coordinator.lanes.FenceRepeater;
+import dev.tidewater.core.coordinator.membership.Roster;
+import dev.tidewater.core.coordinator.moves.PlanViews;
+import dev.tidewater.core.coordinator.moves.Start;
+import dev.tidewater.core.coordinator.retention.Footings;
+import dev.tidewater.core.coordinator.retention.StoreHealth;
+import dev.tidewater.core.coordinator.runtime.AwakeClock;
+import dev.tidewater.core.coordinator.runtime.Background;
+import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
+import dev.tidewater.core.coordinator.runtime.Outbox;
 import dev.tidewater.core.coordinator.view.KeyView;
 import dev.tidewater.core.coordinator.view.LatencySample;
 import dev.tidewater.core.coordinator.view.MoveView;
@@ -28,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 /// Views and commands throw [RefusedException] unless it leads. A command's future is completed by [#doWork], once
 /// the command has been read back from the ledger, and fails with the same exception if the term ends first.
 public final class Coordinator implements AutoCloseable {
-    private final Base base;
+    private final CoordinatorContext context;
     private final Candidate candidate;
     private final Needs needs;
 
@@ -50,7 +66,7 @@ public final class Coordinator implements AutoCloseable {
         Roster roster = new Roster(settings.silenceMs(), awake);
         SortedMap<LaneId, LedgerReader> readers = new TreeMap<>();
         layout.lanes().forEach(lane -> readers.put(lane, new LedgerReader(log, layout, lane)));
-        base = new Base(
+        context = new CoordinatorContext(
                 layout,
                 settings,
                 log,
@@ -65,8 +81,8 @@ public final class Coordinator implements AutoCloseable {
                 new StoreHealth(readers.size(), awake),
                 logbook,
                 new Footings());
-        candidate = new Candidate(name, base);
-        needs = new Needs(base);
+        candidate = new Candidate(name, context);
+        needs = new Needs(context);
     }
 
     /// Takes in a writer's message, unless it is for the [Aggregator].
@@ -108,13 +124,13 @@ public final class Coordinator implements AutoCloseable {
 
     /// The tenures that last, by stage and bin.
     public List<History.Span> owners() {
-        if (!base.readers().values().stream().allMatch(LedgerReader::hasCaughtUp)) {
+        if (!context.readers().values().stream().allMatch(LedgerReader::hasCaughtUp)) {
             throw new RefusedException(
                     RefusedException.Kind.NOT_LEADER, "the ledgers have not been read yet; try again shortly");
         }
-        return base.readers().entrySet().stream()
+        return context.readers().entrySet().stream()
                 .flatMap(lane -> History.lasting(
-                        base.layout(), lane.getKey(), lane.getValue().ledger())
+                        context.layout(), lane.getKey(), lane.getValue().ledger())
                         .stream())
                 .toList();
     }
@@ -127,18 +143,18 @@ public final class Coordinator implements AutoCloseable {
     /// The plans that are still remembered, oldest first, without their steps.
     public List<PlanView> plans() {
         PlanViews views = leading().planViews();
-        return base.ledger().state().plans().stream()
+        return context.ledger().state().plans().stream()
                 .map(plan -> views.of(plan, false))
                 .toList();
     }
 
     public PlanView plan(long id) {
-        return leading().planViews().of(base.ledger().state().plan(id), true);
+        return leading().planViews().of(context.ledger().state().plan(id), true);
     }
 
     /// The steps of the plans that have been applied.
     public List<MoveView> moves() {
-        return base.ledger().state().plans().stream()
+        return context.ledger().state().plans().stream()
                 .filter(StoredPlan::isApplied)
                 .flatMap(leading().planViews()::steps)
                 .toList();
@@ -194,7 +210,7 @@ public final class Coordinator implements AutoCloseable {
     }
 
     public CompletableFuture<StatusView> autopilot(boolean on) {
-        return base.ledger().decide(new ClusterRecord.AutopilotSwitched(on), leading()::status);
+        return context.ledger().decide(new ClusterRecord.AutopilotSwitched(on), leading()::status);
     }
 
     /// Has version `number`, which must be the next, take over at a logical time, or shortly if that is 0. The caller

@@ -3,6 +3,36 @@ package dev.tidewater.core.coordinator;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tidewater.core.coordinator.cluster.ClusterLedger;
+import dev.tidewater.core.coordinator.cluster.ClusterRecord;
+import dev.tidewater.core.coordinator.cluster.RefusedException;
+import dev.tidewater.core.coordinator.context.CoordinatorContext;
+import dev.tidewater.core.coordinator.frontier.ExchangeBoard;
+import dev.tidewater.core.coordinator.lanes.DueLanes;
+import dev.tidewater.core.coordinator.lanes.FenceRepeater;
+import dev.tidewater.core.coordinator.lanes.Fencer;
+import dev.tidewater.core.coordinator.lanes.FormatRaiser;
+import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.lanes.Upgrader;
+import dev.tidewater.core.coordinator.load.Loads;
+import dev.tidewater.core.coordinator.load.Vitals;
+import dev.tidewater.core.coordinator.losses.Losses;
+import dev.tidewater.core.coordinator.membership.Director;
+import dev.tidewater.core.coordinator.membership.FailureDetector;
+import dev.tidewater.core.coordinator.membership.Member;
+import dev.tidewater.core.coordinator.membership.RejoinDelay;
+import dev.tidewater.core.coordinator.membership.Roster;
+import dev.tidewater.core.coordinator.membership.StartupGate;
+import dev.tidewater.core.coordinator.moves.AutoPlanner;
+import dev.tidewater.core.coordinator.moves.Drafts;
+import dev.tidewater.core.coordinator.moves.Mover;
+import dev.tidewater.core.coordinator.moves.PlanViews;
+import dev.tidewater.core.coordinator.moves.Plans;
+import dev.tidewater.core.coordinator.moves.Survey;
+import dev.tidewater.core.coordinator.placement.Followers;
+import dev.tidewater.core.coordinator.placement.Placer;
+import dev.tidewater.core.coordinator.placement.Turnstile;
+import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.coordinator.view.LatencySample;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.ledger.LedgerReader;
@@ -26,21 +56,21 @@ import java.util.stream.Stream;
 /// One term of leadership. It holds the parts that decide, and runs each when it has something to do.
 ///
 /// All that it knows comes from the ledgers and from the writers' messages, so dropping it loses nothing.
-final class Leader {
-    static final long SWEEP_MS = 50;
+public final class Leader {
+    public static final long SWEEP_MS = 50;
     /// For how long one lane's ledger may keep the leader from acting on the others.
     private static final long OPENING_MS = 3_000;
     /// The least time between two passes over the steps.
     private static final long MOVES_MS = 2;
 
-    private final Base base;
+    private final CoordinatorContext context;
     private final Roster roster;
     private final Clock clock;
     private final long term;
     private final long startMs;
     private final SortedMap<LaneId, Lane> lanes = new TreeMap<>();
     private final Director director;
-    private final Muster muster;
+    private final StartupGate startupGate;
     private final FailureDetector detector;
     private final Placer placer;
     private final Losses losses;
@@ -54,7 +84,7 @@ final class Leader {
     private final PlanViews planViews;
     private final Drafts drafts;
     private final Plans plans;
-    private final Caretaker caretaker;
+    private final AutoPlanner autoPlanner;
     private final StatusViews statusViews;
     private final Lookups lookups;
     private final Upgrader upgrader;
@@ -79,57 +109,64 @@ final class Leader {
     /// earlier leader began would look unwanted.
     private boolean scheduled;
 
-    Leader(Base base) {
-        this.base = base;
-        roster = base.roster();
-        clock = base.clock();
-        Layout layout = base.layout();
-        ClusterLedger ledger = base.ledger();
+    Leader(CoordinatorContext context) {
+        this.context = context;
+        roster = context.roster();
+        clock = context.clock();
+        Layout layout = context.layout();
+        ClusterLedger ledger = context.ledger();
         term = ledger.state().leader().term();
         startMs = clock.nowMs();
-        director = new Director(base.outbox(), clock);
-        base.readers()
+        director = new Director(context.outbox(), clock);
+        context.readers()
                 .forEach((id, reader) -> lanes.put(
                         id,
-                        new Lane(id, term, reader, base.log().appender(layout.ledger(id)), roster, director::review)));
+                        new Lane(
+                                id,
+                                term,
+                                reader,
+                                context.log().appender(layout.ledger(id)),
+                                roster,
+                                director::review)));
         unopened.addAll(lanes.keySet());
         roster.drained().addAll(ledger.state().drained());
         roster.responsive().forEach(director::review);
-        muster = new Muster(base.settings(), roster, clock);
-        detector = new FailureDetector(base.settings(), roster, base.log(), clock);
-        placer = new Placer(layout, roster, muster);
+        startupGate = new StartupGate(context.settings(), roster, clock);
+        detector = new FailureDetector(context.settings(), roster, context.log(), clock);
+        placer = new Placer(layout, roster, startupGate);
         losses = new Losses(
-                base,
+                context,
                 List.copyOf(lanes.values()),
                 this::onHoldChanged,
                 () -> upgrader().announceAgain());
-        fencer = new Fencer(layout, base.log(), clock, losses::clear);
-        repeater = new FenceRepeater(fencer, base.log(), clock, base.fences());
+        fencer = new Fencer(layout, context.log(), clock, losses::clear);
+        repeater = new FenceRepeater(fencer, context.log(), clock, context.fences());
         loads = new Loads(layout, clock);
         vitals = new Vitals(roster, loads, clock);
-        pacer = new Pacer(base.settings().pace(), id -> layout.stage(id.stage()).binsPerLane());
+        pacer = new Pacer(
+                context.settings().pace(), id -> layout.stage(id.stage()).binsPerLane());
         turnstile = new Turnstile(pacer, clock);
         mover = new Mover(ledger, this::lane, roster, loads, pacer, turnstile, clock);
         planViews = new PlanViews(layout, mover, pacer);
         Survey survey = new Survey(lanes.values(), ledger.state(), roster, loads, mover, clock);
-        drafts = new Drafts(ledger, base.background());
+        drafts = new Drafts(ledger, context.background());
         plans = new Plans(layout, ledger, roster, survey, drafts, planViews, clock);
-        caretaker = new Caretaker(
+        autoPlanner = new AutoPlanner(
                 ledger,
                 roster,
                 loads,
                 survey,
                 drafts,
                 plans,
-                new Homecomings(base.settings().silenceMs(), clock),
+                new RejoinDelay(context.settings().silenceMs(), clock),
                 clock);
         statusViews = new StatusViews(layout, lanes.values(), ledger.state(), roster, loads, mover);
-        lookups = new Lookups(term, layout, this::lane, base.outbox(), clock);
-        upgrader = new Upgrader(layout, ledger, lanes.values(), base.log(), clock);
+        lookups = new Lookups(term, layout, this::lane, context.outbox(), clock);
+        upgrader = new Upgrader(layout, ledger, lanes.values(), context.log(), clock);
         formatRaiser = new FormatRaiser(ledger, lanes.values(), roster, clock);
         upgrader.announce();
         mover.syncPlans();
-        base.store().beginTerm();
+        context.store().beginTerm();
     }
 
     long term() {
@@ -146,13 +183,13 @@ final class Leader {
         }
         losses.onHeartbeat(member);
         director.review(member);
-        base.store().suspect(requireNonNullElse(member.heartbeat().suspects(), List.of()));
+        context.store().suspect(requireNonNullElse(member.heartbeat().suspects(), List.of()));
         movesDue |= !member.heartbeat().followed().isEmpty() && mover.isCopying();
     }
 
     /// Has a writer that is too old for the job read a ledger, where it stops and says that it needs an upgrade.
     void refuse(Heartbeat outdated) {
-        base.outbox()
+        context.outbox()
                 .send(outdated.writer().id(), new Directions(term, List.of(lanes.firstKey()), false, 0, 0, null, null));
     }
 
@@ -183,7 +220,7 @@ final class Leader {
         boolean worked = refreshLanes();
         worked |= losses.doWork();
         worked |= fencer.doWork();
-        base.ledger().maybeSummarize(base.settings().summaryInterval());
+        context.ledger().maybeSummarize(context.settings().summaryInterval());
         long nowMs = clock.nowMs();
         if (!unopened.isEmpty() && nowMs - startMs < OPENING_MS) {
             return worked;
@@ -194,7 +231,7 @@ final class Leader {
         if (sweeps.isDue(nowMs)) {
             sweep();
         }
-        if (muster.isComplete()) {
+        if (startupGate.isComplete()) {
             worked |= placeOrphans();
             worked |= drafts.doWork();
             worked |= runMoves(nowMs);
@@ -208,7 +245,7 @@ final class Leader {
         toRefresh.addAll(unopened);
         while (!toRefresh.isEmpty()) {
             Lane lane = lane(toRefresh.removeFirst());
-            if (lane.refresh(base.settings().summaryInterval())) {
+            if (lane.refresh(context.settings().summaryInterval())) {
                 if (unopened.remove(lane.id())) {
                     scheduled = false;
                     mover.resume(lane);
@@ -236,21 +273,21 @@ final class Leader {
         loads.calibrate(roster);
         int movingSteps = mover.takeStirred();
         pacer.adjust(vitals.sample(movingSteps), turnstile.takeUsed() || movingSteps > 0);
-        base.board().scaleTo(roster.responsive().size());
+        context.board().scaleTo(roster.responsive().size());
         director.forgetOld();
         mover.syncPlans();
-        if (base.settings().standbys() > 0) {
+        if (context.settings().standbys() > 0) {
             toFollow.addAll(lanes.keySet());
         }
     }
 
     private void sweep() {
-        muster.update();
+        startupGate.update();
         lookups.expire();
         repeater.doWork();
-        if (muster.isComplete()) {
+        if (startupGate.isComplete()) {
             detector.sweep();
-            caretaker.review();
+            autoPlanner.review();
             formatRaiser.review();
             toPlace.addAll(lanes.keySet());
             toFollow.addAll(toFollowLater);
@@ -299,7 +336,12 @@ final class Leader {
         List<Lane> settled = toFollow.takeSettled();
         for (Lane lane : settled) {
             if (Followers.adjust(
-                    lane, roster, turnstile, base.store(), base.settings().standbys(), mover.following(lane.id()))) {
+                    lane,
+                    roster,
+                    turnstile,
+                    context.store(),
+                    context.settings().standbys(),
+                    mover.following(lane.id()))) {
                 toFollowLater.add(lane.id());
             }
         }
@@ -316,19 +358,19 @@ final class Leader {
                 List.copyOf(read),
                 evicted,
                 mover.writerBytesPerSecond(member),
-                base.board().intervalMs(),
+                context.board().intervalMs(),
                 losses.notice(read),
-                member.writer().thread() == 0 ? base.store().notice() : null);
+                member.writer().thread() == 0 ? context.store().notice() : null);
     }
 
     long idleMs() {
-        boolean isMoving = muster.isComplete() && (movesDue || scheduleDue || !drafts.isIdle());
+        boolean isMoving = startupGate.isComplete() && (movesDue || scheduleDue || !drafts.isIdle());
         return isMoving || losses.isAwaited() ? MOVES_MS : SWEEP_MS;
     }
 
     /// Refuses while plans would be made from a partial picture.
     Plans planning() {
-        String waitingFor = unopened.isEmpty() ? muster.waitingFor() : "the ledgers to be read";
+        String waitingFor = unopened.isEmpty() ? startupGate.waitingFor() : "the ledgers to be read";
         if (waitingFor != null) {
             throw new RefusedException(
                     RefusedException.Kind.NOT_LEADER, "the leader waits for " + waitingFor + "; try again shortly");
@@ -361,17 +403,17 @@ final class Leader {
     }
 
     StatusView status() {
-        ExchangeBoard.Notice notice = base.board().notice();
+        ExchangeBoard.Notice notice = context.board().notice();
         Stream<String> problems = Stream.of(
                         losses.problems(),
-                        Stream.ofNullable(muster.waitingFor()).map(what -> "the leader waits for " + what),
+                        Stream.ofNullable(startupGate.waitingFor()).map(what -> "the leader waits for " + what),
                         fencer.problems(),
-                        base.store().problems(),
+                        context.store().problems(),
                         repeater.problems(),
                         notice.problems().stream())
                 .flatMap(Function.identity());
         return statusViews.status(
-                notice.exchanges(), upgrader.view(), base.store().view(), problems);
+                notice.exchanges(), upgrader.view(), context.store().view(), problems);
     }
 
     void close() {

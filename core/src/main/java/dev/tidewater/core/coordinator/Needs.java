@@ -2,6 +2,9 @@ package dev.tidewater.core.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.coordinator.context.CoordinatorContext;
+import dev.tidewater.core.coordinator.retention.NeededInput;
+import dev.tidewater.core.coordinator.retention.StoreHealth;
 import dev.tidewater.core.ledger.LedgerReader;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.LaneId;
@@ -19,11 +22,11 @@ public final class Needs {
     /// What one prefix of a lane's ledger needs: checkpoints, and the input from the oldest of them on.
     public record Recovery(Retained checkpoints, long inputFrom) {}
 
-    private final Base base;
+    private final CoordinatorContext context;
     private final Map<LaneId, NeededInput> input = new TreeMap<>();
 
-    Needs(Base base) {
-        this.base = base;
+    Needs(CoordinatorContext context) {
+        this.context = context;
     }
 
     /// Null until the lane's ledger has been read and its page of the logbook written, and while a loss halts it.
@@ -33,31 +36,31 @@ public final class Needs {
             return null;
         }
         NeededInput needed = input.computeIfAbsent(lane, _ -> new NeededInput());
-        long inputFrom = needed.firstOffset(reader.ledger(), base.clock().nowMs());
-        return base.footings().widen(lane, new Recovery(reader.ledger().retained(), inputFrom));
+        long inputFrom = needed.firstOffset(reader.ledger(), context.clock().nowMs());
+        return context.footings().widen(lane, new Recovery(reader.ledger().retained(), inputFrom));
     }
 
     /// Takes in what the store holds of those checkpoints, and returns the offset before which the lane may be trimmed.
     /// Unless they are whole that is 0, since the input may be all that is left to rebuild the state from.
     public long onSwept(LaneId lane, Recovery checked, StoreFindings findings) {
-        base.store().onSwept(lane, findings);
+        context.store().onSwept(lane, findings);
         return findings.isWhole() ? checked.inputFrom() : 0;
     }
 
     public StoreHealth store() {
-        return base.store();
+        return context.store();
     }
 
     /// The first offset that has to stay in each ledger. A summary stands in for the records before, unless a reader
     /// asks for their history.
     public Map<Partition, Long> ledgersFrom() {
         Map<Partition, Long> offsets = new LinkedHashMap<>();
-        offsets.put(base.layout().clusterLedger(), base.ledger().summarizedTo());
-        base.readers().forEach((lane, reader) -> offsets.put(base.layout().ledger(lane), reader.summarizedTo()));
+        offsets.put(context.layout().clusterLedger(), context.ledger().summarizedTo());
+        context.readers().forEach((lane, reader) -> offsets.put(context.layout().ledger(lane), reader.summarizedTo()));
         return offsets;
     }
 
     private LedgerReader reader(LaneId lane) {
-        return requireNonNull(base.readers().get(lane));
+        return requireNonNull(context.readers().get(lane));
     }
 }

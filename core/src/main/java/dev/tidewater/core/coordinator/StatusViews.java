@@ -1,5 +1,14 @@
 package dev.tidewater.core.coordinator;
 
+import dev.tidewater.core.coordinator.cluster.ClusterState;
+import dev.tidewater.core.coordinator.cluster.StoredPlan;
+import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.load.Loads;
+import dev.tidewater.core.coordinator.load.Vitals;
+import dev.tidewater.core.coordinator.membership.Member;
+import dev.tidewater.core.coordinator.membership.Portion;
+import dev.tidewater.core.coordinator.membership.Roster;
+import dev.tidewater.core.coordinator.moves.Mover;
 import dev.tidewater.core.coordinator.view.RejectedView;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.coordinator.view.StatusView.WorkerView;

@@ -2,6 +2,7 @@ package dev.tidewater.core.worker;
 
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.worker.lane.LaneWorker;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,8 @@
 package dev.tidewater.core.worker;
 
 import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.worker.lane.LaneWorker;
+import dev.tidewater.core.worker.output.AckBarrier;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +12,7 @@ final class Retirement {
 
     private final Clock clock;
     private @Nullable String reason;
-    private List<Barrier> evictions = List.of();
+    private List<AckBarrier> evictions = List.of();
     private long deadlineMs;
 
     Retirement(Clock clock) {
@@ -33,7 +35,7 @@ final class Retirement {
                         .toList());
     }
 
-    private void begin(String why, List<Barrier> awaited) {
+    private void begin(String why, List<AckBarrier> awaited) {
         if (reason == null) {
             reason = why;
             evictions = awaited;
@@ -49,7 +51,7 @@ final class Retirement {
     @Nullable
     String finished() {
         boolean isOver =
-                hasBegun() && (clock.nowMs() >= deadlineMs || evictions.stream().allMatch(Barrier::hasPassed));
+                hasBegun() && (clock.nowMs() >= deadlineMs || evictions.stream().allMatch(AckBarrier::hasPassed));
         return isOver ? reason : null;
     }
 }

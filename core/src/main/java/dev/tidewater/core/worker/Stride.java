@@ -2,6 +2,8 @@ package dev.tidewater.core.worker;
 
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.worker.cursor.Cursor;
+import dev.tidewater.core.worker.lane.LaneWorker;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 

@@ -16,6 +16,17 @@ import dev.tidewater.core.state.DamagedFile;
 import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.core.state.StoreNotice;
 import dev.tidewater.core.wire.Signer;
+import dev.tidewater.core.worker.context.WorkerSettings;
+import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.lane.LaneWorker;
+import dev.tidewater.core.worker.output.HeldOutput;
+import dev.tidewater.core.worker.report.FrontierReporter;
+import dev.tidewater.core.worker.report.Heartbeats;
+import dev.tidewater.core.worker.report.KeyInspector;
+import dev.tidewater.core.worker.report.LoadMeter;
+import dev.tidewater.core.worker.report.LossWitness;
+import dev.tidewater.core.worker.schedule.BulkScheduler;
+import dev.tidewater.core.worker.schedule.TimeAccount;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,14 +41,14 @@ public final class Worker implements AutoCloseable {
     private static final long TEND_MS = 20;
     private static final long LONGEST_IDLE_MS = 100;
 
-    private final Host host;
+    private final WriterContext context;
     private final Link link;
     private final FrontierReporter frontiers;
     private final LoadMeter meter;
     private final Stride stride;
-    private final Witness witness;
+    private final LossWitness witness;
     private final Heartbeats heartbeats;
-    private final Inspector inspector;
+    private final KeyInspector inspector;
     private final Retirement retirement;
     private final GuardedSinks sinks;
     /// Every lane that it has had a part in. None is forgotten, so that it never acts on a ledger record twice.
@@ -59,7 +70,7 @@ public final class Worker implements AutoCloseable {
             StateBackend state,
             Link link,
             Clock clock) {
-        this.host = new Host(
+        this.context = new WriterContext(
                 writer,
                 layout,
                 versions,
@@ -73,27 +84,27 @@ public final class Worker implements AutoCloseable {
                 new TimeAccount(clock));
         this.link = link;
         this.frontiers = new FrontierReporter(link);
-        this.meter = new LoadMeter(host);
+        this.meter = new LoadMeter(context);
         this.stride = new Stride(clock);
-        this.witness = new Witness(host);
-        this.heartbeats = new Heartbeats(host, link, witness, isFirst);
-        this.inspector = new Inspector(layout, link, known);
+        this.witness = new LossWitness(context);
+        this.heartbeats = new Heartbeats(context, link, witness, isFirst);
+        this.inspector = new KeyInspector(layout, link, known);
         this.retirement = new Retirement(clock);
         this.sinks = new GuardedSinks(log, lanes);
     }
 
     /// Does a bounded amount of work, and returns whether there may be more to do at once.
     public boolean doWork() {
-        host.account().turnTo(Activity.UPKEEP);
+        context.account().turnTo(Activity.UPKEEP);
         boolean worked = runCycle();
-        host.account().turnTo(worked ? Activity.LOG : Activity.IDLE);
+        context.account().turnTo(worked ? Activity.LOG : Activity.IDLE);
         return worked;
     }
 
     private boolean doStateWork() {
-        Activity before = host.account().turnTo(Activity.STATE);
-        boolean worked = host.state().doWork();
-        host.account().turnTo(before);
+        Activity before = context.account().turnTo(Activity.STATE);
+        boolean worked = context.state().doWork();
+        context.account().turnTo(before);
         return worked;
     }
 
@@ -101,7 +112,7 @@ public final class Worker implements AutoCloseable {
         if (retirement.hasBegun()) {
             return false;
         }
-        long startNs = host.clock().nowNs();
+        long startNs = context.clock().nowNs();
         long nowMs = Math.floorDiv(startNs, 1_000_000);
         for (CoordinatorMessage message; (message = link.poll()) != null; ) {
             switch (message) {
@@ -109,14 +120,14 @@ public final class Worker implements AutoCloseable {
                 case CoordinatorMessage.Inspect inspection -> inspector.ask(inspection);
             }
         }
-        String failure = host.log().failure();
+        String failure = context.log().failure();
         if (failure != null && !witness.hasSeenLoss()) {
             retirement.resign(failure, lanes);
         }
-        host.account().beginCycle(startNs);
+        context.account().beginCycle(startNs);
         boolean worked = doStateWork();
         stride.beginCycle(Stride.backlogs(lanes));
-        host.bulk().beginCycle(servesFreshEvents(), startNs);
+        context.bulk().beginCycle(servesFreshEvents(), startNs);
         for (int i = 0; i < lanes.size() && !retirement.hasBegun(); i++) {
             worked |= giveTurn(lanes.get(i));
             if (lanes.get(i).isEvicted()) {
@@ -126,11 +137,11 @@ public final class Worker implements AutoCloseable {
         if (retirement.hasBegun()) {
             return false;
         }
-        worked |= host.bulk().runSlice(areEventsWaiting());
+        worked |= context.bulk().runSlice(areEventsWaiting());
         for (LaneWorker lane : lanes) {
             worked |= !witness.stops(lane.id) && lane.finishTurn(nowMs);
         }
-        while (host.held().isOverdrawn()) {
+        while (context.held().isOverdrawn()) {
             lanes.forEach(lane -> lane.holdings().forEach(holding -> holding.held.dropOlderHalf()));
         }
         if (stride.reports(nowMs)) {
@@ -142,7 +153,7 @@ public final class Worker implements AutoCloseable {
             tend(nowMs);
         }
         if (worked) {
-            meter.addBusy(host.clock().nowNs() - startNs);
+            meter.addBusy(context.clock().nowNs() - startNs);
         }
         return worked;
     }
@@ -207,7 +218,7 @@ public final class Worker implements AutoCloseable {
                 lanes.add(lane);
             }
         }
-        host.state().setCopyRate(directions.copyBytesPerSecond());
+        context.state().setCopyRate(directions.copyBytesPerSecond());
         frontiers.setInterval(directions.frontierIntervalMs());
         if (directions.store() != null) {
             heed(directions.store());
@@ -215,7 +226,7 @@ public final class Worker implements AutoCloseable {
     }
 
     private void heed(StoreNotice notice) {
-        host.state().heed(notice);
+        context.state().heed(notice);
         for (DamagedFile file : notice.damaged()) {
             LaneWorker lane = known.get(file.lane());
             if (lane != null) {
@@ -225,7 +236,7 @@ public final class Worker implements AutoCloseable {
     }
 
     private LaneWorker open(LaneId id) {
-        LaneWorker lane = new LaneWorker(host, id);
+        LaneWorker lane = new LaneWorker(context, id);
         frontiers.add(lane);
         sinks.add(lane);
         return lane;
@@ -250,7 +261,7 @@ public final class Worker implements AutoCloseable {
 
     /// How long the driver may wait for I/O after [#doWork] has returned false.
     public long idleNs() {
-        long nowMs = host.clock().nowMs();
+        long nowMs = context.clock().nowMs();
         long idleMs = Math.min(heartbeats.isFollowing() ? TEND_MS : LONGEST_IDLE_MS, frontiers.idleMs(nowMs));
         idleMs = Math.min(idleMs, Math.max(heartbeats.dueMs(), tendedMs + TEND_MS) - nowMs);
         for (LaneWorker lane : lanes) {
@@ -271,7 +282,7 @@ public final class Worker implements AutoCloseable {
         for (LaneWorker lane : lanes) {
             isDone &= retirement.hasBegun() || witness.stops(lane.id) || lane.park();
         }
-        return isDone || host.log().failure() != null || lanes.stream().anyMatch(LaneWorker::isEvicted);
+        return isDone || context.log().failure() != null || lanes.stream().anyMatch(LaneWorker::isEvicted);
     }
 
     /// Whether it has a tenure that has not ended.

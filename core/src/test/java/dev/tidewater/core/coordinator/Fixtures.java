@@ -27,7 +27,7 @@ public final class Fixtures {
 
     /// A clock that moves only when told to.
     public static final class HandClock implements Clock {
-        long elapsedMs;
+        public long elapsedMs;
 
         @Override
         public long nowNs() {

@@ -2,6 +2,9 @@ package dev.tidewater.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.coordinator.frontier.ExchangeBoard;
+import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
+import dev.tidewater.core.coordinator.runtime.Outbox;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
@@ -24,32 +27,32 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /// Coordinators and stub writers over one log in memory, in simulated time.
-final class Rig {
+public final class Rig {
     private static final long STEP_MS = 10;
     private static final long HEARTBEAT_MS = 200;
 
-    final Fixtures.HandClock clock = new Fixtures.HandClock();
-    final MemoryLog.Topics topics = new MemoryLog.Topics();
+    public final Fixtures.HandClock clock = new Fixtures.HandClock();
+    public final MemoryLog.Topics topics = new MemoryLog.Topics();
     final MemoryLogbook logbook = new MemoryLogbook();
-    final Layout layout;
-    final Map<Coordinator, MemoryLog> coordinators = new LinkedHashMap<>();
-    final SortedMap<Long, StubWriter> writers = new TreeMap<>();
+    public final Layout layout;
+    public final Map<Coordinator, MemoryLog> coordinators = new LinkedHashMap<>();
+    public final SortedMap<Long, StubWriter> writers = new TreeMap<>();
     final Set<Coordinator> paused = new HashSet<>();
     final Set<Coordinator> deaf = new HashSet<>();
     /// Whether the planner's thread makes no progress.
-    boolean plannerHangs;
+    public boolean plannerHangs;
 
     private final Deque<Runnable> planning = new ArrayDeque<>();
     private final CoordinatorSettings settings;
     private long producers;
 
-    Rig(Layout layout, CoordinatorSettings settings) {
+    public Rig(Layout layout, CoordinatorSettings settings) {
         this.layout = layout;
         this.settings = settings;
     }
 
     /// Two coordinators, and workers `w0`, `w1`, ... of one thread that share 4 lanes, 240 bins and a later stage.
-    static Rig running(int workers, int standbys) {
+    public static Rig running(int workers, int standbys) {
         Rig rig = new Rig(
                 Fixtures.layout(4, 240, 1),
                 CoordinatorSettings.DEFAULT.withExpectedWorkers(workers).withStandbys(standbys));
@@ -60,7 +63,7 @@ final class Rig {
         return rig;
     }
 
-    Coordinator startCoordinator(String name) {
+    public Coordinator startCoordinator(String name) {
         MemoryLog log = new MemoryLog(topics, ++producers, clock);
         Outbox outbox = (id, message) -> {
             StubWriter writer = writers.get(id);
@@ -75,21 +78,21 @@ final class Rig {
         return coordinator;
     }
 
-    StubWriter startWriter(String worker) {
+    public StubWriter startWriter(String worker) {
         long id = ++producers;
         writers.put(id, new StubWriter(new Writer(id, worker, 0), layout, new MemoryLog(topics, id, clock), clock));
         return writers.get(id);
     }
 
     /// The worker's latest.
-    StubWriter writer(String worker) {
+    public StubWriter writer(String worker) {
         return writers.reversed().values().stream()
                 .filter(stub -> stub.writer.worker().equals(worker))
                 .findFirst()
                 .orElseThrow();
     }
 
-    void run(long durationMs) {
+    public void run(long durationMs) {
         for (long endMs = clock.elapsedMs + durationMs; clock.elapsedMs < endMs; clock.elapsedMs += STEP_MS) {
             List<Coordinator> awake = coordinators.keySet().stream()
                     .filter(each -> !paused.contains(each))
@@ -114,20 +117,20 @@ final class Rig {
         }
     }
 
-    <T> T await(CompletableFuture<T> command) {
+    public <T> T await(CompletableFuture<T> command) {
         run(5 * STEP_MS);
         return command.resultNow();
     }
 
     /// The one with the newest term.
-    Coordinator leader() {
+    public Coordinator leader() {
         return coordinators.keySet().stream()
                 .filter(each -> each.isLeader() && !paused.contains(each))
                 .max(Comparator.comparingLong(each -> each.status().term()))
                 .orElseThrow();
     }
 
-    StatusView.WorkerView worker(String name) {
+    public StatusView.WorkerView worker(String name) {
         return leader().status().workers().stream()
                 .filter(worker -> worker.name().equals(name))
                 .findFirst()
@@ -135,13 +138,13 @@ final class Rig {
     }
 
     /// How many each worker owns, by name.
-    List<Integer> bins() {
+    public List<Integer> bins() {
         return leader().status().workers().stream()
                 .map(StatusView.WorkerView::bins)
                 .toList();
     }
 
-    <T extends LedgerRecord> List<T> records(Class<T> type) {
+    public <T extends LedgerRecord> List<T> records(Class<T> type) {
         return layout.lanes().stream()
                 .flatMap(lane -> topics.of(layout.ledger(lane)).stream())
                 .map(raw -> LedgerCodec.decode(raw, LedgerRecord.class))

@@ -27,22 +27,22 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /// Plays a writer's part in the ledgers and messages, with no events or state behind it.
-final class StubWriter {
-    final Writer writer;
-    boolean running = true;
+public final class StubWriter {
+    public final Writer writer;
+    public boolean running = true;
     boolean first;
-    int format = Formats.NEWEST;
-    int coordinatorsFormat = Formats.NEWEST;
-    boolean leaving;
-    boolean copies = true;
-    boolean releases = true;
+    public int format = Formats.NEWEST;
+    public int coordinatorsFormat = Formats.NEWEST;
+    public boolean leaving;
+    public boolean copies = true;
+    public boolean releases = true;
     /// Whether it reports every bin that it holds as stuck.
-    boolean broken;
+    public boolean broken;
 
     long logStalledMs;
     /// If it is set, the writer reports this disk, and that every bin of its lanes has a mebibyte.
-    long diskBytes;
-    Directions directions;
+    public long diskBytes;
+    public Directions directions;
 
     private final Layout layout;
     private final Log log;

@@ -6,8 +6,8 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
 
 /// Sends each event on to its one sink.
-final class Echo implements Job {
-    static final int SINK = 1;
+public final class Echo implements Job {
+    public static final int SINK = 1;
 
     @Override
     public String name() {

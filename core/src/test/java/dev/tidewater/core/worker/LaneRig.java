@@ -19,6 +19,14 @@ import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.Prefetcher;
 import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.core.wire.Signer;
+import dev.tidewater.core.worker.context.WorkerSettings;
+import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.cursor.Cursor;
+import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.output.HeldOutput;
+import dev.tidewater.core.worker.output.Outlet;
+import dev.tidewater.core.worker.schedule.BulkScheduler;
+import dev.tidewater.core.worker.schedule.TimeAccount;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
@@ -28,26 +36,26 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// A cursor on a job's only source lane, driven by hand. Its bins keep no cells, and the log takes everything at once.
-final class LaneRig {
+public final class LaneRig {
     private static final LaneId LANE = new LaneId(0, 0);
 
-    final Host host;
+    final WriterContext context;
     final Outlet outlet;
-    final Cursor cursor;
+    public final Cursor cursor;
     final MemoryLog log;
     /// What every clock says. The lane's records are old unless a test brings this near their times.
-    long nowMs = 1_000_000;
+    public long nowMs = 1_000_000;
 
     private final Layout layout;
     private final List<MemoryLog.Stored> events;
 
-    LaneRig(Job job, int bins) {
+    public LaneRig(Job job, int bins) {
         layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, bins, 1, 1, "secret", Map.of()));
         Clock clock = stub(Clock.class, _ -> nowMs);
         MemoryLog.Topics topics = new MemoryLog.Topics();
         events = topics.of(layout.stage(0).partition(0));
         log = new MemoryLog(topics, 1, clock);
-        host = new Host(
+        context = new WriterContext(
                 new Writer(1, "worker", 0),
                 layout,
                 _ -> null,
@@ -64,12 +72,12 @@ final class LaneRig {
     }
 
     /// Another one, at the lane's start.
-    Cursor newCursor() {
+    public Cursor newCursor() {
         Checkpoint start = new Checkpoint(CheckpointId.ORIGIN, 0, 0, List.of(), List.of());
-        return new Cursor(host, LANE, new BinRunner(layout, LANE, host.signer()), (_, _) -> {}, start);
+        return new Cursor(context, LANE, new BinRunner(layout, LANE, context.signer()), (_, _) -> {}, start);
     }
 
-    void append(long timeMs, byte[] key) {
+    public void append(long timeMs, byte[] key) {
         append(timeMs, key, new byte[0]);
     }
 
@@ -78,14 +86,14 @@ final class LaneRig {
     }
 
     /// Adds a bin whose output goes to `observer`, and then to its holding.
-    Holding hold(int number, BooleanSupplier isCold, Consumer<Output> observer) {
+    public Holding hold(int number, BooleanSupplier isCold, Consumer<Output> observer) {
         MapCells cells = new MapCells();
         cells.isCold = () -> isCold.getAsBoolean();
         return hold(number, cells, observer);
     }
 
     Holding hold(int number, BinState cells, Consumer<Output> observer) {
-        Holding holding = new Holding(number, outlet, host.held());
+        Holding holding = new Holding(number, outlet, context.held());
         Bin bin = new Bin(cells, layout.stage(0), 1 << 20, observer.andThen(holding));
         holding.copy = new Holding.Copy(bin, cursor, CheckpointId.ORIGIN);
         cursor.add(holding);

@@ -13,6 +13,9 @@ import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.holding.Ownership;
+import dev.tidewater.core.worker.tenure.Handoff;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +38,7 @@ class LateHandoffTest {
     private boolean areTimersCold;
     private final Holding crowded = rig.hold(0, () -> job.isRinging ? areTimersCold : areEventsCold, _ -> {});
     private final Holding plain = rig.hold(1, () -> false, _ -> {});
-    private final Handoff handoff = new Handoff(rig.host, rig.outlet, 1, List.of(crowded, plain), PLANNED_MS);
+    private final Handoff handoff = new Handoff(rig.context, rig.outlet, 1, List.of(crowded, plain), PLANNED_MS);
     private int keys;
 
     @BeforeEach
@@ -169,7 +172,7 @@ class LateHandoffTest {
         byte[] key;
         do {
             key = Integer.toString(keys++).getBytes(UTF_8);
-        } while (rig.host.layout().stage(0).binOf(KeyHash.of(key, 0, key.length)) != holding.number);
+        } while (rig.context.layout().stage(0).binOf(KeyHash.of(key, 0, key.length)) != holding.number);
         rig.append(timeMs, key);
     }
 

@@ -8,6 +8,9 @@ import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.holding.Ownership;
+import dev.tidewater.core.worker.tenure.Handoff;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +22,7 @@ class RepeatedHandoffTest {
     void aRepeatDoesNotMoveTheEndPastOutputThatWasLeftToTheSuccessor() {
         Holding holding = rig.hold(0, () -> false, _ -> {});
         holding.start(new Ownership(1, new Cut(0, List.of(0L, 0L, 0L), List.of(0, 0, 0)), false));
-        Handoff handoff = new Handoff(rig.host, rig.outlet, 1, List.of(holding), Tenure.AT_ONCE);
+        Handoff handoff = new Handoff(rig.context, rig.outlet, 1, List.of(holding), Tenure.AT_ONCE);
         Control.Handoff record = requireNonNull(handoff.announce(rig.nowMs));
 
         eventAt(10);

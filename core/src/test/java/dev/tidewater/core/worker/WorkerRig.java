@@ -23,6 +23,7 @@ import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.StateBackend;
+import dev.tidewater.core.worker.context.WorkerSettings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,29 +33,29 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /// A whole worker on a job with one bin in each stage, driven by hand. It reads the source's ledger.
-final class WorkerRig {
-    static final LaneId LANE = new LaneId(0, 0);
-    static final BinSet BIN = BinSet.of(0);
-    static final Writer SELF = new Writer(1, "self", 0);
-    static final Writer OTHER = new Writer(2, "other", 0);
+public final class WorkerRig {
+    public static final LaneId LANE = new LaneId(0, 0);
+    public static final BinSet BIN = BinSet.of(0);
+    public static final Writer SELF = new Writer(1, "self", 0);
+    public static final Writer OTHER = new Writer(2, "other", 0);
 
-    final Layout layout;
-    final Time time = new Time();
-    final MemoryLog.Topics topics;
-    final Leader leader = new Leader();
-    final HeapState state = new HeapState();
-    final MemoryLog log;
-    final Worker worker;
+    public final Layout layout;
+    public final Time time = new Time();
+    public final MemoryLog.Topics topics;
+    public final Leader leader = new Leader();
+    public final HeapState state = new HeapState();
+    public final MemoryLog log;
+    public final Worker worker;
 
-    WorkerRig(Job job) {
+    public WorkerRig(Job job) {
         this(job, SELF, new MemoryLog.Topics());
     }
 
-    WorkerRig(Job job, int format) {
+    public WorkerRig(Job job, int format) {
         this(job, SELF, new MemoryLog.Topics(), format);
     }
 
-    WorkerRig(Job job, Writer writer, MemoryLog.Topics topics) {
+    public WorkerRig(Job job, Writer writer, MemoryLog.Topics topics) {
         this(job, writer, topics, Formats.NEWEST);
     }
 
@@ -67,15 +68,15 @@ final class WorkerRig {
         leader.messages.add(new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0, null, null));
     }
 
-    void record(LedgerRecord record) {
+    public void record(LedgerRecord record) {
         LedgerCodec.append(log.appender(layout.ledger(LANE)), record);
     }
 
-    void assign(int generation, Writer writer, long plannedMs) {
+    public void assign(int generation, Writer writer, long plannedMs) {
         record(new LedgerRecord.Assign(1, BIN, new Tenure(generation, writer, plannedMs), null));
     }
 
-    void append(long timeMs, int keys) {
+    public void append(long timeMs, int keys) {
         time.wallMs = timeMs;
         for (int key = 0; key < keys; key++) {
             Slice name = Slice.of((timeMs + "/" + key).getBytes(UTF_8));
@@ -83,15 +84,15 @@ final class WorkerRig {
         }
     }
 
-    void work() {
+    public void work() {
         for (int cycle = 0; cycle < 100; cycle++) {
             worker.doWork();
         }
     }
 
-    static final class Time implements Clock {
-        long nowMs;
-        long wallMs;
+    public static final class Time implements Clock {
+        public long nowMs;
+        public long wallMs;
 
         @Override
         public long nowNs() {
@@ -104,9 +105,9 @@ final class WorkerRig {
         }
     }
 
-    static final class Leader implements Link {
+    public static final class Leader implements Link {
         final Queue<CoordinatorMessage> messages = new ArrayDeque<>();
-        final List<WorkerMessage.Heartbeat> heartbeats = new ArrayList<>();
+        public final List<WorkerMessage.Heartbeat> heartbeats = new ArrayList<>();
         final List<WorkerMessage.Frontier> frontiers = new ArrayList<>();
 
         @Override
@@ -130,9 +131,9 @@ final class WorkerRig {
     }
 
     /// It has no store, so its checkpoints never complete.
-    static final class HeapState implements StateBackend {
-        int checkpoints;
-        double stretch = 1;
+    public static final class HeapState implements StateBackend {
+        public int checkpoints;
+        public double stretch = 1;
 
         @Override
         public BinState empty(LaneId lane, int bin) {

@@ -1,6 +1,6 @@
 package dev.tidewater.node.coordinator;
 
-import dev.tidewater.core.coordinator.Aggregator;
+import dev.tidewater.core.coordinator.frontier.Aggregator;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.message.WorkerMessage.Frontiers;
 import dev.tidewater.kafka.KafkaConfig;

@@ -1,7 +1,7 @@
 package dev.tidewater.node.coordinator;
 
 import dev.tidewater.core.coordinator.Coordinator;
-import dev.tidewater.core.coordinator.RefusedException;
+import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.kafka.KafkaConfig;

@@ -1,9 +1,9 @@
 package dev.tidewater.node.coordinator;
 
-import dev.tidewater.core.coordinator.Aggregator;
 import dev.tidewater.core.coordinator.Coordinator;
-import dev.tidewater.core.coordinator.CoordinatorSettings;
-import dev.tidewater.core.coordinator.ExchangeBoard;
+import dev.tidewater.core.coordinator.frontier.Aggregator;
+import dev.tidewater.core.coordinator.frontier.ExchangeBoard;
+import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.plan.PaceLimits;
 import dev.tidewater.node.Cluster;
@@ -16,7 +16,7 @@ import dev.tidewater.node.http.ApiServer;
 import dev.tidewater.node.job.StoredLogbook;
 import dev.tidewater.node.job.VersionStore;
 import dev.tidewater.node.link.LinkServer;
-import dev.tidewater.state.SystemClock;
+import dev.tidewater.state.io.SystemClock;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

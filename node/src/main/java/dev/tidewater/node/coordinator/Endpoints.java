@@ -6,8 +6,8 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.core.coordinator.Coordinator;
-import dev.tidewater.core.coordinator.RefusedException;
-import dev.tidewater.core.coordinator.Start;
+import dev.tidewater.core.coordinator.cluster.RefusedException;
+import dev.tidewater.core.coordinator.moves.Start;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobVersion;

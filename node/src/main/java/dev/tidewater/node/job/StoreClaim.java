@@ -1,7 +1,7 @@
 package dev.tidewater.node.job;
 
 import dev.tidewater.node.config.UserError;
-import dev.tidewater.state.CheckpointStore;
+import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.util.List;
 

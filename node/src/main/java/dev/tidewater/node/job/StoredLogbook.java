@@ -4,7 +4,7 @@ import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.LogbookStore;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.node.Retries;
-import dev.tidewater.state.CheckpointStore;
+import dev.tidewater.state.store.CheckpointStore;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -7,7 +7,7 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.node.config.UserError;
-import dev.tidewater.state.CheckpointStore;
+import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package dev.tidewater.node.worker;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.worker.WorkerSettings;
+import dev.tidewater.core.worker.context.WorkerSettings;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;

@@ -2,7 +2,7 @@ package dev.tidewater.node.worker;
 
 import dev.tidewater.api.guard.Limits;
 import dev.tidewater.core.model.Layout;
-import dev.tidewater.core.worker.WorkerSettings;
+import dev.tidewater.core.worker.context.WorkerSettings;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;

@@ -2,9 +2,9 @@ package dev.tidewater.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.core.coordinator.Aggregator;
 import dev.tidewater.core.coordinator.Coordinator;
-import dev.tidewater.core.coordinator.ExchangeBoard;
+import dev.tidewater.core.coordinator.frontier.Aggregator;
+import dev.tidewater.core.coordinator.frontier.ExchangeBoard;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.sim.world.Actor;

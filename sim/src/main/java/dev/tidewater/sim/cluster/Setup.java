@@ -1,8 +1,8 @@
 package dev.tidewater.sim.cluster;
 
-import dev.tidewater.core.coordinator.CoordinatorSettings;
+import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
 import dev.tidewater.core.plan.PaceLimits;
-import dev.tidewater.core.worker.WorkerSettings;
+import dev.tidewater.core.worker.context.WorkerSettings;
 import dev.tidewater.sim.state.StateHabits;
 import dev.tidewater.sim.world.Dice;
 

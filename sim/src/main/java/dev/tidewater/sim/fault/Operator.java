@@ -5,8 +5,8 @@ import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.core.coordinator.Coordinator;
-import dev.tidewater.core.coordinator.RefusedException;
-import dev.tidewater.core.coordinator.Start;
+import dev.tidewater.core.coordinator.cluster.RefusedException;
+import dev.tidewater.core.coordinator.moves.Start;
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.model.BinSet;

@@ -3,7 +3,7 @@ package dev.tidewater.tools.chaos;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.local.LocalCluster;
-import dev.tidewater.state.CheckpointStore;
+import dev.tidewater.state.store.CheckpointStore;
 import dev.tidewater.tools.Unchecked;
 import dev.tidewater.tools.chaos.Proxy.Cut;
 import dev.tidewater.tools.chaos.Wiring.Way;

@@ -5,7 +5,7 @@ import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
-import dev.tidewater.state.CheckpointStore;
+import dev.tidewater.state.store.CheckpointStore;
 import dev.tidewater.tools.verify.KafkaLogs;
 import dev.tidewater.tools.verify.Ledgers;
 import java.io.IOException;

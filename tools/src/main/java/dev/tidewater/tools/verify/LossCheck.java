@@ -6,7 +6,7 @@ import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.job.StoredLogbook;
-import dev.tidewater.state.CheckpointStore;
+import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

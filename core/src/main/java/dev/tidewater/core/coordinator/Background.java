@@ -1,8 +1,0 @@
-package dev.tidewater.core.coordinator;
-
-/// Where a coordinator has long computations done. The driver supplies it, since the protocol has no threads.
-@FunctionalInterface
-public interface Background {
-    /// Runs the task later, on any thread.
-    void run(Runnable task);
-}

@@ -1,0 +1,52 @@
+package dev.tidewater.core.coordinator.cluster;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidewater.core.ledger.LedgerCursor;
+import dev.tidewater.core.ledger.Versioned;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.plan.Plan;
+
+/// A record of the cluster's ledger.
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface ClusterRecord {
+    /// The first claim to a term wins it.
+    ///
+    /// @param producer tells a coordinator from an earlier one of the same name
+    record Claim(long term, String name, long producer) implements ClusterRecord {}
+
+    /// Counts only while `term` is the newest.
+    record Decided(long term, Decision decision) implements ClusterRecord, Versioned {
+        @Override
+        public int format() {
+            return decision instanceof FormatRaised(int raised) ? raised : Formats.FIRST;
+        }
+    }
+
+    /// What the records before `foldsTo` add up to. It is true whoever writes it, and changes nothing.
+    record Summary(long foldsTo, ClusterState.Snapshot snapshot)
+            implements ClusterRecord, LedgerCursor.Summary, Versioned {
+        @Override
+        public int format() {
+            return Formats.of(snapshot.format());
+        }
+    }
+
+    /// Something that a later leader has to carry on with.
+    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+    sealed interface Decision {}
+
+    record Drained(String worker, boolean drained) implements Decision {}
+
+    record AutopilotSwitched(boolean on) implements Decision {}
+
+    record FormatRaised(int format) implements Decision {}
+
+    record Upgraded(JobVersion version) implements Decision {}
+
+    record Planned(long id, Plan plan, Plan.State state, long startAtMs) implements Decision {}
+
+    record PlanChanged(long id, Plan.State state, long startAtMs) implements Decision {}
+
+    record StepEnded(long plan, int step, StoredPlan.Outcome outcome) implements Decision {}
+}

@@ -1,0 +1,191 @@
+package dev.tidewater.core.coordinator.cluster;
+
+import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.plan.Plan;
+import dev.tidewater.core.plan.Step;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/// What a prefix of the cluster's ledger adds up to: who leads, and what operators have asked for.
+public final class ClusterState {
+    /// Plans that are over are forgotten, oldest first, beyond either limit. That bounds the size of a summary.
+    private static final int KEPT_PLANS = 256;
+
+    private static final int KEPT_STEPS = 10_000;
+
+    /// The whole state, as a summary holds it.
+    record Snapshot(
+            int format,
+            ClusterRecord.Claim leader,
+            List<String> drained,
+            boolean autopilot,
+            List<StoredPlan> plans,
+            long lastPlan,
+            long handoffs,
+            long fellBack,
+            List<JobVersion> upgrades) {}
+
+    private final SortedSet<String> drained = new TreeSet<>();
+    private final SortedMap<Long, StoredPlan> plans = new TreeMap<>();
+    private final List<JobVersion> upgrades = new ArrayList<>();
+    private ClusterRecord.Claim leader = new ClusterRecord.Claim(0, "", -1);
+    private boolean autopilot;
+    private long lastPlan;
+    private long handoffs;
+    private long fellBack;
+    private int format;
+
+    /// @param format the one that the job started at
+    ClusterState(int format) {
+        this.format = format;
+    }
+
+    /// Takes in the next record, and returns whether it counted.
+    boolean apply(ClusterRecord record) {
+        switch (record) {
+            case ClusterRecord.Claim claim when claim.term() > leader.term() -> leader = claim;
+            case ClusterRecord.Decided decided when decided.term() == leader.term() -> decide(decided.decision());
+            case ClusterRecord.Claim _, ClusterRecord.Decided _, ClusterRecord.Summary _ -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void decide(ClusterRecord.Decision decision) {
+        switch (decision) {
+            case ClusterRecord.Drained(String worker, boolean on) when on -> drained.add(worker);
+            case ClusterRecord.Drained undrained -> drained.remove(undrained.worker());
+            case ClusterRecord.AutopilotSwitched(boolean on) -> autopilot = on;
+            case ClusterRecord.FormatRaised(int raised) -> format = Math.max(format, raised);
+            case ClusterRecord.Upgraded(JobVersion version) -> upgrades.add(version);
+            case ClusterRecord.Planned(long id, Plan plan, Plan.State state, long startAtMs) -> {
+                forgetOldPlans();
+                plans.put(id, new StoredPlan(id, plan, state, startAtMs, new TreeMap<>()));
+                lastPlan = id;
+            }
+            case ClusterRecord.PlanChanged(long id, Plan.State state, long startAtMs) ->
+                plans.computeIfPresent(
+                        id,
+                        (_, plan) -> plan.pendingSteps() == 0 || plan.state() == Plan.State.CANCELLED
+                                ? plan
+                                : plan.with(state, startAtMs));
+            case ClusterRecord.StepEnded ended -> onStepEnded(ended);
+        }
+    }
+
+    private void onStepEnded(ClusterRecord.StepEnded ended) {
+        StoredPlan plan = plans.get(ended.plan());
+        if (plan == null || plan.outcomes().putIfAbsent(ended.step(), ended.outcome()) != null) {
+            return;
+        }
+        handoffs += ended.outcome().state() == Step.State.COMPLETED ? 1 : 0;
+        fellBack += ended.outcome().fellBack() ? 1 : 0;
+        if (plan.pendingSteps() == 0 && plan.state() != Plan.State.CANCELLED) {
+            plans.put(plan.id(), plan.with(Plan.State.FINISHED, plan.startAtMs()));
+        }
+    }
+
+    private void forgetOldPlans() {
+        int count = 0;
+        int steps = 0;
+        for (StoredPlan plan : List.copyOf(plans.values()).reversed()) {
+            if (plan.pendingSteps() == 0) {
+                steps += plan.outcomes().size();
+                if (++count > KEPT_PLANS || steps > KEPT_STEPS) {
+                    plans.remove(plan.id());
+                }
+            }
+        }
+    }
+
+    /// Of term 0 if nobody has ever led.
+    public ClusterRecord.Claim leader() {
+        return leader;
+    }
+
+    public SortedSet<String> drained() {
+        return Collections.unmodifiableSortedSet(drained);
+    }
+
+    /// The newest of the [dev.tidewater.core.model.Formats] that may be written.
+    public int format() {
+        return format;
+    }
+
+    public boolean autopilot() {
+        return autopilot;
+    }
+
+    /// Oldest first.
+    public Collection<StoredPlan> plans() {
+        return Collections.unmodifiableCollection(plans.values());
+    }
+
+    public StoredPlan plan(long id) {
+        StoredPlan plan = plans.get(id);
+        if (plan == null) {
+            throw new RefusedException(RefusedException.Kind.NOT_FOUND, "there is no plan " + id + "; list the plans");
+        }
+        return plan;
+    }
+
+    /// Whether the step's end has yet to be recorded.
+    public boolean isPending(long plan, int step) {
+        StoredPlan stored = plans.get(plan);
+        return stored != null && !stored.outcomes().containsKey(step);
+    }
+
+    /// Oldest first.
+    public List<JobVersion> upgrades() {
+        return List.copyOf(upgrades);
+    }
+
+    public long lastPlan() {
+        return lastPlan;
+    }
+
+    public long handoffs() {
+        return handoffs;
+    }
+
+    public long fellBack() {
+        return fellBack;
+    }
+
+    /// Shares its plans with this state, so it has to be written at once.
+    Snapshot snapshot() {
+        return new Snapshot(
+                format,
+                leader,
+                List.copyOf(drained),
+                autopilot,
+                List.copyOf(plans.values()),
+                lastPlan,
+                handoffs,
+                fellBack,
+                upgrades());
+    }
+
+    /// Jumps from any earlier state to a summary's.
+    void load(Snapshot snapshot) {
+        format = Math.max(format, snapshot.format());
+        leader = snapshot.leader();
+        drained.clear();
+        drained.addAll(snapshot.drained());
+        autopilot = snapshot.autopilot();
+        plans.clear();
+        snapshot.plans().forEach(plan -> plans.put(plan.id(), plan));
+        lastPlan = snapshot.lastPlan();
+        handoffs = snapshot.handoffs();
+        fellBack = snapshot.fellBack();
+        upgrades.clear();
+        upgrades.addAll(snapshot.upgrades());
+    }
+}

@@ -1,0 +1,54 @@
+package dev.tidewater.core.coordinator.cluster;
+
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.plan.Plan;
+import dev.tidewater.core.plan.Step;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/// A plan as the cluster's ledger has it. How far a pending step has got is in its lane's ledger alone.
+///
+/// @param outcomes of the steps that have ended, by index; [ClusterState] adds to it
+public record StoredPlan(long id, Plan plan, Plan.State state, long startAtMs, SortedMap<Integer, Outcome> outcomes) {
+    /// How a step ended. The fields are those of [dev.tidewater.core.coordinator.view.MoveView].
+    ///
+    /// @param leftBehind the bins that a completed step did not bring to its destination, or null if there are none
+    /// @param destinationLost whether they were left because the destination was evicted
+    public record Outcome(
+            Step.State state,
+            @Nullable Long plannedMs,
+            @Nullable Long cutMs,
+            boolean fellBack,
+            @Nullable Long startedMs,
+            long endedMs,
+            String detail,
+            @Nullable BinSet leftBehind,
+            boolean destinationLost) {
+        /// Of a step that is pending, or has rolled back.
+        public static Outcome unmoved(
+                Step.State state, @Nullable Long plannedMs, @Nullable Long startedMs, long endedMs, String detail) {
+            return new Outcome(state, plannedMs, null, false, startedMs, endedMs, detail, null, false);
+        }
+
+        public boolean movedAll() {
+            return state == Step.State.COMPLETED && leftBehind == null;
+        }
+    }
+
+    public int pendingSteps() {
+        return plan.steps().size() - outcomes.size();
+    }
+
+    public boolean isApplied() {
+        return state != Plan.State.SAVED && state != Plan.State.PREVIEW;
+    }
+
+    /// Whether its steps may start.
+    public boolean isDue(long wallMs) {
+        return state == Plan.State.RUNNING && wallMs >= startAtMs;
+    }
+
+    StoredPlan with(Plan.State newState, long newStartAtMs) {
+        return new StoredPlan(id, plan, newState, newStartAtMs, outcomes);
+    }
+}

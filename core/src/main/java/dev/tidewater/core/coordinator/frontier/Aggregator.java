@@ -1,0 +1,118 @@
+package dev.tidewater.core.coordinator.frontier;
+
+import dev.tidewater.core.coordinator.runtime.AwakeClock;
+import dev.tidewater.core.coordinator.runtime.Every;
+import dev.tidewater.core.coordinator.view.StatusView.ExchangeView;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.message.WorkerMessage.Frontiers;
+import dev.tidewater.core.model.Channel;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.wire.Signer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/// Turns the writers' frontier reports into the exchanges' frontier records, and their wants into ticks.
+///
+/// It needs no term, since a frontier is a fact whoever appends it. Writers report to the leader's, and the others
+/// idle.
+public final class Aggregator {
+    private static final long NOTICE_MS = 100;
+
+    private final Layout layout;
+    private final Clock clock;
+    private final ExchangeBoard board;
+    private final SortedMap<Integer, ExchangeFrontier> exchanges = new TreeMap<>();
+    /// For each exchange, itself and all those before it, whose frontiers it needs.
+    private final Map<Integer, List<ExchangeFrontier>> needs = new HashMap<>();
+
+    private final Every rounds = new Every(1);
+    private final Every expiries = new Every(1_000);
+    private final Every notices = new Every(NOTICE_MS);
+
+    public Aggregator(Layout layout, ExchangeBoard board, Log log, Clock clock) {
+        this.board = board;
+        this.layout = layout;
+        this.clock = new AwakeClock(clock);
+        Signer signer = new Signer(layout.spec());
+        Map<LaneId, Ticker> tickers = new HashMap<>();
+        Function<LaneId, Ticker> tickerOf = id -> tickers.computeIfAbsent(
+                id,
+                lane -> new Ticker(lane, log.appender(layout.stage(lane.stage()).partition(lane.index())), signer));
+        for (Stage stage : layout.stages()) {
+            if (stage.kind() == Stage.Kind.EXCHANGE) {
+                exchanges.put(stage.index(), new ExchangeFrontier(layout, stage, log, signer, tickerOf));
+            }
+        }
+        exchanges
+                .keySet()
+                .forEach(stage -> needs.put(stage, upTo(stage).distinct().toList()));
+    }
+
+    private Stream<ExchangeFrontier> upTo(int stage) {
+        Stream<ExchangeFrontier> earlier = layout.stages().stream()
+                .filter(upstream -> upstream.channels().contains(new Channel.Exchange(stage)))
+                .flatMap(upstream -> upTo(upstream.index()));
+        return Stream.concat(earlier, Stream.ofNullable(exchanges.get(stage)));
+    }
+
+    public void onReport(Frontiers report) {
+        for (WorkerMessage.Frontier frontier : report.frontiers()) {
+            ExchangeFrontier exchange = exchanges.get(frontier.exchange());
+            if (exchange != null) {
+                exchange.onReport(frontier);
+            }
+        }
+        for (WorkerMessage.Want want : report.wants()) {
+            needs.getOrDefault(want.exchange(), List.of()).forEach(each -> each.onWant(want.timeMs(), clock.nowMs()));
+        }
+    }
+
+    /// Runs at most one round a millisecond. Returns whether it appended anything.
+    public boolean doWork() {
+        long nowMs = clock.nowMs();
+        if (!rounds.isDue(nowMs)) {
+            return false;
+        }
+        if (expiries.isDue(nowMs)) {
+            exchanges.values().forEach(exchange -> exchange.expireWants(nowMs));
+        }
+        boolean worked = false;
+        for (ExchangeFrontier exchange : exchanges.values()) {
+            worked |= exchange.round(board.intervalMs(), nowMs, clock.wallMs());
+        }
+        if (notices.isDue(nowMs)) {
+            board.post(notice());
+        }
+        return worked;
+    }
+
+    /// How long the driver may wait for I/O or a report after [#doWork] returned false.
+    public long idleNs() {
+        long idleMs = NOTICE_MS;
+        for (ExchangeFrontier exchange : exchanges.values()) {
+            idleMs = Math.min(idleMs, exchange.idleMs(board.intervalMs(), clock.nowMs(), clock.wallMs()));
+        }
+        return TimeUnit.MILLISECONDS.toNanos(idleMs);
+    }
+
+    private ExchangeBoard.Notice notice() {
+        return new ExchangeBoard.Notice(
+                exchanges.values().stream()
+                        .map(each -> new ExchangeView(
+                                each.stage().index(), each.stage().topic(), each.frontierMs()))
+                        .toList(),
+                exchanges.values().stream()
+                        .flatMap(each -> each.problem(clock.wallMs()).stream())
+                        .toList());
+    }
+}

@@ -1,0 +1,256 @@
+package dev.tidewater.core.coordinator.frontier;
+
+import dev.tidewater.core.bridge.Ferry;
+import dev.tidewater.core.coordinator.membership.Member;
+import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Channel;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.Signer;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// One exchange's frontier: the lowest output frontier of all the bins that feed it.
+final class ExchangeFrontier {
+    private static final long IDLE_APPEND_MS = 1_000;
+    /// For how long after a want has been met records count as flowing, and how often the frontier is appended then.
+    private static final long FLOWING_MS = 100;
+
+    private static final long FLOWING_APPEND_MS = 20;
+    /// Each append is replicated, perhaps synced, and fetched by every writer in the lane.
+    private static final long LEAST_APPEND_MS = 5;
+    /// A want that is not repeated for this long no longer stands.
+    private static final long WANT_MS = 3_500;
+
+    /// By how much a lane's report must be overdue before it is ticked, so that busy lanes get hardly any ticks.
+    private static final long QUIET_MS = 3;
+
+    private static final int MAX_WANTS = 4_096;
+    /// How far a lane's time may be ahead of this machine's clock and still be believed.
+    private static final long MAX_SKEW_MS = 5_000;
+    /// Unacknowledged frontier records in a lane, beyond which only the latest is worth sending.
+    private static final int MAX_UNACKNOWLEDGED = 16;
+
+    /// A lane that sends to the exchange.
+    private static final class Feed {
+        final Coverage coverage;
+        /// Null unless ticks move the lane's time.
+        final @Nullable Ticker ticker;
+
+        long movedMs = Member.NEVER;
+
+        Feed(Coverage coverage, @Nullable Ticker ticker) {
+            this.coverage = coverage;
+            this.ticker = ticker;
+        }
+    }
+
+    private final Stage stage;
+    private final Signer signer;
+    private final boolean mayReplayHistory;
+    private final List<Appender> lanes;
+    private final long[] appendedMs;
+    private final SortedMap<LaneId, Feed> feeds = new TreeMap<>();
+    /// The times that the frontier is wanted past, each with when that was last said.
+    private final NavigableMap<Long, Long> wants = new TreeMap<>();
+
+    private long frontierMs;
+    private long highestMs;
+    /// The frontier that the lanes are to have.
+    private long announcedMs;
+
+    private long lastAnnouncementMs = Member.NEVER;
+    private long lastMetMs = Member.NEVER;
+    /// The latest wanted time that the frontier has passed.
+    private long latestMetMs;
+
+    /// When the frontier last moved, by the wall clock.
+    private long movedMs;
+
+    private boolean reported;
+    private boolean behind;
+
+    ExchangeFrontier(Layout layout, Stage stage, Log log, Signer signer, Function<LaneId, Ticker> tickers) {
+        this.stage = stage;
+        this.signer = signer;
+        this.mayReplayHistory = layout.stages().stream().anyMatch(layout::hasSourceTime);
+        this.lanes = IntStream.range(0, stage.lanes())
+                .mapToObj(lane -> log.appender(stage.partition(lane)))
+                .toList();
+        this.appendedMs = new long[stage.lanes()];
+        for (LaneId lane : layout.lanes()) {
+            Stage upstream = layout.stage(lane.stage());
+            if (upstream.channels().contains(new Channel.Exchange(stage.index()))) {
+                Ticker ticker = upstream.kind() == Stage.Kind.SOURCE && !layout.hasSourceTime(upstream)
+                        ? tickers.apply(lane)
+                        : null;
+                feeds.put(lane, new Feed(new Coverage(upstream.binsPerLane()), ticker));
+            }
+        }
+    }
+
+    Stage stage() {
+        return stage;
+    }
+
+    long frontierMs() {
+        return frontierMs;
+    }
+
+    void onReport(WorkerMessage.Frontier report) {
+        Feed feed = feeds.get(report.lane());
+        if (feed != null) {
+            feed.coverage.report(report.bins(), report.timeMs());
+            reported = true;
+        }
+    }
+
+    void onWant(long timeMs, long nowMs) {
+        if (timeMs < announcedMs) { // A repeat, unless the frontier was ahead of a new record.
+            lastMetMs = timeMs > latestMetMs ? nowMs : lastMetMs;
+            latestMetMs = Math.max(latestMetMs, timeMs);
+            return;
+        }
+        wants.put(timeMs, nowMs);
+        if (wants.size() > MAX_WANTS) {
+            wants.pollLastEntry();
+        }
+    }
+
+    void expireWants(long nowMs) {
+        wants.values().removeIf(saidMs -> nowMs - saidMs > WANT_MS);
+    }
+
+    /// Returns whether it appended anything.
+    boolean round(long reportIntervalMs, long nowMs, long wallMs) {
+        if (reported) {
+            reported = false;
+            long beforeMs = frontierMs;
+            update(nowMs);
+            movedMs = frontierMs > beforeMs ? wallMs : movedMs;
+        }
+        if (frontierMs > announcedMs && nowMs - lastAnnouncementMs >= announcementGapMs(reportIntervalMs, nowMs)) {
+            announcedMs = frontierMs;
+            lastAnnouncementMs = nowMs;
+            if (isWanted()) {
+                lastMetMs = nowMs;
+                latestMetMs = wants.headMap(frontierMs).lastKey();
+                wants.headMap(frontierMs).clear();
+            }
+            behind = true;
+        }
+        boolean appended = behind && append();
+        return tick(reportIntervalMs, nowMs, wallMs) || appended;
+    }
+
+    private void update(long nowMs) {
+        long lowestMs = Long.MAX_VALUE;
+        for (Feed feed : feeds.values()) {
+            if (feed.coverage.update()) {
+                feed.movedMs = nowMs;
+            }
+            lowestMs = Math.min(lowestMs, feed.coverage.frontierMs());
+            highestMs = Math.max(highestMs, feed.coverage.frontierMs());
+        }
+        frontierMs = lowestMs;
+    }
+
+    private boolean isWanted() {
+        return !wants.isEmpty() && wants.firstKey() < frontierMs;
+    }
+
+    private long announcementGapMs(long reportIntervalMs, long nowMs) {
+        if (isWanted()) {
+            return Math.max(reportIntervalMs / 2, LEAST_APPEND_MS);
+        }
+        return nowMs - lastMetMs < FLOWING_MS ? FLOWING_APPEND_MS : IDLE_APPEND_MS;
+    }
+
+    private boolean append() {
+        boolean appended = false;
+        behind = false;
+        for (int lane = 0; lane < appendedMs.length; lane++) {
+            Appender appender = lanes.get(lane);
+            if (appendedMs[lane] == announcedMs) {
+                continue;
+            }
+            if (appender.appended() - appender.acknowledged() >= MAX_UNACKNOWLEDGED) {
+                behind = true;
+            } else {
+                new Control.Frontier(announcedMs).appendTo(appender, signer, new LaneId(stage.index(), lane));
+                appendedMs[lane] = announcedMs;
+                appended = true;
+            }
+        }
+        return appended;
+    }
+
+    /// The latest want that a tick could meet now. A time that some lane has reached counts as past, since brokers'
+    /// clocks may be a little ahead of this one.
+    private @Nullable Long dueWant(long wallMs) {
+        return wants.floorKey(Math.clamp(highestMs, wallMs - 1, wallMs + MAX_SKEW_MS));
+    }
+
+    private boolean tick(long reportIntervalMs, long nowMs, long wallMs) {
+        Long wantedMs = dueWant(wallMs);
+        if (wantedMs == null || wantedMs < frontierMs) {
+            return false;
+        }
+        boolean ticked = false;
+        for (Feed feed : feeds.values()) {
+            long laneMs = feed.coverage.frontierMs();
+            if (feed.ticker != null && laneMs <= wantedMs && nowMs - feed.movedMs > reportIntervalMs + QUIET_MS) {
+                ticked |= feed.ticker.maybeTick(wantedMs, laneMs, reportIntervalMs, nowMs);
+            }
+        }
+        return ticked;
+    }
+
+    /// How soon another round may have something to do, if no message comes.
+    long idleMs(long reportIntervalMs, long nowMs, long wallMs) {
+        Long wantedMs = dueWant(wallMs);
+        if (reported || (wantedMs != null && wallMs - wantedMs < IDLE_APPEND_MS)) {
+            return 1;
+        }
+        long idleMs = behind || wantedMs != null ? FLOWING_APPEND_MS : IDLE_APPEND_MS;
+        if (wantedMs == null && !wants.isEmpty()) {
+            idleMs = Math.min(idleMs, wants.firstKey() - wallMs);
+        }
+        if (frontierMs > announcedMs) {
+            idleMs = Math.min(idleMs, lastAnnouncementMs + announcementGapMs(reportIntervalMs, nowMs) - nowMs);
+        }
+        return Math.max(1, idleMs);
+    }
+
+    /// Why the exchange waits, if something in it has been due for a while.
+    Optional<String> problem(long wallMs) {
+        if (wants.isEmpty()) {
+            return Optional.empty();
+        }
+        // A bridge's history is old without having waited, and time rests after it before it leaps to the present.
+        long waitedMs = wallMs - Math.max(wants.firstKey(), mayReplayHistory ? movedMs : 0);
+        boolean isInHistory = mayReplayHistory && frontierMs < movedMs - Ferry.HISTORY_MS;
+        if (waitedMs < 2 * IDLE_APPEND_MS + (isInHistory ? Ferry.HISTORY_MS : 0)) {
+            return Optional.empty();
+        }
+        return feeds.entrySet().stream()
+                .min(Comparator.comparingLong(feed -> feed.getValue().coverage.frontierMs()))
+                .map(feed -> "%s has waited %d s for bins %s of lane %s to report their output"
+                        .formatted(
+                                stage.topic(),
+                                waitedMs / 1000,
+                                feed.getValue().coverage.laggards(),
+                                feed.getKey()));
+    }
+}

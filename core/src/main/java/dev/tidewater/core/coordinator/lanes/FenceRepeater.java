@@ -1,0 +1,91 @@
+package dev.tidewater.core.coordinator.lanes;
+
+import dev.tidewater.core.coordinator.runtime.Every;
+import dev.tidewater.core.log.FenceMemory;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.model.Clock;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/// Repeats recent fences. Brokers forget a producer that has been idle for long, and its fence with it.
+public final class FenceRepeater {
+    private static final long REPEAT_MS = 3_600_000;
+    /// For how long after an eviction its fence is repeated.
+    private static final long RECENT_MS = 7 * 24 * REPEAT_MS;
+
+    private static final int MAX_RECENT = 10_000;
+    private static final int REPEATS_PER_EXPIRY = 3;
+
+    /// The fences that the ledgers have shown lately, oldest first, each with its wall-clock time. A standby keeps it.
+    public static final class Recent {
+        private final LinkedHashMap<Fencer.Fence, Long> timesMs = new LinkedHashMap<>();
+
+        public void add(Fencer.Fence fence, long wallMs) {
+            timesMs.put(fence, wallMs);
+            if (timesMs.size() > MAX_RECENT) {
+                timesMs.pollFirstEntry();
+            }
+        }
+    }
+
+    private final Fencer fencer;
+    private final Log log;
+    private final Clock clock;
+    private final Recent recent;
+    private final Every repeats = new Every(REPEAT_MS);
+    private final Deque<Fencer.Fence> toRepeat = new ArrayDeque<>();
+    private List<CompletableFuture<Long>> repeating = List.of();
+    private long keptAliveMs = Long.MIN_VALUE / 2;
+
+    public FenceRepeater(Fencer fencer, Log log, Clock clock, Recent recent) {
+        this.fencer = fencer;
+        this.log = log;
+        this.clock = clock;
+        this.recent = recent;
+    }
+
+    public void doWork() {
+        keepAlive(log.fenceMemory());
+        repeatNext();
+    }
+
+    public Stream<String> problems() {
+        return Stream.ofNullable(log.fenceMemory().fault());
+    }
+
+    /// No check of its own stops a writer that was paused just after the check, or whose clocks stood still. So a
+    /// fence has to last until the brokers have closed that writer's connections.
+    private void keepAlive(FenceMemory memory) {
+        if (memory.keptMs() >= memory.neededMs()
+                || clock.nowMs() - keptAliveMs < memory.keptMs() / REPEATS_PER_EXPIRY) {
+            return;
+        }
+        keptAliveMs = clock.nowMs();
+        long brokersMs = clock.wallMs() + log.clockOffsetMs();
+        recent.timesMs.forEach((fence, timeMs) -> {
+            if (brokersMs - timeMs < memory.neededMs()) {
+                var _ = fencer.place(fence);
+            }
+        });
+    }
+
+    /// Repeats at most one fence, so that a takeover's fences never queue behind many.
+    private void repeatNext() {
+        if (toRepeat.isEmpty() && repeats.isDue(clock.nowMs())) {
+            long wallMs = clock.wallMs();
+            recent.timesMs.values().removeIf(timeMs -> wallMs - timeMs > RECENT_MS);
+            recent.timesMs.forEach((fence, timeMs) -> {
+                if (wallMs - timeMs > REPEAT_MS / 2) {
+                    toRepeat.add(fence);
+                }
+            });
+        }
+        if (!toRepeat.isEmpty() && fencer.isIdle() && Fencer.isDone(repeating)) {
+            repeating = fencer.place(toRepeat.remove());
+        }
+    }
+}

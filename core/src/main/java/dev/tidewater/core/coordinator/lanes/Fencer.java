@@ -1,0 +1,105 @@
+package dev.tidewater.core.coordinator.lanes;
+
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/// Fences evicted writers on a lane's sinks, and records that once every fence has been read back.
+public final class Fencer {
+    private static final long RETRY_MS = 5_000;
+
+    /// A writer's fence on one lane's sinks.
+    public record Fence(LaneId lane, long writer) {}
+
+    private record Attempt(Lane lane, long startedMs, List<CompletableFuture<Long>> markers, BooleanSupplier isClear) {}
+
+    private final Layout layout;
+    private final Log log;
+    private final Clock clock;
+    private final Function<Lane, BooleanSupplier> clearance;
+    private final Map<Fence, Attempt> attempts = new LinkedHashMap<>();
+    private final Map<Fence, String> failures = new LinkedHashMap<>();
+
+    /// @param clearance starts a look for losses in a lane, and tells when its next owners may start
+    public Fencer(Layout layout, Log log, Clock clock, Function<Lane, BooleanSupplier> clearance) {
+        this.clearance = clearance;
+        this.layout = layout;
+        this.log = log;
+        this.clock = clock;
+    }
+
+    /// Starts on the evictions that a settled lane shows as unfenced, whichever leader made them.
+    public void onSettled(Lane lane) {
+        for (long writer : lane.ledger().unfenced()) {
+            attempts.computeIfAbsent(new Fence(lane.id(), writer), fence -> attempt(lane, fence));
+        }
+    }
+
+    private Attempt attempt(Lane lane, Fence fence) {
+        return new Attempt(lane, clock.nowMs(), place(fence), clearance.apply(lane));
+    }
+
+    /// Gives the offset of each marker.
+    List<CompletableFuture<Long>> place(Fence fence) {
+        return layout.stage(fence.lane().stage()).sinks(fence.lane().index()).stream()
+                .map(sink -> log.fence(sink, fence.writer()))
+                .toList();
+    }
+
+    /// Returns whether it recorded a fence.
+    public boolean doWork() {
+        boolean worked = false;
+        for (Iterator<Map.Entry<Fence, Attempt>> each = attempts.entrySet().iterator(); each.hasNext(); ) {
+            Map.Entry<Fence, Attempt> entry = each.next();
+            Fence fence = entry.getKey();
+            Attempt attempt = entry.getValue();
+            if (!isDone(attempt.markers()) || !attempt.isClear().getAsBoolean()) {
+                continue;
+            }
+            Optional<CompletableFuture<Long>> failed = attempt.markers().stream()
+                    .filter(CompletableFuture::isCompletedExceptionally)
+                    .findFirst();
+            if (failed.isEmpty()) {
+                attempt.lane()
+                        .fenced(
+                                fence.writer(),
+                                attempt.markers().stream()
+                                        .map(CompletableFuture::join)
+                                        .toList());
+                each.remove();
+                failures.remove(fence);
+                worked = true;
+            } else {
+                failures.put(fence, String.valueOf(failed.get().exceptionNow().getMessage()));
+                if (clock.nowMs() - attempt.startedMs() > RETRY_MS) {
+                    entry.setValue(attempt(attempt.lane(), fence));
+                }
+            }
+        }
+        return worked;
+    }
+
+    boolean isIdle() {
+        return attempts.isEmpty();
+    }
+
+    public static boolean isDone(List<CompletableFuture<Long>> markers) {
+        return markers.stream().allMatch(CompletableFuture::isDone);
+    }
+
+    public Stream<String> problems() {
+        return failures.entrySet().stream()
+                .map(failure -> "lane %s waits, because writer %d cannot be fenced: %s"
+                        .formatted(failure.getKey().lane(), failure.getKey().writer(), failure.getValue()));
+    }
+}

@@ -1,0 +1,77 @@
+package dev.tidewater.core.coordinator.losses;
+
+import dev.tidewater.core.coordinator.cluster.ClusterRecord;
+import dev.tidewater.core.coordinator.context.CoordinatorContext;
+import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.model.JobVersion;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/// Carries out an operator's word that the job is to go on after its losses.
+///
+/// The lanes stay halted until the logbook has it, which comes last. So if it is cut short, it can be given again.
+final class Acceptance {
+    /// For how long it waits for a look at every partition, so that one command covers all losses of one accident.
+    private static final long PATIENCE_MS = 10_000;
+
+    private sealed interface Phase {}
+
+    private record Looking(BooleanSupplier hasLooked) implements Phase {}
+
+    private record Resuming(List<Logbook.Found> losses, List<Resumption> lanes) implements Phase {}
+
+    private record Recording(Logbook.Accepted accepted, CompletableFuture<?> written) implements Phase {}
+
+    private final CoordinatorContext context;
+    private final Lookout lookout;
+    private Phase phase;
+
+    Acceptance(CoordinatorContext context, Lookout lookout) {
+        this.context = context;
+        this.lookout = lookout;
+        this.phase = new Looking(lookout.lookAtAll(PATIENCE_MS));
+    }
+
+    /// Returns whether it is over.
+    ///
+    /// @throws java.util.concurrent.CompletionException if a partition cannot be asked or fenced
+    boolean advance() {
+        switch (phase) {
+            case Looking(var hasLooked) when hasLooked.getAsBoolean() && lookout.hasRecordedAll() -> phase = resume();
+            case Resuming(var losses, var lanes)
+            when lanes.stream().filter(Resumption::advance).toList().size() == lanes.size()
+                    && !context.ledger().hasUnread(ClusterRecord.Upgraded.class) -> {
+                Logbook.Accepted accepted = new Logbook.Accepted(
+                        lookout.logbook().acceptances() + 1, context.clock().wallMs(), losses);
+                phase = new Recording(accepted, context.logbook().write(accepted));
+            }
+            case Recording(var accepted, var written)
+            when written.isDone() -> {
+                lookout.onAccepted(accepted);
+                return true;
+            }
+            case Looking _, Resuming _, Recording _ -> {}
+        }
+        return false;
+    }
+
+    private Phase resume() {
+        Logbook logbook = lookout.logbook();
+        List<JobVersion> remembered = context.ledger().state().upgrades();
+        logbook.upgrades().stream()
+                .skip(remembered.size())
+                .forEach(version -> context.ledger().decide(new ClusterRecord.Upgraded(version)));
+        return new Resuming(
+                logbook.open(),
+                lookout.halted().stream()
+                        .map(lane -> new Resumption(context.log(), context.layout(), lane, logbook))
+                        .toList());
+    }
+
+    void close() {
+        if (phase instanceof Recording recording) {
+            recording.written().cancel(false);
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package dev.tidewater.core.coordinator.losses;
+
+import dev.tidewater.core.coordinator.cluster.ClusterLedger;
+import dev.tidewater.core.coordinator.context.CoordinatorContext;
+import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.membership.Member;
+import dev.tidewater.core.ledger.Footing;
+import dev.tidewater.core.log.Landmark;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.model.LaneId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Writes the logbook's pages. Whatever a ledger may lose, the store then has both checkpoints to go on from and the
+/// list of them.
+final class LogbookPages {
+    private record Writing(Logbook.Page page, CompletableFuture<?> written, Runnable then) {}
+
+    private final CoordinatorContext context;
+    private final Logbook logbook;
+    private final Map<String, Writing> writing = new LinkedHashMap<>();
+
+    LogbookPages(CoordinatorContext context, Logbook logbook) {
+        this.context = context;
+        this.logbook = logbook;
+    }
+
+    void write(Lane lane, List<Sighting> held) {
+        LaneId id = lane.id();
+        Footing footing = lane.ledger().footing();
+        boolean isTaken = write(
+                new Logbook.LanePage(
+                        id,
+                        logbook.acceptances(),
+                        withLedger(held, context.layout().ledger(id), lane.landmark()),
+                        lane.landmark(),
+                        footing,
+                        lane.holders().stream().map(Member::id).toList()),
+                () -> context.footings().onDurable(id, footing));
+        if (isTaken) {
+            context.footings().onWriting(id, footing);
+        }
+    }
+
+    void writeCluster(List<Sighting> held) {
+        ClusterLedger ledger = context.ledger();
+        var _ = write(
+                new Logbook.ClusterPage(
+                        logbook.acceptances(),
+                        withLedger(held, context.layout().clusterLedger(), ledger.landmark()),
+                        ledger.state().upgrades()),
+                () -> {});
+    }
+
+    private static List<Sighting> withLedger(List<Sighting> held, Partition ledger, @Nullable Landmark read) {
+        return Stream.concat(held.stream(), Stream.ofNullable(read).map(landmark -> new Sighting(ledger, landmark)))
+                .distinct()
+                .toList();
+    }
+
+    /// Returns false, and skips the page, while the one before is on its way. That could otherwise land later.
+    private boolean write(Logbook.Page page, Runnable then) {
+        if (writing.containsKey(page.name())) {
+            return false;
+        }
+        CompletableFuture<?> written = logbook.has(page)
+                ? CompletableFuture.completedFuture(page)
+                : context.logbook().write(page);
+        writing.put(page.name(), new Writing(page, written, then));
+        return true;
+    }
+
+    void advance() {
+        writing.values().removeIf(each -> {
+            boolean isDone = each.written().isDone();
+            if (isDone) {
+                logbook.add(each.page());
+                each.then().run();
+            }
+            return isDone;
+        });
+    }
+
+    boolean isIdle() {
+        return writing.isEmpty();
+    }
+
+    void close() {
+        writing.values().forEach(each -> each.written().cancel(false));
+    }
+}

@@ -1,0 +1,222 @@
+package dev.tidewater.core.coordinator.losses;
+
+import dev.tidewater.core.coordinator.context.CoordinatorContext;
+import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.membership.Member;
+import dev.tidewater.core.coordinator.runtime.Every;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.model.LaneLogs;
+import dev.tidewater.core.model.Layout;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Looks out for partitions that go back, records each such loss in the [Logbook], and halts the lanes that use them.
+///
+/// A writer notices by itself what is lost of its own reading and sending. This covers the writers that are gone, and
+/// what nobody had read yet. The writers of a halted lane are only told to stop, since they may be
+/// the one witness of a further loss.
+final class Lookout {
+    private static final Logger LOG = LoggerFactory.getLogger(Lookout.class);
+    /// How often each lane's partitions are looked at and its page is written.
+    private static final long ROUND_MS = 2_000;
+    /// With many lanes a round takes longer, which bounds the cost to the brokers and the store.
+    private static final long LEAST_TURN_MS = 100;
+    /// A takeover waits no longer for a look, since only this coordinator may be cut off from the partition.
+    private static final long PATIENCE_MS = 1_000;
+
+    private final CoordinatorContext context;
+    private final Layout layout;
+    private final List<Lane> lanes;
+    private final Logbook logbook;
+    private final Consumer<Lane> onHoldChanged;
+    private final Watches watches;
+    private final LogbookPages pages;
+    private final Every turns;
+    /// The lanes in which nothing is decided, because they are halted or have not been looked at in this term.
+    private final Set<Lane> held;
+
+    /// The lanes whose pages are written when the look at them has ended.
+    private final Map<Lane, BooleanSupplier> looks = new LinkedHashMap<>();
+
+    private final List<CompletableFuture<?>> recording = new ArrayList<>();
+    private int turn;
+
+    /// @param lanes all of them, which are held so far
+    Lookout(CoordinatorContext context, List<Lane> lanes, Logbook logbook, Consumer<Lane> onHoldChanged) {
+        this.context = context;
+        this.layout = context.layout();
+        this.lanes = lanes;
+        this.logbook = logbook;
+        this.onHoldChanged = onHoldChanged;
+        this.watches = new Watches(context.log(), lost -> onLoss(lost, logbook.acceptances()));
+        this.pages = new LogbookPages(context, logbook);
+        this.turns = new Every(Math.max(LEAST_TURN_MS, ROUND_MS / lanes.size()));
+        this.held = new LinkedHashSet<>(lanes);
+        List<Sighting> expected = logbook.expected();
+        expected.forEach(seen -> watches.of(seen.partition()).expect(seen));
+        var _ = watches.ask(expected.stream().map(Sighting::partition).toList());
+        findHalted();
+    }
+
+    Logbook logbook() {
+        return logbook;
+    }
+
+    /// @param acceptances how many there had been when the evidence was gathered
+    void onLoss(Sighting lost, int acceptances) {
+        if (logbook.isNews(lost.partition(), acceptances)) {
+            LOG.error("{}. The bins that use it stop.", lost.lossText());
+            Logbook.Found found =
+                    new Logbook.Found(logbook.acceptances(), context.clock().wallMs(), lost);
+            logbook.add(found);
+            recording.add(context.logbook().write(found));
+            findHalted();
+        }
+    }
+
+    void onAccepted(Logbook.Accepted accepted) {
+        logbook.add(accepted);
+        accepted.losses().forEach(found -> watches.of(found.lost().partition()).startAfresh());
+        findHalted();
+    }
+
+    private void findHalted() {
+        Set<Partition> lost = new LinkedHashSet<>();
+        logbook.open().forEach(found -> lost.add(found.lost().partition()));
+        for (Lane lane : lanes) {
+            if (lost.contains(layout.clusterLedger())
+                    || lost.stream().anyMatch(new LaneLogs(layout, lane.id())::contains)) {
+                held.add(lane);
+                lane.setHold(Lane.Hold.HALTED);
+                context.footings().forget(lane.id());
+                onHoldChanged.accept(lane);
+            } else if (lane.hold() == Lane.Hold.HALTED) {
+                lane.setHold(Lane.Hold.UNSEEN);
+            }
+        }
+    }
+
+    /// Returns whether it decided anything, or let a lane go.
+    boolean doWork() {
+        if (turns.isDue(context.clock().nowMs())) {
+            takeTurn();
+        }
+        watches.advance();
+        looks.entrySet().removeIf(look -> {
+            boolean hasEnded = look.getValue().getAsBoolean();
+            if (hasEnded) {
+                writePage(look.getKey());
+            }
+            return hasEnded;
+        });
+        pages.advance();
+        recording.removeIf(CompletableFuture::isDone);
+        boolean worked = false;
+        for (Lane lane : List.copyOf(held)) {
+            worked |= lane.hold() == Lane.Hold.HALTED ? lane.evictHolders(Lookout::isOnItsWayOut) : release(lane);
+        }
+        return worked;
+    }
+
+    /// No writer reads the cluster's ledger, and it seldom changes, so its page is brought up to date in every turn.
+    private void takeTurn() {
+        turn = (turn + 1) % lanes.size();
+        looks.put(lanes.get(turn), look(partitionsOf(lanes.get(turn)), PATIENCE_MS));
+        List<Partition> ledger = List.of(layout.clusterLedger());
+        if (watches.haveLooked(ledger) && logbook.lossIn(layout.clusterLedger()) == null) {
+            pages.writeCluster(watches.held(ledger));
+        }
+        if (turn == 0) {
+            var _ = watches.ask(ledger);
+        }
+    }
+
+    /// No page is written from a ledger that is in doubt.
+    private void writePage(Lane lane) {
+        if (lane.hold() == Lane.Hold.NONE) {
+            pages.write(lane, watches.held(partitionsOf(lane)));
+        }
+    }
+
+    /// A writer that is cut off may not hear that it is to stop, and one that is leaving has nobody to hand over to.
+    private static boolean isOnItsWayOut(Member holder) {
+        return holder.isDoomed() || holder.heartbeat().leaving();
+    }
+
+    private boolean release(Lane lane) {
+        if (!lane.isOpen()
+                || !watches.of(layout.clusterLedger()).hasLooked()
+                || !watches.haveLooked(partitionsOf(lane))) {
+            return false;
+        }
+        held.remove(lane);
+        lane.setHold(Lane.Hold.NONE);
+        writePage(lane);
+        onHoldChanged.accept(lane);
+        return true;
+    }
+
+    /// Takes a fresh look at a lane whose writer is being fenced. The result tells whether the fence may be recorded,
+    /// which lets the successors start.
+    BooleanSupplier clear(Lane lane) {
+        BooleanSupplier hasLooked = look(partitionsOf(lane), PATIENCE_MS);
+        return () -> hasLooked.getAsBoolean() && mayRecordFence(lane);
+    }
+
+    /// Whether the lane is known to be sound, or its writers have been told to stop.
+    boolean mayRecordFence(Lane lane) {
+        return lane.hold() == Lane.Hold.NONE || (lane.hold() == Lane.Hold.HALTED && recording.isEmpty());
+    }
+
+    /// Takes a fresh look at every partition. The result tells whether that has ended, or has taken too long.
+    BooleanSupplier lookAtAll(long patienceMs) {
+        return look(allPartitions(), patienceMs);
+    }
+
+    private BooleanSupplier look(List<Partition> partitions, long patienceMs) {
+        BooleanSupplier hasEnded = watches.ask(partitions);
+        long giveUpMs = context.clock().nowMs() + patienceMs;
+        return () -> hasEnded.getAsBoolean() || context.clock().nowMs() >= giveUpMs;
+    }
+
+    private List<Partition> partitionsOf(Lane lane) {
+        return new LaneLogs(layout, lane.id()).all(context.log());
+    }
+
+    private List<Partition> allPartitions() {
+        return Stream.concat(
+                        Stream.of(layout.clusterLedger()), lanes.stream().flatMap(lane -> partitionsOf(lane).stream()))
+                .distinct()
+                .toList();
+    }
+
+    List<Lane> halted() {
+        return held.stream().filter(lane -> lane.hold() == Lane.Hold.HALTED).toList();
+    }
+
+    /// Whether all that it has written to the logbook is durable.
+    boolean hasRecordedAll() {
+        return recording.isEmpty() && pages.isIdle();
+    }
+
+    /// The lanes that wait for their first look.
+    Stream<Lane> unseen() {
+        return held.stream().filter(lane -> lane.isOpen() && lane.hold() == Lane.Hold.UNSEEN);
+    }
+
+    void close() {
+        pages.close();
+    }
+}

@@ -1,0 +1,181 @@
+package dev.tidewater.core.coordinator.losses;
+
+import dev.tidewater.core.coordinator.cluster.RefusedException;
+import dev.tidewater.core.coordinator.context.CoordinatorContext;
+import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.membership.Member;
+import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.logbook.Loss;
+import dev.tidewater.core.message.CoordinatorMessage.LossNotice;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.LaneId;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// A leader's dealings with logs that go back. It reads the [Logbook], and then runs the [Lookout], passes it what
+/// writers have found, and carries out any [Acceptance]. Until it has read, it holds every lane.
+public final class Losses {
+    /// A wait at the start of a term is no news before this.
+    private static final long QUIET_MS = 3_000;
+
+    private record Command(Acceptance acceptance, CompletableFuture<List<Loss>> answer) {}
+
+    private final CoordinatorContext context;
+    private final List<Lane> lanes;
+    private final Consumer<Lane> onHoldChanged;
+    private final Runnable onAccepted;
+    private final CompletableFuture<List<Logbook.Entry>> entries;
+    private final long startMs;
+    private @Nullable Lookout lookout;
+    private @Nullable Command command;
+
+    /// @param onHoldChanged told of each lane that is halted, or in which decisions may be made from now on
+    public Losses(CoordinatorContext context, List<Lane> lanes, Consumer<Lane> onHoldChanged, Runnable onAccepted) {
+        this.context = context;
+        this.lanes = lanes;
+        this.onHoldChanged = onHoldChanged;
+        this.onAccepted = onAccepted;
+        this.entries = context.logbook().read();
+        this.startMs = context.clock().nowMs();
+        lanes.forEach(lane -> context.footings().forget(lane.id()));
+        lanes.forEach(lane -> lane.setHold(Lane.Hold.UNSEEN));
+    }
+
+    public boolean doWork() {
+        if (lookout == null && entries.isDone()) {
+            lookout = new Lookout(context, lanes, new Logbook(entries.join()), onHoldChanged);
+        }
+        if (command != null && isOver(command)) {
+            command = null;
+        }
+        return lookout != null && lookout.doWork();
+    }
+
+    private boolean isOver(Command running) {
+        try {
+            if (!running.acceptance().advance()) {
+                return false;
+            }
+            onAccepted.run();
+            running.answer().complete(list());
+        } catch (CompletionException e) {
+            running.answer()
+                    .completeExceptionally(new RefusedException(
+                            RefusedException.Kind.INVALID, "the job cannot go on yet: " + e.getMessage()));
+        }
+        return true;
+    }
+
+    public void onHeartbeat(Member member) {
+        for (WorkerMessage.Problem problem : member.heartbeat().problems()) {
+            WorkerMessage.Witnessed loss = problem.loss();
+            if (lookout != null && loss != null) {
+                lookout.onLoss(loss.lost(), loss.acceptances());
+            }
+        }
+    }
+
+    /// Takes in what this coordinator's own log has found, just before it starts afresh.
+    public void onOwnLoss(Sighting lost) {
+        if (lookout != null && !lost.partition().equals(context.layout().pulse())) {
+            lookout.onLoss(lost, lookout.logbook().acceptances());
+        }
+    }
+
+    /// See [Lookout#clear].
+    public BooleanSupplier clear(Lane lane) {
+        return lookout != null ? lookout.clear(lane) : () -> mayRecordFence(lane);
+    }
+
+    private boolean mayRecordFence(Lane lane) {
+        return lookout != null && lookout.mayRecordFence(lane);
+    }
+
+    /// For a writer that reads these lanes, or null until the logbook has been read.
+    public @Nullable LossNotice notice(Set<LaneId> read) {
+        return lookout == null
+                ? null
+                : new LossNotice(
+                        lookout.logbook().acceptances(),
+                        lookout.halted().stream()
+                                .map(Lane::id)
+                                .filter(read::contains)
+                                .toList());
+    }
+
+    /// If the cluster's ledger has gone back, the highest term of any lane, and otherwise 0. Lanes ignore lower ones.
+    public long forgottenTerm() {
+        return lookout == null || lookout.logbook().lossIn(context.layout().clusterLedger()) == null
+                ? 0
+                : lanes.stream().mapToLong(lane -> lane.ledger().term()).max().orElse(0);
+    }
+
+    public List<Loss> list() {
+        return ready().logbook().losses();
+    }
+
+    /// Answers with every loss that there has been.
+    public CompletableFuture<List<Loss>> accept() {
+        if (ready().logbook().open().isEmpty()) {
+            throw new RefusedException(RefusedException.Kind.INVALID, "there is no loss to accept");
+        }
+        if (context.ledger().state().format() == Formats.FIRST) {
+            throw new RefusedException(
+                    RefusedException.Kind.INVALID, "first upgrade every node, since older ones could not go on");
+        }
+        if (command == null) {
+            command = new Command(new Acceptance(context, ready()), new CompletableFuture<>());
+        }
+        return command.answer();
+    }
+
+    private Lookout ready() {
+        if (lookout == null) {
+            throw new RefusedException(
+                    RefusedException.Kind.NOT_LEADER, "the leader has not read the store yet; try again shortly");
+        }
+        return lookout;
+    }
+
+    /// Whether something waits for it that no message will announce.
+    public boolean isAwaited() {
+        return command != null || (lookout == null && context.clock().nowMs() - startMs < QUIET_MS);
+    }
+
+    public Stream<String> problems() {
+        boolean isLate = context.clock().nowMs() - startMs >= QUIET_MS;
+        if (lookout == null) {
+            return isLate ? Stream.of("no bin changes hands until the leader can read the store") : Stream.empty();
+        }
+        return Stream.concat(
+                lookout.logbook().open().stream()
+                        .map(found -> found.lost().lossText()
+                                + ", so the bins that use it have stopped; see `tidewater accept-loss`"),
+                lookout.unseen()
+                        .filter(_ -> isLate)
+                        .map(lane -> "no bin of lane %s changes hands until the leader can read its partitions"
+                                .formatted(lane.id())));
+    }
+
+    public void close() {
+        entries.cancel(false);
+        if (lookout != null) {
+            lookout.close();
+        }
+        if (command != null) {
+            command.acceptance().close();
+            command.answer()
+                    .completeExceptionally(new RefusedException(
+                            RefusedException.Kind.NOT_LEADER,
+                            "the coordinator stopped leading before the loss was accepted; check, and try again"));
+        }
+    }
+}

@@ -1,0 +1,205 @@
+package dev.tidewater.core.coordinator.losses;
+
+import dev.tidewater.core.coordinator.lanes.Fencer;
+import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.ledger.Checkpoint;
+import dev.tidewater.core.ledger.Footing;
+import dev.tidewater.core.log.Landmark;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.model.LaneLogs;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Fits one halted lane's checkpoints to what is left of its logs, and records that it goes on from them.
+///
+/// State is never taken back, since no checkpoint from before the loss need be left. So it keeps the effects of any
+/// lost input that it reflects, and takes up the input where that has grown again.
+final class Resumption {
+    private sealed interface Phase {}
+
+    /// The lane's writers are being evicted and fenced.
+    private record Emptying() implements Phase {}
+
+    /// The ledger may have lost less than the lane's page shows, and is then the newer of the two.
+    private record Choosing(Logbook.LanePage page, CompletableFuture<Boolean> isPageNewer) implements Phase {}
+
+    /// @param sinkEnds for each sink, offsets of which the highest is past all that the lane's writers have sent
+    /// @param areLost for the checkpoints' landmarks, if the input has gone back
+    private record Locating(
+            Footing footing,
+            List<List<CompletableFuture<Long>>> sinkEnds,
+            Map<Landmark, CompletableFuture<Boolean>> areLost)
+            implements Phase {}
+
+    private record Recorded() implements Phase {}
+
+    private final Log log;
+    private final Lane lane;
+    private final LaneLogs logs;
+    private final Partition ledger;
+    private final List<Partition> sinks;
+    private final List<Sighting> losses;
+    private final Logbook.@Nullable LanePage page;
+    private final Map<Partition, Regrowth> regrowths = new LinkedHashMap<>();
+    private Phase phase = new Emptying();
+
+    Resumption(Log log, Layout layout, Lane lane, Logbook logbook) {
+        Stage stage = layout.stage(lane.id().stage());
+        this.log = log;
+        this.lane = lane;
+        this.logs = new LaneLogs(layout, lane.id());
+        this.ledger = layout.ledger(lane.id());
+        this.sinks = stage.sinks(lane.id().index());
+        this.losses = logbook.open().stream()
+                .map(Logbook.Found::lost)
+                .filter(lost -> logs.contains(lost.partition()))
+                .toList();
+        this.page = logbook.lossIn(ledger) == null ? null : logbook.page(lane.id());
+        for (Sighting lost : losses) {
+            boolean isBridged = stage.kind() == Stage.Kind.BRIDGE && logs.isInput(lost.partition());
+            if (!lost.partition().equals(ledger) && !lost.expired()) {
+                regrowths.put(lost.partition(), new Regrowth(log, lost, !isBridged));
+            }
+        }
+    }
+
+    /// Returns whether its record has been read back.
+    ///
+    /// @throws java.util.concurrent.CompletionException if a partition cannot be asked or fenced
+    boolean advance() {
+        regrowths.values().forEach(Regrowth::advance);
+        switch (phase) {
+            case Emptying _ -> {
+                boolean isEvicting = lane.evictHolders(_ -> true);
+                if (!isEvicting
+                        && lane.isQuiet()
+                        && lane.holders().isEmpty()
+                        && lane.ledger().unfenced().isEmpty()) {
+                    phase = choose();
+                }
+            }
+            case Choosing(var stored, var isPageNewer)
+            when isPageNewer.isDone() ->
+                phase = isPageNewer.join() ? locate(stored.footing(), stored.holders()) : locate();
+            case Locating found
+            when isComplete(found) -> {
+                record(found);
+                phase = new Recorded();
+            }
+            case Choosing _, Locating _, Recorded _ -> {}
+        }
+        return phase instanceof Recorded && lane.isQuiet();
+    }
+
+    private Phase choose() {
+        return page == null || page.ledger() == null
+                ? locate()
+                : new Choosing(page, log.landmarks().isLost(new Sighting(ledger, page.ledger())));
+    }
+
+    private Phase locate() {
+        return locate(lane.ledger().footing(), List.of());
+    }
+
+    /// The ledger's fences may lie beyond a sink's end by now. One more marker gives an end that no leader can doubt.
+    ///
+    /// @param forgotten writers that may have had bins, though the ledger no longer says so
+    private Phase locate(Footing footing, List<Long> forgotten) {
+        List<Long> toFence =
+                forgotten.isEmpty() ? footing.writers().stream().limit(1).toList() : forgotten;
+        Map<Landmark, CompletableFuture<Boolean>> areLost = new LinkedHashMap<>();
+        Partition input = lostInput();
+        if (input != null) {
+            footing.checkpoints()
+                    .flatMap(checkpoint -> Stream.ofNullable(checkpoint.landmark()))
+                    .distinct()
+                    .forEach(seen -> areLost.put(seen, log.landmarks().isLost(new Sighting(input, seen))));
+        }
+        return new Locating(
+                footing,
+                sinks.stream()
+                        .map(sink -> Stream.concat(
+                                        Stream.of(log.endOffset(sink)),
+                                        toFence.stream().map(writer -> log.fence(sink, writer)))
+                                .toList())
+                        .toList(),
+                areLost);
+    }
+
+    /// The partition that the checkpoints' offsets are in, if it has gone back.
+    private @Nullable Partition lostInput() {
+        return regrowths.keySet().stream().filter(logs::isOwnInput).findAny().orElse(null);
+    }
+
+    private boolean isComplete(Locating found) {
+        return regrowths.values().stream().allMatch(Regrowth::isDone)
+                && found.sinkEnds().stream().allMatch(Fencer::isDone)
+                && found.areLost().values().stream().allMatch(CompletableFuture::isDone);
+    }
+
+    private void record(Locating found) {
+        List<Long> ends = found.sinkEnds().stream()
+                .map(offsets -> offsets.stream()
+                        .mapToLong(CompletableFuture::join)
+                        .max()
+                        .orElseThrow())
+                .toList();
+        Footing footing = found.footing().withCheckpoints(checkpoint -> fit(checkpoint, ends, found.areLost()));
+        for (Map.Entry<Partition, Regrowth> lost : regrowths.entrySet()) {
+            if (logs.isInput(lost.getKey())) {
+                footing = footing.rewound(lost.getKey().index(), lost.getValue().offset(), survivedMs(lost.getValue()));
+            }
+        }
+        lane.resume(footing, ends, losses);
+    }
+
+    /// Only in a source whose time is the brokers' does a stamp tell which outputs the surviving records gave.
+    /// Elsewhere all output since the checkpoint is sent again.
+    private long survivedMs(Regrowth input) {
+        Stage stage = logs.stage();
+        Landmark last = input.lastSurvivor();
+        return last != null
+                        && stage.kind() == Stage.Kind.SOURCE
+                        && !logs.layout().hasSourceTime(stage)
+                ? last.timestampMs()
+                : 0;
+    }
+
+    /// A checkpoint that holds its landmark was taken before the loss began, or after the input had grown again.
+    private Checkpoint fit(Checkpoint old, List<Long> sinkEnds, Map<Landmark, CompletableFuture<Boolean>> areLost) {
+        Regrowth input = regrowths.get(lostInput());
+        CompletableFuture<Boolean> isLost = old.landmark() == null ? null : areLost.get(old.landmark());
+        return input != null && (isLost == null || isLost.join())
+                ? old.with(Math.min(old.offset(), input.offset()), scanStarts(old, sinkEnds), input.lastSurvivor())
+                : old.with(old.offset(), scanStarts(old, sinkEnds), old.landmark());
+    }
+
+    private List<Long> scanStarts(Checkpoint old, List<Long> sinkEnds) {
+        return IntStream.range(0, sinks.size())
+                .mapToObj(sink -> {
+                    Regrowth regrowth = regrowths.get(sinks.get(sink));
+                    return Math.min(
+                            Math.max(old.sinkOffsets().get(sink), unexpiredFrom(sinks.get(sink))),
+                            regrowth == null ? sinkEnds.get(sink) : regrowth.offset());
+                })
+                .toList();
+    }
+
+    private long unexpiredFrom(Partition sink) {
+        return losses.stream()
+                .filter(lost -> lost.expired() && lost.partition().equals(sink))
+                .mapToLong(lost -> lost.landmark().offset() + 1)
+                .max()
+                .orElse(0);
+    }
+}

@@ -1,0 +1,50 @@
+package dev.tidewater.core.coordinator.losses;
+
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Sighting;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/// A [Watch] for each of the job's partitions.
+final class Watches {
+    private final Log log;
+    private final Consumer<Sighting> onLoss;
+    private final Map<Partition, Watch> all = new HashMap<>();
+    private final Set<Watch> busy = new LinkedHashSet<>();
+
+    Watches(Log log, Consumer<Sighting> onLoss) {
+        this.log = log;
+        this.onLoss = onLoss;
+    }
+
+    Watch of(Partition partition) {
+        return all.computeIfAbsent(partition, _ -> new Watch(log, partition, onLoss));
+    }
+
+    /// Asks for a round on each partition that begins from now on. The result tells whether all have ended.
+    BooleanSupplier ask(Collection<Partition> partitions) {
+        List<Watch> asked = partitions.stream().map(this::of).toList();
+        List<BooleanSupplier> rounds = asked.stream().map(Watch::ask).toList();
+        busy.addAll(asked);
+        return () -> rounds.stream().allMatch(BooleanSupplier::getAsBoolean);
+    }
+
+    boolean haveLooked(Collection<Partition> partitions) {
+        return partitions.stream().map(this::of).allMatch(Watch::hasLooked);
+    }
+
+    List<Sighting> held(Collection<Partition> partitions) {
+        return partitions.stream().flatMap(each -> of(each).held().stream()).toList();
+    }
+
+    void advance() {
+        busy.removeIf(watch -> !watch.advance());
+    }
+}

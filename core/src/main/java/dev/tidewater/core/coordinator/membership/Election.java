@@ -1,0 +1,131 @@
+package dev.tidewater.core.coordinator.membership;
+
+import dev.tidewater.core.coordinator.cluster.ClusterLedger;
+import dev.tidewater.core.coordinator.cluster.ClusterRecord;
+import dev.tidewater.core.coordinator.runtime.Every;
+import dev.tidewater.core.ledger.LedgerCodec;
+import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.Layout;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/// Decides when to claim a term. Safety never rests on it: the ledgers ignore a deposed leader.
+///
+/// The leader appends a pulse that says how well it can do its work. A standby claims the next term when there has
+/// been none, or none from a leader that is about as well placed as itself, for the timeout.
+public final class Election {
+    private static final long PULSE_MS = 250;
+    /// For how long a leader's log may stall before it asks to be replaced. A lost broker stalls it for less.
+    private static final long STALL_MS = 10_000;
+    /// A standby whose own log has stalled for this long may simply not be getting the pulse.
+    private static final long DOUBT_MS = 1_000;
+
+    /// @param writers how many the leader hears
+    record Pulse(long term, int writers, boolean stalled) {}
+
+    private final String name;
+    private final long timeoutMs;
+    private final Log log;
+    private final Partition partition;
+    private final ClusterLedger ledger;
+    private final Roster roster;
+    private final Clock clock;
+    private final Every pulses = new Every(PULSE_MS);
+    private CompletableFuture<Long> end;
+    private @Nullable LogReader reader;
+    /// The newest term seen, or -1 until the ledger has been read.
+    private long term = -1;
+
+    private long claimed;
+    private long lifeMs;
+
+    public Election(
+            String name, long timeoutMs, Log log, Layout layout, ClusterLedger ledger, Roster roster, Clock clock) {
+        this.name = name;
+        this.timeoutMs = timeoutMs;
+        this.log = log;
+        this.partition = layout.pulse();
+        this.ledger = ledger;
+        this.roster = roster;
+        this.clock = clock;
+        this.end = log.endOffset(partition);
+    }
+
+    public boolean hasWon() {
+        return claimed > 0 && ledger.state().leader().equals(new ClusterRecord.Claim(claimed, name, log.producerId()));
+    }
+
+    /// Returns whether it appended anything.
+    public boolean doWork() {
+        if (!ledger.hasCaughtUp()) {
+            return false;
+        }
+        long nowMs = clock.nowMs();
+        ClusterRecord.Claim leader = ledger.state().leader();
+        boolean vacant = term < 0 && (leader.term() == 0 || leader.name().equals(name));
+        if (leader.term() > term) {
+            term = leader.term();
+            lifeMs = nowMs;
+        }
+        readPulses(nowMs);
+        if (hasWon()) {
+            return maybePulse(nowMs);
+        }
+        long quietMs = nowMs - lifeMs;
+        if (claimed <= term
+                && (vacant || (quietMs > timeoutMs && (log.stalledMs() < DOUBT_MS || quietMs > STALL_MS)))) {
+            claimAfter(term);
+            return true;
+        }
+        return false;
+    }
+
+    /// Claims the term after one, unless it has claimed a later one already.
+    public void claimAfter(long earlier) {
+        if (claimed <= earlier) {
+            claimed = earlier + 1;
+            ledger.claim(new ClusterRecord.Claim(claimed, name, log.producerId()));
+        }
+    }
+
+    private boolean maybePulse(long nowMs) {
+        Appender appender = log.appender(partition);
+        if (appender.appended() - appender.acknowledged() > 2 || !pulses.isDue(nowMs)) {
+            return false;
+        }
+        LedgerCodec.append(appender, new Pulse(term, roster.responsive().size(), log.stalledMs() > STALL_MS));
+        return true;
+    }
+
+    private void readPulses(long nowMs) {
+        if (reader == null) {
+            if (!end.isDone()) {
+                return;
+            }
+            reader = log.read(partition, end.join(), Log.Isolation.REPLICATED);
+        }
+        try {
+            for (LogRecord raw; (raw = reader.peek()) != null; reader.advance()) {
+                if (isGoodEnough(LedgerCodec.decode(raw, Pulse.class))) {
+                    lifeMs = nowMs;
+                }
+            }
+        } catch (LogGapException _) { // Pulses are kept only briefly, and only new ones matter.
+            reader.close();
+            reader = null;
+            end = log.endOffset(partition);
+        }
+    }
+
+    private boolean isGoodEnough(Pulse pulse) {
+        return pulse.term() >= term
+                && pulse.writers() * 2 >= roster.responsive().size()
+                && (!pulse.stalled() || log.stalledMs() >= DOUBT_MS);
+    }
+}

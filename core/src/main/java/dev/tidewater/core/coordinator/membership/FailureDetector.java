@@ -1,0 +1,101 @@
+package dev.tidewater.core.coordinator.membership;
+
+import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.model.Clock;
+import java.util.ArrayList;
+import java.util.List;
+
+/// Decides which writers to evict. A wrong guess costs a takeover, and never a result.
+public final class FailureDetector {
+    /// For how long a writer must be unheard once another has appeared on its thread. Two processes that share a name
+    /// therefore don't evict each other in turn.
+    private static final long REPLACED_MS = 400;
+
+    /// For how long a writer's log may stall. A lost broker shows in this coordinator's own log half a second sooner.
+    private static final long STALLED_MS = 2_000;
+    /// For how long after this coordinator's log has stalled the writers' may still be recovering.
+    private static final long RECOVERY_MS = 3_000;
+
+    private static final long HEALTHY_MS = 1_000;
+
+    private final CoordinatorSettings settings;
+    private final Roster roster;
+    private final Log log;
+    private final Clock clock;
+    private final Lateness stalls = new Lateness(STALLED_MS);
+    /// A term starts as if after a stall, since a lost broker is a likely reason for the election.
+    private long ownStallMs;
+
+    public FailureDetector(CoordinatorSettings settings, Roster roster, Log log, Clock clock) {
+        this.settings = settings;
+        this.roster = roster;
+        this.log = log;
+        this.clock = clock;
+        ownStallMs = clock.nowMs();
+    }
+
+    /// Whether the log has lately served this coordinator, which reads from every broker. If not, a broker is to
+    /// blame for what writers fail to do.
+    public boolean isLogHealthy() {
+        return clock.nowMs() - ownStallMs > RECOVERY_MS;
+    }
+
+    public void sweep() {
+        long nowMs = clock.nowMs();
+        if (log.stalledMs() > HEALTHY_MS) {
+            ownStallMs = nowMs;
+        }
+        roster.responsive()
+                .forEach(member ->
+                        stalls.note(member.worker(), member.heartbeat().logStalledMs(), nowMs));
+        long stallLimitMs = stalls.limitMs(nowMs);
+        List<Member> silent = new ArrayList<>();
+        for (Member member : roster.members()) {
+            if (member.isDoomed() || member.holdings().isEmpty()) {
+                continue;
+            }
+            if (nowMs - member.lastHeardMs() > REPLACED_MS && isReplaced(member)) {
+                roster.doom(member, "a new writer runs on its thread");
+            } else if (silenceMs(member, nowMs) > settings.silenceMs() * member.patience(nowMs)) {
+                silent.add(member);
+            } else if (member.heartbeat().logStalledMs() > Math.max(stallLimitMs, STALLED_MS * member.patience(nowMs))
+                    && isLogHealthy()
+                    && othersReachLog(member)) {
+                roster.doom(member, "it cannot reach the log, and other workers can");
+            }
+        }
+        if (!silent.isEmpty()) {
+            long limitMs = silenceLimitMs();
+            silent.stream()
+                    .filter(member -> silenceMs(member, nowMs) > limitMs)
+                    .forEach(member -> roster.doom(member, "no heartbeat for " + silenceMs(member, nowMs) + " ms"));
+        }
+    }
+
+    private long silenceMs(Member member, long nowMs) {
+        return nowMs - Math.max(member.lastHeardMs(), roster.hearingSinceMs());
+    }
+
+    /// If most workers are silent, this coordinator may be the one that is cut off. It then leaves time for one that
+    /// hears them to depose it.
+    private long silenceLimitMs() {
+        List<Member> quiet = roster.members().stream()
+                .filter(member -> !member.isDoomed() && !member.holdings().isEmpty() && !roster.isResponsive(member))
+                .toList();
+        boolean most = StartupGate.workers(quiet) > StartupGate.workers(roster.responsive());
+        return roster.silenceLimitMs() + (most ? settings.leaderTimeoutMs() * 3 / 2 : 0);
+    }
+
+    private boolean isReplaced(Member member) {
+        Member latest = roster.find(member.slot());
+        return latest != null && latest.firstHeardMs() > member.firstHeardMs() && roster.isResponsive(latest);
+    }
+
+    private boolean othersReachLog(Member member) {
+        return roster.latest().stream()
+                .anyMatch(other -> !other.worker().equals(member.worker())
+                        && other.heartbeat().logStalledMs() < HEALTHY_MS
+                        && roster.isResponsive(other));
+    }
+}

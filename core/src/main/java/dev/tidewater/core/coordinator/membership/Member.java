@@ -1,0 +1,204 @@
+package dev.tidewater.core.coordinator.membership;
+
+import dev.tidewater.core.message.WorkerMessage.Followed;
+import dev.tidewater.core.message.WorkerMessage.Heartbeat;
+import dev.tidewater.core.message.WorkerMessage.Problem;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.plan.Slot;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// A writer that a coordinator has heard of, from the writer itself or from a ledger.
+public final class Member {
+    /// Long before any coordinator started.
+    public static final long NEVER = Long.MIN_VALUE / 2;
+    /// A writer that lasts this long has its thread's earlier troubles forgotten.
+    private static final long LASTING_MS = 1_200_000;
+    /// A writer that lasts this long has got over whatever had its predecessors evicted.
+    private static final long RECOVERED_MS = 60_000;
+
+    private static final int MOST_DOUBLINGS = 3;
+
+    /// Bins of one lane that have been in the writer's problems without a break.
+    public record Trouble(BinSet bins, long sinceMs, String text) {}
+
+    private Heartbeat heartbeat;
+    private long firstHeardMs = NEVER;
+    private long lastHeardMs = NEVER;
+    private int returns;
+    /// How many writers in quick succession its process has had before it on its thread.
+    private int survivals;
+    private SortedMap<LaneId, Trouble> troubles = new TreeMap<>();
+
+    /// From the lanes' ledgers, and from decisions on their way there. Like all below, it is known only to a leader.
+    private final SortedMap<LaneId, Portion> holdings = new TreeMap<>();
+
+    private @Nullable String doom;
+    private boolean evicted;
+    private long shunnedUntilMs;
+
+    Member(Writer writer) {
+        heartbeat =
+                new Heartbeat(writer, Formats.FIRST, Formats.FIRST, false, false, 0, List.of(), List.of(), List.of());
+    }
+
+    /// A pin names only the writer's id.
+    public static Writer nameless(long id) {
+        return new Writer(id, "", 0);
+    }
+
+    public Writer writer() {
+        return heartbeat.writer();
+    }
+
+    public long id() {
+        return writer().id();
+    }
+
+    public String worker() {
+        return writer().worker();
+    }
+
+    public Slot slot() {
+        return Slot.of(writer());
+    }
+
+    void name(Writer writer) {
+        heartbeat =
+                new Heartbeat(writer, Formats.FIRST, Formats.FIRST, false, false, 0, List.of(), List.of(), List.of());
+    }
+
+    public Heartbeat heartbeat() {
+        return heartbeat;
+    }
+
+    public long firstHeardMs() {
+        return firstHeardMs;
+    }
+
+    /// Notes that it has replaced another writer on its thread.
+    void succeed(Member earlier) {
+        long lastedMs = earlier.lastHeardMs - earlier.firstHeardMs;
+        returns = 1 + (lastedMs < LASTING_MS ? earlier.returns : 0);
+        survivals = heartbeat.first() ? 0 : 1 + (lastedMs < RECOVERED_MS ? earlier.survivals : 0);
+    }
+
+    /// How many times longer than usual to wait before evicting it. A thread that keeps coming back is slow and not
+    /// dead, and each eviction throws away its replay.
+    int patience(long nowMs) {
+        return nowMs - firstHeardMs < RECOVERED_MS ? 1 << Math.clamp(survivals - 1, 0, MOST_DOUBLINGS) : 1;
+    }
+
+    /// How many writers it has had before it on its thread, back to one that lasted.
+    int returns() {
+        return returns;
+    }
+
+    long lastHeardMs() {
+        return lastHeardMs;
+    }
+
+    void onHeartbeat(Heartbeat latest, long nowMs) {
+        heartbeat = latest;
+        firstHeardMs = firstHeardMs == NEVER ? nowMs : firstHeardMs;
+        lastHeardMs = nowMs;
+        if (troubles.isEmpty() && latest.problems().isEmpty()) {
+            return;
+        }
+        SortedMap<LaneId, Trouble> current = new TreeMap<>();
+        for (Problem problem : latest.problems()) {
+            if (problem.lane() != null && !problem.bins().isEmpty()) {
+                Trouble earlier = troubles.get(problem.lane());
+                current.merge(
+                        problem.lane(),
+                        new Trouble(problem.bins(), earlier == null ? nowMs : earlier.sinceMs(), problem.text()),
+                        (a, b) -> new Trouble(a.bins().union(b.bins()), a.sinceMs(), a.text()));
+            }
+        }
+        troubles = current;
+    }
+
+    public SortedMap<LaneId, Trouble> troubles() {
+        return troubles;
+    }
+
+    /// The trouble that concerns some of these bins, if any.
+    public @Nullable Trouble trouble(LaneId lane, BinSet bins) {
+        Trouble trouble = troubles.get(lane);
+        return trouble == null || trouble.bins().intersect(bins).isEmpty() ? null : trouble;
+    }
+
+    public Followed followed(LaneId lane) {
+        return heartbeat.followed().stream()
+                .filter(followed -> followed.lane().equals(lane))
+                .findFirst()
+                .orElse(new Followed(lane, BinSet.EMPTY, 0));
+    }
+
+    public SortedMap<LaneId, Portion> holdings() {
+        return holdings;
+    }
+
+    public Portion holding(LaneId lane) {
+        return holdings.getOrDefault(lane, Portion.NONE);
+    }
+
+    public int count(Function<Portion, BinSet> which) {
+        return holdings.values().stream().map(which).mapToInt(BinSet::size).sum();
+    }
+
+    /// How many of a stage's bins will end up with it.
+    public int ownedIn(int stage) {
+        return holdings.subMap(new LaneId(stage, 0), new LaneId(stage + 1, 0)).values().stream()
+                .mapToInt(holding -> holding.newest().size())
+                .sum();
+    }
+
+    /// Why it is being evicted, or null. It gets no more bins from then on.
+    public @Nullable String doom() {
+        return doom;
+    }
+
+    public boolean isDoomed() {
+        return doom != null;
+    }
+
+    void setDoom(String reason) {
+        doom = reason;
+    }
+
+    /// Whether some ledger shows its eviction.
+    public boolean isEvicted() {
+        return evicted;
+    }
+
+    public void markEvicted() {
+        evicted = true;
+    }
+
+    /// Keeps plans from choosing it for a while, after it failed to take bins.
+    public void shunUntil(long timeMs) {
+        shunnedUntilMs = timeMs;
+    }
+
+    public boolean isShunned(long nowMs) {
+        return nowMs < shunnedUntilMs;
+    }
+
+    void forgetTerm() {
+        holdings.clear();
+        doom = null;
+        evicted = false;
+    }
+
+    @Override
+    public String toString() {
+        return worker().isEmpty() ? "writer #" + id() : writer().toString();
+    }
+}

@@ -1,0 +1,27 @@
+package dev.tidewater.core.coordinator.membership;
+
+import dev.tidewater.core.model.BinSet;
+
+/// What one writer holds in one lane.
+///
+/// @param pinned the bins that it follows or has a tenure in
+/// @param tenured those in which it has a tenure that has not ended
+/// @param head those in which its tenure is the oldest, so that it alone may send
+/// @param newest those that will end up with it
+public record Portion(BinSet pinned, BinSet tenured, BinSet head, BinSet newest) {
+    public static final Portion NONE = new Portion(BinSet.EMPTY, BinSet.EMPTY, BinSet.EMPTY, BinSet.EMPTY);
+
+    public Portion withPins(BinSet bins) {
+        return new Portion(pinned.union(bins), tenured, head, newest);
+    }
+
+    public Portion withTenure(BinSet bins, boolean isHead, boolean isNewest) {
+        return new Portion(
+                pinned, tenured.union(bins), isHead ? head.union(bins) : head, isNewest ? newest.union(bins) : newest);
+    }
+
+    /// The bins that it only follows.
+    public BinSet followed() {
+        return pinned.minus(tenured);
+    }
+}

@@ -1,0 +1,200 @@
+package dev.tidewater.core.coordinator.membership;
+
+import dev.tidewater.core.message.WorkerMessage.Heartbeat;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.plan.Slot;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// The writers, and when each was last heard. A standby keeps it too, so that it can lead at once.
+public final class Roster {
+    private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
+    /// For how long a writer that holds nothing is remembered, which keeps a dead worker in the status.
+    private static final long MEMORY_MS = 3_600_000;
+    /// A writer whose log has stalled for longer than this gets no bins if others can take them.
+    private static final long SLUGGISH_MS = 1_000;
+
+    private static final long LATELY_MS = 60_000;
+
+    private final long silenceMs;
+    private final Clock clock;
+    private final Lateness lateness;
+    private final SortedMap<Long, Member> members = new TreeMap<>();
+    /// The latest writer on each.
+    private final SortedMap<Slot, Member> slots = new TreeMap<>();
+
+    private final SortedSet<String> drained = new TreeSet<>();
+    private final Deque<Member> newlyDoomed = new ArrayDeque<>();
+    private long lastHeardMs = Member.NEVER;
+    private long hearingSinceMs;
+    private long lastArrivalMs;
+
+    public Roster(long silenceMs, Clock clock) {
+        this.silenceMs = silenceMs;
+        this.clock = clock;
+        this.lateness = new Lateness(silenceMs);
+    }
+
+    public Member onHeartbeat(Heartbeat heartbeat) {
+        long nowMs = clock.nowMs();
+        if (isDeaf()) {
+            hearingSinceMs = nowMs;
+        }
+        lastHeardMs = nowMs;
+        Member member = member(heartbeat.writer());
+        if (member.firstHeardMs() == Member.NEVER) {
+            lastArrivalMs = nowMs;
+        }
+        if (!heartbeat.first() || member.firstHeardMs() != Member.NEVER) {
+            noteSilence(slots.get(member.slot()), nowMs);
+        }
+        member.onHeartbeat(heartbeat, nowMs);
+        Member other = slots.get(member.slot());
+        if (other == null
+                || (!member.isDoomed() && (other.firstHeardMs() < member.firstHeardMs() || !isAlive(other)))) {
+            slots.put(member.slot(), member);
+            if (other != null) {
+                member.succeed(other);
+            }
+        }
+        return member;
+    }
+
+    /// A writer that was evicted for its silence comes back as another, so the silence is its thread's. One that
+    /// ends with a new process was a death, and no sign of starvation.
+    private void noteSilence(@Nullable Member latest, long nowMs) {
+        if (latest != null
+                && latest.lastHeardMs() >= hearingSinceMs
+                && !latest.heartbeat().leaving()) {
+            lateness.note(latest.worker(), nowMs - latest.lastHeardMs(), nowMs);
+        }
+    }
+
+    /// For how long a writer may be unheard before it is evicted.
+    long silenceLimitMs() {
+        return lateness.limitMs(clock.nowMs());
+    }
+
+    /// Finds or adds a writer.
+    public Member member(Writer writer) {
+        Member member = members.computeIfAbsent(writer.id(), _ -> new Member(writer));
+        if (!writer.worker().isEmpty()) {
+            if (member.worker().isEmpty()) {
+                member.name(writer);
+            }
+            slots.putIfAbsent(member.slot(), member);
+        }
+        return member;
+    }
+
+    public @Nullable Member find(long writer) {
+        return members.get(writer);
+    }
+
+    public @Nullable Member find(Slot slot) {
+        return slots.get(slot);
+    }
+
+    /// By id.
+    public Collection<Member> members() {
+        return members.values();
+    }
+
+    /// The latest writer of each slot, by worker and thread.
+    public Collection<Member> latest() {
+        return slots.values();
+    }
+
+    /// Whether nobody has been heard lately, which says more about this coordinator than about any writer.
+    boolean isDeaf() {
+        return clock.nowMs() - lastHeardMs > silenceMs / 2;
+    }
+
+    /// When it last stopped being deaf.
+    long hearingSinceMs() {
+        return hearingSinceMs;
+    }
+
+    /// When a writer was last heard for the first time.
+    long lastArrivalMs() {
+        return lastArrivalMs;
+    }
+
+    public boolean isAlive(Member member) {
+        return !member.isDoomed() && clock.nowMs() - member.lastHeardMs() <= silenceMs;
+    }
+
+    /// Whether it has been evicted, and was still heard within the last minute.
+    public boolean isLatelyDoomed(Member member) {
+        return member.isDoomed() && clock.nowMs() - member.lastHeardMs() < LATELY_MS;
+    }
+
+    /// Alive, and not on the way to being found dead.
+    public boolean isResponsive(Member member) {
+        return !member.isDoomed() && clock.nowMs() - member.lastHeardMs() <= silenceMs / 2;
+    }
+
+    /// By worker and thread.
+    public List<Member> responsive() {
+        return slots.values().stream().filter(this::isResponsive).toList();
+    }
+
+    /// The drained workers, as the leader has last decided.
+    public SortedSet<String> drained() {
+        return drained;
+    }
+
+    /// Whether it is to hold nothing.
+    public boolean isEmptying(Member member) {
+        return member.heartbeat().leaving() || drained.contains(member.worker());
+    }
+
+    /// The writers that may be given bins, by worker and thread.
+    public List<Member> takers() {
+        List<Member> willing =
+                responsive().stream().filter(member -> !isEmptying(member)).toList();
+        List<Member> healthy = willing.stream()
+                .filter(member -> member.heartbeat().logStalledMs() <= SLUGGISH_MS)
+                .toList();
+        return healthy.isEmpty() ? willing : healthy;
+    }
+
+    /// Starts a writer's eviction.
+    public void doom(Member member, String reason) {
+        if (!member.isDoomed()) {
+            LOG.info("Evicting {}: {}", member, reason);
+            member.setDoom(reason);
+            newlyDoomed.add(member);
+        }
+    }
+
+    public @Nullable Member pollDoomed() {
+        return newlyDoomed.poll();
+    }
+
+    public void forgetDeparted() {
+        long beforeMs = clock.nowMs() - MEMORY_MS;
+        Predicate<Member> departed =
+                member -> member.holdings().isEmpty() && Math.max(member.lastHeardMs(), 0) < beforeMs;
+        members.values().removeIf(departed);
+        slots.values().removeIf(departed);
+    }
+
+    /// Drops all that only a leader can know.
+    public void forgetTerm() {
+        members.values().forEach(Member::forgetTerm);
+        newlyDoomed.clear();
+        drained.clear();
+    }
+}

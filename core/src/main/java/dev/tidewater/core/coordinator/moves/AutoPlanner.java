@@ -1,0 +1,243 @@
+package dev.tidewater.core.coordinator.moves;
+
+import dev.tidewater.core.coordinator.cluster.ClusterLedger;
+import dev.tidewater.core.coordinator.load.Loads;
+import dev.tidewater.core.coordinator.membership.Member;
+import dev.tidewater.core.coordinator.membership.Portion;
+import dev.tidewater.core.coordinator.membership.RejoinDelay;
+import dev.tidewater.core.coordinator.membership.Roster;
+import dev.tidewater.core.coordinator.runtime.Every;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.plan.Autopilot;
+import dev.tidewater.core.plan.Plan;
+import dev.tidewater.core.plan.Slot;
+import dev.tidewater.core.plan.Step;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/// Makes the plans that nobody has to ask for: it empties drained and leaving workers of whatever is still on them,
+/// takes bins from writers on which they are stuck, gives workers that come back their share, and runs the autopilot.
+public final class AutoPlanner {
+    /// For how long bins must be stuck before they are moved. A bin gets one try in each round, and a lane's rounds
+    /// come four times further apart each time, so that bins that fail everywhere come to rest.
+    private static final long STUCK_MS = 10_000;
+
+    private static final long FORGIVE_MS = 6 * 3_600_000;
+    private static final long REPLAN_MS = 1_000;
+    /// A survey looks at every bin, so the more bins, the more rarely the autopilot looks.
+    private static final int SURVEY_BINS_PER_MS = 10;
+
+    private record Round(int number, long startMs, BinSet tried) {}
+
+    private final ClusterLedger ledger;
+    private final Roster roster;
+    private final Loads loads;
+    private final Survey survey;
+    private final Drafts drafts;
+    private final Plans plans;
+    private final RejoinDelay rejoinDelay;
+    private final Clock clock;
+    private final Autopilot autopilot;
+    private final Every autopilotChecks = new Every(2_000);
+    private final Map<LaneId, Round> rounds = new HashMap<>();
+    private final Map<String, Long> emptiedMs = new HashMap<>();
+    private long nextSurveyMs;
+
+    public AutoPlanner(
+            ClusterLedger ledger,
+            Roster roster,
+            Loads loads,
+            Survey survey,
+            Drafts drafts,
+            Plans plans,
+            RejoinDelay rejoinDelay,
+            Clock clock) {
+        this.ledger = ledger;
+        this.roster = roster;
+        this.loads = loads;
+        this.survey = survey;
+        this.drafts = drafts;
+        this.plans = plans;
+        this.rejoinDelay = rejoinDelay;
+        this.clock = clock;
+        this.autopilot = new Autopilot(clock.nowMs());
+    }
+
+    /// Makes at most one plan, since each must see the one before.
+    public void review() {
+        if (drafts.isIdle()
+                && !emptyWorkers()
+                && !relieveStuckBins()
+                && autopilotChecks.isDue(clock.nowMs())
+                && !refillWorkers()) {
+            steer();
+        }
+    }
+
+    private boolean emptyWorkers() {
+        long nowMs = clock.nowMs();
+        emptiedMs.values().removeIf(timeMs -> nowMs - timeMs >= REPLAN_MS);
+        List<Member> emptying = roster.latest().stream()
+                .filter(member -> roster.isEmptying(member)
+                        && roster.isAlive(member)
+                        && !emptiedMs.containsKey(member.worker())
+                        && member.count(Portion::newest) > 0)
+                .toList();
+        if (emptying.isEmpty()) {
+            return false;
+        }
+        Map<Slot, List<Step>> promised = survey.promised().collect(Collectors.groupingBy(Step::from));
+        Optional<Member> first = emptying.stream()
+                .filter(member -> hasUnplannedBins(member, promised.getOrDefault(member.slot(), List.of())))
+                .findFirst();
+        if (first.isEmpty()) {
+            emptying.forEach(member -> emptiedMs.put(member.worker(), nowMs));
+            return false;
+        }
+        String worker = first.get().worker();
+        emptiedMs.put(worker, nowMs);
+        List<Member> takers = survey.takers(worker);
+        if (takers.isEmpty()) {
+            return false;
+        }
+        Plan.Kind kind = roster.drained().contains(worker) ? Plan.Kind.DRAIN : Plan.Kind.LEAVE;
+        plans.start(
+                kind,
+                worker,
+                () -> survey.take(takers, Survey.Evacuees.allOn(worker), true),
+                picture -> picture.planner().evacuate());
+        return true;
+    }
+
+    private static boolean hasUnplannedBins(Member member, List<Step> steps) {
+        return member.holdings().entrySet().stream()
+                .anyMatch(held -> !steps.stream()
+                        .filter(step -> step.lane().equals(held.getKey()))
+                        .map(Step::bins)
+                        .reduce(held.getValue().newest(), BinSet::minus)
+                        .isEmpty());
+    }
+
+    private boolean relieveStuckBins() {
+        for (Member member : roster.latest()) {
+            Map<LaneId, BinSet> stuck = member.troubles().isEmpty() ? Map.of() : stuckBins(member);
+            List<Member> takers = stuck.isEmpty() ? List.of() : survey.takers(member.worker());
+            if (!takers.isEmpty()) {
+                stuck.forEach((lane, bins) -> {
+                    Round round = round(lane);
+                    rounds.put(
+                            lane,
+                            new Round(
+                                    round.number(),
+                                    round.startMs(),
+                                    round.tried().union(bins)));
+                });
+                Survey.Evacuees those = (owner, lane) ->
+                        owner.id() == member.id() ? stuck.getOrDefault(lane.id(), BinSet.EMPTY) : BinSet.EMPTY;
+                plans.start(
+                        Plan.Kind.RELIEF,
+                        member.worker(),
+                        () -> survey.take(takers, those, true),
+                        picture -> picture.planner().evacuate());
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Map<LaneId, BinSet> stuckBins(Member member) {
+        Map<LaneId, BinSet> stuck = new TreeMap<>();
+        long nowMs = clock.nowMs();
+        member.troubles().forEach((lane, trouble) -> {
+            BinSet bins = trouble.bins()
+                    .intersect(member.holding(lane).newest())
+                    .minus(round(lane).tried());
+            if (roster.isAlive(member)
+                    && nowMs - trouble.sinceMs() > STUCK_MS
+                    && !unplanned(lane, bins).isEmpty()) {
+                stuck.put(lane, bins);
+            }
+        });
+        return stuck;
+    }
+
+    private BinSet unplanned(LaneId lane, BinSet bins) {
+        return survey.promised()
+                .filter(step -> step.lane().equals(lane))
+                .map(Step::bins)
+                .reduce(bins, BinSet::minus);
+    }
+
+    /// The lane's present round, or the one that would start now.
+    private Round round(LaneId lane) {
+        long nowMs = clock.nowMs();
+        Round last = rounds.get(lane);
+        if (last == null || nowMs - last.startMs() > FORGIVE_MS) {
+            return new Round(1, nowMs, BinSet.EMPTY);
+        }
+        boolean over = nowMs - last.startMs() > STUCK_MS << (2 * Math.min(last.number(), 4));
+        return over ? new Round(last.number() + 1, nowMs, BinSet.EMPTY) : last;
+    }
+
+    private boolean refillWorkers() {
+        List<Member> takers = survey.takers("");
+        SortedSet<String> back = rejoinDelay.takeDue(takers);
+        if (!back.isEmpty()) {
+            plans.start(
+                    Plan.Kind.REBALANCE,
+                    back.size() == 1 ? back.first() : back.size() + " workers",
+                    () -> survey.take(takers, Survey.Evacuees.NONE, true),
+                    picture -> picture.planner()
+                            .refill(back.stream()
+                                    .flatMap(worker -> picture.takersOn(worker).stream())
+                                    .toList()));
+        }
+        return !back.isEmpty();
+    }
+
+    private void steer() {
+        long nowMs = clock.nowMs();
+        if (!ledger.state().autopilot()) {
+            return;
+        }
+        List<Member> takers = survey.takers("");
+        if (takers.isEmpty() || isOwnPlanRunning()) {
+            autopilot.rest(nowMs);
+            return;
+        }
+        boolean lagging = takers.stream().anyMatch(loads::isLagging);
+        if (!lagging && nowMs < nextSurveyMs) {
+            return;
+        }
+        nextSurveyMs = nowMs
+                + takers.stream()
+                                .mapToInt(taker -> taker.count(Portion::newest))
+                                .sum()
+                        / SURVEY_BINS_PER_MS;
+        Supplier<ClusterSnapshot> surveyed = () -> survey.take(takers, Survey.Evacuees.NONE, true);
+        boolean urgent =
+                lagging || takers.stream().anyMatch(taker -> taker.holdings().isEmpty());
+        drafts.start(surveyed, picture -> picture.planner().imbalance(), imbalance -> {
+            if (autopilot.observe(imbalance, urgent, nowMs)) {
+                plans.start(
+                        Plan.Kind.AUTOPILOT,
+                        "",
+                        surveyed,
+                        picture -> picture.planner().rebalance());
+            }
+        });
+    }
+
+    private boolean isOwnPlanRunning() {
+        return ledger.state().plans().stream()
+                .anyMatch(plan -> plan.plan().kind() == Plan.Kind.AUTOPILOT && plan.pendingSteps() > 0);
+    }
+}

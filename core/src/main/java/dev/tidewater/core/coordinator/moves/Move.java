@@ -1,0 +1,273 @@
+package dev.tidewater.core.coordinator.moves;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.coordinator.cluster.ClusterState;
+import dev.tidewater.core.coordinator.cluster.StoredPlan;
+import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.membership.Member;
+import dev.tidewater.core.coordinator.membership.Portion;
+import dev.tidewater.core.coordinator.membership.Roster;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.ledger.Transfer;
+import dev.tidewater.core.message.WorkerMessage.Followed;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.plan.Plan;
+import dev.tidewater.core.plan.Step;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/// One pending step: follow, wait until the destination is ready, assign, and wait for the release.
+///
+/// How far it has got and how it ends are read from the lane's ledger, so a new leader loses nothing.
+final class Move {
+    /// How long before a planned time the bins are assigned. Until then the step can still be cancelled.
+    private static final long LEAD_MS = 500;
+    /// For how long a destination may report a problem with the bins before the step is rolled back.
+    private static final long TROUBLE_MS = 10_000;
+
+    private static final long SHUN_MS = 60_000;
+    /// For how long an owner may fail to release before it is evicted. It is less if it says that it cannot.
+    private static final long RELEASE_MS = 60_000;
+
+    private static final long TROUBLED_RELEASE_MS = 5_000;
+
+    enum Phase {
+        QUEUED,
+        /// The only phase that counts against the pace's limits.
+        COPYING,
+        READY,
+        ASSIGNED,
+        ENDED
+    }
+
+    private final ClusterState cluster;
+    private final long planId;
+    private final Plan plan;
+    private final int index;
+    private final Step step;
+    private final Lane lane;
+    private final Roster roster;
+    private final Clock clock;
+    private Phase phase = Phase.QUEUED;
+    private long phaseSinceMs;
+    private String waitingFor = "its turn";
+    private @Nullable Member destination;
+    private @Nullable Long startedMs;
+    private StoredPlan.@Nullable Outcome outcome;
+
+    Move(ClusterState cluster, long planId, int index, Lane lane, Roster roster, Clock clock) {
+        this.cluster = cluster;
+        this.planId = planId;
+        this.plan = cluster.plan(planId).plan();
+        this.index = index;
+        this.step = plan.steps().get(index);
+        this.lane = lane;
+        this.roster = roster;
+        this.clock = clock;
+    }
+
+    long planId() {
+        return planId;
+    }
+
+    int index() {
+        return index;
+    }
+
+    Step step() {
+        return step;
+    }
+
+    Lane lane() {
+        return lane;
+    }
+
+    Phase phase() {
+        return phase;
+    }
+
+    long phaseMs() {
+        return clock.nowMs() - phaseSinceMs;
+    }
+
+    String waitingFor() {
+        return waitingFor;
+    }
+
+    @Nullable
+    Member destination() {
+        return destination;
+    }
+
+    @Nullable
+    Long startedMs() {
+        return startedMs;
+    }
+
+    StoredPlan.@Nullable Outcome outcome() {
+        return outcome;
+    }
+
+    void waitFor(String what) {
+        waitingFor = what;
+    }
+
+    /// What the destination holds in the lane, whether or not the step has started.
+    Portion destinationHolding() {
+        Member member = destination == null ? roster.find(step.to()) : destination;
+        return member == null ? Portion.NONE : member.holding(lane.id());
+    }
+
+    void start() {
+        destination = roster.find(step.to());
+        startedMs = clock.wallMs();
+        enter(Phase.COPYING, "the ledger");
+    }
+
+    /// Goes on from where an earlier leader left it, if that one had committed it. Returns whether it had.
+    boolean resume() {
+        Transfer.Cause cause = arrivals().cause();
+        if (cause != null) {
+            startedMs = cause.startedMs();
+            enter(Phase.ASSIGNED, "the ledger");
+        }
+        return cause != null;
+    }
+
+    private Arrivals arrivals() {
+        return new Arrivals(lane.ledger(), cluster.plan(planId), index);
+    }
+
+    private void enter(Phase next, String what) {
+        phaseSinceMs = next == phase ? phaseSinceMs : clock.nowMs();
+        phase = next;
+        waitingFor = what;
+    }
+
+    /// Goes on as far as it can. The lane must be settled.
+    ///
+    /// @param mayEvict whether an owner that does not release is itself to blame
+    void advance(boolean mayEvict) {
+        Arrivals arrivals = arrivals();
+        BinSet awaited = arrivals.awaited();
+        BinSet remaining = arrivals.cause() == null ? remaining(awaited.union(arrivals.arrived())) : BinSet.EMPTY;
+        if (!remaining.isEmpty()) {
+            prepare(remaining);
+        } else if (!awaited.isEmpty()) {
+            await(awaited, mayEvict);
+        } else if (!arrivals.arrived().isEmpty()) {
+            complete(arrivals);
+        } else {
+            rollBack(whyLeft(step, arrivals.lost()));
+        }
+    }
+
+    static String whyLeft(Step step, boolean destinationLost) {
+        return destinationLost ? step.to().worker() + " was evicted" : "the bins have gone to another worker";
+    }
+
+    /// Bins that have left the source some other way are no longer the step's, unless an operator named them.
+    private BinSet remaining(BinSet given) {
+        if (plan.kind() == Plan.Kind.MOVE) {
+            return step.bins().minus(given);
+        }
+        return lane.holders().stream()
+                .filter(holder -> holder.slot().equals(step.from()))
+                .map(holder -> holder.holding(lane.id()).newest().intersect(step.bins()))
+                .reduce(BinSet.EMPTY, BinSet::union);
+    }
+
+    private void prepare(BinSet bins) {
+        Member to = destination;
+        if (to == null) {
+            rollBack(step.to() + " is not running");
+            return;
+        }
+        Member.Trouble trouble = to.trouble(lane.id(), bins);
+        BinSet unfollowed = bins.minus(to.holding(lane.id()).pinned());
+        Followed followed = to.followed(lane.id());
+        if (cluster.plan(planId).state() == Plan.State.CANCELLED) {
+            rollBack("the plan was cancelled");
+        } else if (to.isDoomed() || (!roster.isAlive(to) && to.holdings().isEmpty())) {
+            rollBack(to.worker() + " is gone");
+        } else if (roster.isEmptying(to)) {
+            rollBack(to.worker() + " is being emptied");
+        } else if (trouble != null && Math.min(phaseMs(), clock.nowMs() - trouble.sinceMs()) > TROUBLE_MS) {
+            to.shunUntil(clock.nowMs() + SHUN_MS);
+            rollBack(to.worker() + " cannot take the bins: " + trouble.text());
+        } else if (!unfollowed.isEmpty()) {
+            lane.follow(unfollowed, to);
+            enter(Phase.COPYING, to.worker() + " to start copying");
+        } else if (trouble != null) {
+            enter(Phase.COPYING, to.worker() + ", which reports: " + trouble.text());
+        } else if (!followed.ready().containsAll(bins) || !roster.isResponsive(to)) {
+            long missingMb = Math.ceilDiv(followed.missingBytes(), 1 << 20);
+            enter(Phase.COPYING, to.worker() + (missingMb > 0 ? " to copy " + missingMb + " MiB" : " to catch up"));
+        } else if (clock.wallMs() < plan.plannedMs() - LEAD_MS) {
+            enter(Phase.READY, "its planned time, " + Instant.ofEpochMilli(plan.plannedMs()));
+        } else if (bins.stream().anyMatch(this::isChangingHands)) {
+            enter(Phase.READY, "an earlier handoff or takeover of its bins");
+        } else {
+            lane.assign(bins, to, plan.plannedMs(), new Transfer.Cause(planId, index, requireNonNull(startedMs)));
+            enter(Phase.ASSIGNED, step.from().worker() + " to release the bins");
+        }
+    }
+
+    /// The lane's ledger keeps one transfer for each bin, which is needed until that step's end has been recorded.
+    private boolean isChangingHands(int bin) {
+        Transfer last = lane.ledger().transfer(bin);
+        return lane.ledger().status(bin).tenures().size() != 1
+                || (last != null
+                        && cluster.isPending(last.cause().plan(), last.cause().step()));
+    }
+
+    private void await(BinSet awaited, boolean mayEvict) {
+        BinSet unreleased = BinSet.of(awaited.stream().filter(lane.ledger()::hasCut));
+        enter(
+                Phase.ASSIGNED,
+                unreleased.isEmpty()
+                        ? step.to().worker() + " to find where the output stopped"
+                        : step.from().worker() + " to release the bins");
+        long overdueMs = Math.min(phaseMs(), clock.wallMs() - plan.plannedMs());
+        if (!mayEvict || overdueMs <= TROUBLED_RELEASE_MS) {
+            return;
+        }
+        for (Member owner : lane.holders()) {
+            Portion holding = owner.holding(lane.id());
+            BinSet kept = holding.head().intersect(awaited).minus(holding.newest());
+            if (!kept.isEmpty() && (overdueMs > RELEASE_MS || owner.trouble(lane.id(), kept) != null)) {
+                roster.doom(owner, "it does not release bins " + kept + " of lane " + lane.id());
+            }
+        }
+    }
+
+    private void complete(Arrivals arrivals) {
+        BinSet rest = step.bins().minus(arrivals.arrived());
+        end(new StoredPlan.Outcome(
+                Step.State.COMPLETED,
+                plannedMs(arrivals.agreedMs()),
+                arrivals.cutMs(),
+                arrivals.fellBack(),
+                startedMs,
+                clock.wallMs(),
+                arrivals.takenOver() ? "completed by a takeover" : "",
+                rest.isEmpty() ? null : rest,
+                arrivals.lost()));
+    }
+
+    void rollBack(String reason) {
+        end(StoredPlan.Outcome.unmoved(Step.State.ROLLED_BACK, plannedMs(0), startedMs, clock.wallMs(), reason));
+    }
+
+    private @Nullable Long plannedMs(long agreedMs) {
+        long timeMs = plan.plannedMs() == Tenure.AT_ONCE ? agreedMs : plan.plannedMs();
+        return timeMs == 0 ? null : timeMs;
+    }
+
+    private void end(StoredPlan.Outcome ended) {
+        outcome = ended;
+        enter(Phase.ENDED, "its end to be recorded");
+    }
+}

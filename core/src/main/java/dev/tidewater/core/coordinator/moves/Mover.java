@@ -1,0 +1,258 @@
+package dev.tidewater.core.coordinator.moves;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.coordinator.cluster.ClusterLedger;
+import dev.tidewater.core.coordinator.cluster.ClusterRecord;
+import dev.tidewater.core.coordinator.cluster.StoredPlan;
+import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.load.Loads;
+import dev.tidewater.core.coordinator.membership.Member;
+import dev.tidewater.core.coordinator.membership.Portion;
+import dev.tidewater.core.coordinator.membership.Roster;
+import dev.tidewater.core.coordinator.placement.Turnstile;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.plan.Pacer;
+import dev.tidewater.core.plan.Plan;
+import dev.tidewater.core.plan.Slot;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Runs the pending steps of all applied plans, as many at a time as the pace allows.
+///
+/// A step counts against its destination's limit, and only while it copies. So a stuck source holds nothing but its
+/// own bins, and a stuck destination nothing but its own queue.
+public final class Mover {
+    /// After this long a step no longer counts against the cluster's limit, which stuck workers could otherwise fill.
+    private static final long PATIENCE_MS = 10_000;
+
+    private final ClusterLedger ledger;
+    private final Function<LaneId, Lane> lanes;
+    private final Roster roster;
+    private final Loads loads;
+    private final Pacer pacer;
+    private final Turnstile turnstile;
+    private final Clock clock;
+    /// By plan and step, until each one's end has been read back.
+    private final SortedMap<Long, SortedMap<Integer, Move>> moves = new TreeMap<>();
+
+    private final List<Move> queued = new ArrayList<>();
+    private final List<Move> active = new ArrayList<>();
+    /// For each worker that is copying, the threads that are.
+    private final Map<String, Set<Integer>> copying = new HashMap<>();
+
+    private int stirred;
+
+    public Mover(
+            ClusterLedger ledger,
+            Function<LaneId, Lane> lanes,
+            Roster roster,
+            Loads loads,
+            Pacer pacer,
+            Turnstile turnstile,
+            Clock clock) {
+        this.ledger = ledger;
+        this.lanes = lanes;
+        this.roster = roster;
+        this.loads = loads;
+        this.pacer = pacer;
+        this.turnstile = turnstile;
+        this.clock = clock;
+    }
+
+    /// Takes on the plans that have been applied since the last call, and forgets those that are over.
+    public void syncPlans() {
+        SortedSet<Long> live = new TreeSet<>();
+        for (StoredPlan plan : ledger.state().plans()) {
+            if (plan.isApplied() && plan.pendingSteps() > 0) {
+                live.add(plan.id());
+                moves.computeIfAbsent(plan.id(), _ -> enqueue(plan));
+            }
+        }
+        moves.keySet().retainAll(live);
+    }
+
+    private SortedMap<Integer, Move> enqueue(StoredPlan plan) {
+        SortedMap<Integer, Move> own = new TreeMap<>();
+        for (int index = 0; index < plan.plan().steps().size(); index++) {
+            if (!plan.outcomes().containsKey(index)) {
+                Lane lane = lanes.apply(plan.plan().steps().get(index).lane());
+                own.put(index, new Move(ledger.state(), plan.id(), index, lane, roster, clock));
+            }
+        }
+        queued.addAll(own.values());
+        return own;
+    }
+
+    /// Takes up the steps that earlier leaders committed in a lane that has just opened, whatever their plans say now.
+    public void resume(Lane lane) {
+        for (Move move : queued) {
+            if (move.step().lane().equals(lane.id()) && move.resume()) {
+                active.add(move);
+            }
+        }
+        queued.removeIf(move -> move.phase() != Move.Phase.QUEUED);
+    }
+
+    /// Starts what may start. It looks at every queued step, so it is not for every duty cycle.
+    public void schedule() {
+        Map<String, Double> counts = new HashMap<>();
+        double total = 0;
+        for (Move move : active) {
+            if (move.phase() == Move.Phase.COPYING) {
+                counts.merge(move.step().to().worker(), pacer.weightOf(move.step()), Double::sum);
+                total += move.phaseMs() < PATIENCE_MS ? pacer.weightOf(move.step()) : 0;
+            }
+        }
+        long wallMs = clock.wallMs();
+        for (Move move : mostUrgentFirst()) {
+            StoredPlan plan = ledger.state().plan(move.planId());
+            String worker = move.step().to().worker();
+            if (!move.lane().isOpen()) {
+                move.waitFor("the lane's ledger");
+            } else if (isUnderWay(move, plan.isDue(wallMs))) {
+                start(move);
+            } else if (plan.state() == Plan.State.CANCELLED) {
+                move.rollBack("the plan was cancelled");
+                record(move);
+            } else if (!plan.isDue(wallMs)) {
+                move.waitFor(plan.state() == Plan.State.PAUSED ? "the plan to be resumed" : "the plan's start time");
+            } else if (counts.getOrDefault(worker, 0.0) >= pacer.steps(worker)) {
+                move.waitFor("earlier steps to the same worker");
+            } else if (total >= pacer.clusterSteps()) {
+                move.waitFor("room under the cluster's limit on steps");
+            } else if (!turnstile.admits(worker) && mayRest(move, plan.plan())) {
+                move.waitFor("a rest between steps to the same worker");
+            } else {
+                start(move);
+                counts.merge(worker, pacer.weightOf(move.step()), Double::sum);
+                total += pacer.weightOf(move.step());
+            }
+        }
+        queued.removeIf(move -> move.phase() != Move.Phase.QUEUED);
+    }
+
+    /// How long to leave between calls of [#schedule], so that a long queue takes no more of the leader's time.
+    public long scheduleGapMs() {
+        return 10L + queued.size() / 100;
+    }
+
+    /// Steps off workers that lag or want to stop come first.
+    private List<Move> mostUrgentFirst() {
+        Map<Slot, Boolean> urgent = new HashMap<>();
+        List<Move> first = new ArrayList<>();
+        List<Move> later = new ArrayList<>();
+        for (Move move : queued) {
+            (urgent.computeIfAbsent(move.step().from(), this::isUrgent) ? first : later).add(move);
+        }
+        first.addAll(later);
+        return first;
+    }
+
+    private boolean mayRest(Move move, Plan plan) {
+        return plan.plannedMs() == Tenure.AT_ONCE && !isUrgent(move.step().from());
+    }
+
+    private boolean isUrgent(Slot source) {
+        Member member = roster.find(source);
+        return member != null && (member.heartbeat().leaving() || loads.isLagging(member));
+    }
+
+    /// Whether an earlier leader has begun the step, or a standby has spared it the copy.
+    private static boolean isUnderWay(Move move, boolean due) {
+        Portion holding = move.destinationHolding();
+        return (due ? holding.pinned() : holding.newest())
+                .containsAll(move.step().bins());
+    }
+
+    private void start(Move move) {
+        move.start();
+        turnstile.pass(move.step().to().worker(), pacer.weightOf(move.step()));
+        active.add(move);
+        stirred++;
+    }
+
+    /// Advances the steps under way, and returns the lanes in which some have ended.
+    public List<Lane> advance(boolean mayEvict) {
+        List<Lane> ended = new ArrayList<>();
+        copying.clear();
+        for (Move move : active) {
+            if (move.lane().isSettled()) {
+                move.advance(mayEvict);
+            }
+            if (move.phase() == Move.Phase.ENDED) {
+                record(move);
+                ended.add(move.lane());
+            } else if (move.phase() == Move.Phase.COPYING) {
+                copying.computeIfAbsent(move.step().to().worker(), _ -> new HashSet<>())
+                        .add(move.step().to().thread());
+            }
+        }
+        active.removeIf(move -> move.phase() == Move.Phase.ENDED);
+        return ended;
+    }
+
+    private void record(Move move) {
+        ledger.decide(new ClusterRecord.StepEnded(move.planId(), move.index(), requireNonNull(move.outcome())));
+    }
+
+    /// The bins that each writer follows for the steps under way in a lane, by its id.
+    public Map<Long, BinSet> following(LaneId lane) {
+        Map<Long, BinSet> following = new HashMap<>();
+        for (Move move : active) {
+            Member destination = move.destination();
+            if (destination != null && move.step().lane().equals(lane)) {
+                following.merge(destination.id(), move.step().bins(), BinSet::union);
+            }
+        }
+        return following;
+    }
+
+    public long workerBytesPerSecond(String worker) {
+        return pacer.bytesPerSecond(worker, copying.size());
+    }
+
+    /// A worker's rate is shared by those of its threads that are copying.
+    public long writerBytesPerSecond(Member member) {
+        return workerBytesPerSecond(member.worker())
+                / Math.max(1, copying.getOrDefault(member.worker(), Set.of()).size());
+    }
+
+    /// The steps that have not ended, oldest plan first.
+    Stream<Move> pending() {
+        return moves.values().stream()
+                .flatMap(own -> own.values().stream())
+                .filter(move -> move.phase() != Move.Phase.ENDED);
+    }
+
+    @Nullable
+    Move find(long plan, int step) {
+        SortedMap<Integer, Move> own = moves.get(plan);
+        return own == null ? null : own.get(step);
+    }
+
+    /// How many steps have been under way since the last call.
+    public int takeStirred() {
+        int count = stirred;
+        stirred = active.size();
+        return count;
+    }
+
+    public boolean isCopying() {
+        return !copying.isEmpty();
+    }
+}

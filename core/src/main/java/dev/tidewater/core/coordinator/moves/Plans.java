@@ -1,0 +1,265 @@
+package dev.tidewater.core.coordinator.moves;
+
+import dev.tidewater.core.coordinator.cluster.ClusterLedger;
+import dev.tidewater.core.coordinator.cluster.ClusterRecord;
+import dev.tidewater.core.coordinator.cluster.RefusedException;
+import dev.tidewater.core.coordinator.cluster.RefusedException.Kind;
+import dev.tidewater.core.coordinator.cluster.StoredPlan;
+import dev.tidewater.core.coordinator.membership.Member;
+import dev.tidewater.core.coordinator.membership.Roster;
+import dev.tidewater.core.coordinator.view.PlanView;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.plan.Plan;
+import dev.tidewater.core.plan.Planner;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/// Carries out operators' commands: checks each one, plans it, and stores it in the cluster's ledger.
+public final class Plans {
+    private static final int MAX_SAVED = 32;
+
+    private final Layout layout;
+    private final ClusterLedger ledger;
+    private final Roster roster;
+    private final Survey survey;
+    private final Drafts drafts;
+    private final PlanViews views;
+    private final Clock clock;
+    private long lastId;
+
+    public Plans(
+            Layout layout,
+            ClusterLedger ledger,
+            Roster roster,
+            Survey survey,
+            Drafts drafts,
+            PlanViews views,
+            Clock clock) {
+        this.layout = layout;
+        this.ledger = ledger;
+        this.roster = roster;
+        this.survey = survey;
+        this.drafts = drafts;
+        this.views = views;
+        this.clock = clock;
+        this.lastId = ledger.state().lastPlan();
+    }
+
+    public CompletableFuture<PlanView> rebalance(Start start) {
+        return drafts.add(
+                () -> survey.take(takers(""), Survey.Evacuees.NONE, true),
+                picture -> picture.planner().rebalance(),
+                result -> submit(plan(Plan.Kind.REBALANCE, "", Tenure.AT_ONCE, result), start));
+    }
+
+    public CompletableFuture<PlanView> move(int stageIndex, BinSet bins, String worker, long plannedMs, Start start) {
+        Stage stage = stage(layout, stageIndex);
+        int count = stage.lanes() * stage.binsPerLane();
+        if (bins.isEmpty() || bins.end() > count) {
+            throw invalid("name some of stage %d's bins, which are 0-%d".formatted(stageIndex, count - 1));
+        }
+        if (plannedMs != Tenure.AT_ONCE && plannedMs <= Math.max(clock.wallMs(), start.atMs())) {
+            throw invalid("the time %s is not after the move's start; give a later one, in ms since 1970"
+                    .formatted(Instant.ofEpochMilli(plannedMs)));
+        }
+        checkKnown(worker);
+        Survey.Evacuees named = (owner, lane) -> lane.id().stage() != stageIndex
+                        || owner.worker().equals(worker)
+                ? BinSet.EMPTY
+                : BinSet.of(owner.holding(lane.id()).newest().stream()
+                        .filter(bin -> bins.contains(stage.binNumber(lane.id().index(), bin))));
+        return drafts.add(
+                () -> survey.take(takersOn(worker), named, false),
+                picture -> picture.planner().moveTo(picture.takersOn(worker)),
+                result -> submit(plan(Plan.Kind.MOVE, worker, plannedMs, checkRoom(result)), start));
+    }
+
+    private List<Member> takersOn(String worker) {
+        List<Member> takers = roster.takers().stream()
+                .filter(taker -> taker.worker().equals(worker))
+                .toList();
+        if (takers.isEmpty()) {
+            throw invalid(worker + " is down, drained or stopping; start or undrain it first");
+        }
+        return takers;
+    }
+
+    private static Planner.Result checkRoom(Planner.Result result) {
+        if (result.homelessBins() > 0) {
+            throw invalid("%d of the bins would fit on no disk that they may go to; free some room or add a worker"
+                    .formatted(result.homelessBins()));
+        }
+        return result;
+    }
+
+    public static Stage stage(Layout layout, int index) {
+        if (index < 0 || index >= layout.stages().size()) {
+            throw invalid("there is no stage %d; the job's are 0-%d"
+                    .formatted(index, layout.stages().size() - 1));
+        }
+        return layout.stage(index);
+    }
+
+    public CompletableFuture<PlanView> previewDrain(String worker) {
+        return planDrain(worker, plan -> submit(plan, Start.DRY_RUN));
+    }
+
+    public CompletableFuture<PlanView> drain(String worker) {
+        return planDrain(worker, plan -> startDrain(worker, plan));
+    }
+
+    private CompletableFuture<PlanView> startDrain(String worker, Plan plan) {
+        roster.drained().add(worker);
+        ClusterRecord.Drained drained = new ClusterRecord.Drained(worker, true);
+        if (plan.steps().isEmpty()) {
+            return ledger.decide(
+                    drained,
+                    () -> drainsOf(worker)
+                            .findFirst()
+                            .map(earlier -> views.of(earlier, true))
+                            .orElseGet(() -> views.preview(plan, Plan.State.FINISHED)));
+        }
+        ledger.decide(drained);
+        return submit(plan, Start.NOW);
+    }
+
+    private CompletableFuture<PlanView> planDrain(String worker, Function<Plan, CompletableFuture<PlanView>> then) {
+        checkKnown(worker);
+        var _ = takers(worker);
+        return drafts.add(
+                () -> survey.take(takers(worker), Survey.Evacuees.allOn(worker), true),
+                picture -> picture.planner().evacuate(),
+                result -> then.apply(plan(Plan.Kind.DRAIN, worker, Tenure.AT_ONCE, checkRoom(result))));
+    }
+
+    public <T> CompletableFuture<T> undrain(String worker, Supplier<T> answer) {
+        checkKnown(worker);
+        roster.drained().remove(worker);
+        drainsOf(worker)
+                .forEach(plan -> ledger.decide(new ClusterRecord.PlanChanged(plan.id(), Plan.State.CANCELLED, 0)));
+        return ledger.decide(new ClusterRecord.Drained(worker, false), answer);
+    }
+
+    private Stream<StoredPlan> drainsOf(String worker) {
+        return ledger.state().plans().stream()
+                .filter(plan -> plan.plan().kind() == Plan.Kind.DRAIN
+                        && plan.plan().subject().equals(worker)
+                        && plan.pendingSteps() > 0);
+    }
+
+    public CompletableFuture<PlanView> apply(long id, long startAtMs) {
+        StoredPlan plan = ledger.state().plan(id);
+        if (plan.plan().plannedMs() != Tenure.AT_ONCE
+                && plan.plan().plannedMs() <= Math.max(clock.wallMs(), startAtMs)) {
+            throw invalid("plan " + id + " would start after the time of its handoffs; make it again");
+        }
+        return change(plan, "applied", Set.of(Plan.State.SAVED), Plan.State.RUNNING, startAtMs);
+    }
+
+    public CompletableFuture<PlanView> pause(long id) {
+        StoredPlan plan = ledger.state().plan(id);
+        return change(
+                plan, "paused", Set.of(Plan.State.RUNNING, Plan.State.PAUSED), Plan.State.PAUSED, plan.startAtMs());
+    }
+
+    public CompletableFuture<PlanView> resume(long id) {
+        StoredPlan plan = ledger.state().plan(id);
+        return change(
+                plan, "resumed", Set.of(Plan.State.RUNNING, Plan.State.PAUSED), Plan.State.RUNNING, plan.startAtMs());
+    }
+
+    public CompletableFuture<PlanView> cancel(long id) {
+        StoredPlan plan = ledger.state().plan(id);
+        if (plan.plan().kind() == Plan.Kind.DRAIN
+                && drainsOf(plan.plan().subject()).anyMatch(each -> each.id() == id)) {
+            return undrain(plan.plan().subject(), () -> views.of(ledger.state().plan(id), true));
+        }
+        Set<Plan.State> from = Set.of(Plan.State.SAVED, Plan.State.RUNNING, Plan.State.PAUSED, Plan.State.CANCELLED);
+        return change(plan, "cancelled", from, Plan.State.CANCELLED, plan.startAtMs());
+    }
+
+    private CompletableFuture<PlanView> change(
+            StoredPlan plan, String verb, Set<Plan.State> from, Plan.State to, long startAtMs) {
+        if (!from.contains(plan.state())) {
+            throw invalid("plan %d is %s, so it cannot be %s"
+                    .formatted(plan.id(), plan.state().name().toLowerCase(Locale.ROOT), verb));
+        }
+        return ledger.decide(
+                new ClusterRecord.PlanChanged(plan.id(), to, startAtMs),
+                () -> views.of(ledger.state().plan(plan.id()), true));
+    }
+
+    /// Starts a plan that nobody asked for, unless it is empty.
+    void start(
+            Plan.Kind kind,
+            String subject,
+            Supplier<ClusterSnapshot> surveyed,
+            Function<ClusterSnapshot, Planner.Result> planning) {
+        drafts.start(surveyed, planning, result -> {
+            if (!result.steps().isEmpty() && isStillWanted(kind, subject)) {
+                Plan plan = plan(kind, subject, Tenure.AT_ONCE, result);
+                ledger.decide(new ClusterRecord.Planned(++lastId, plan, Plan.State.RUNNING, 0));
+            }
+        });
+    }
+
+    /// An operator may have said otherwise while the plan was worked out.
+    private boolean isStillWanted(Plan.Kind kind, String subject) {
+        return switch (kind) {
+            case DRAIN -> roster.drained().contains(subject);
+            case AUTOPILOT -> ledger.state().autopilot() && !ledger.hasUnread(ClusterRecord.AutopilotSwitched.class);
+            case REBALANCE, LEAVE, RELIEF, MOVE -> true;
+        };
+    }
+
+    private Plan plan(Plan.Kind kind, String subject, long plannedMs, Planner.Result result) {
+        return new Plan(kind, subject, clock.wallMs(), plannedMs, result.steps(), result.loads());
+    }
+
+    private CompletableFuture<PlanView> submit(Plan plan, Start start) {
+        if (start.state() == Plan.State.PREVIEW || plan.steps().isEmpty()) {
+            Plan.State state = start.state() == Plan.State.PREVIEW ? Plan.State.PREVIEW : Plan.State.FINISHED;
+            return CompletableFuture.completedFuture(views.preview(plan, state));
+        }
+        long waiting = ledger.state().plans().stream()
+                .filter(each -> each.pendingSteps() > 0 && !each.isDue(clock.wallMs()))
+                .count();
+        if (waiting >= MAX_SAVED && !start.equals(Start.NOW)) {
+            throw invalid(MAX_SAVED + " plans are waiting already; apply or cancel some");
+        }
+        long id = ++lastId;
+        return ledger.decide(
+                new ClusterRecord.Planned(id, plan, start.state(), start.atMs()),
+                () -> views.of(ledger.state().plan(id), true));
+    }
+
+    private List<Member> takers(String except) {
+        List<Member> takers = survey.takers(except);
+        if (takers.isEmpty()) {
+            throw invalid(
+                    "no " + (except.isEmpty() ? "" : "other ") + "worker could take the bins; start or undrain one");
+        }
+        return takers;
+    }
+
+    private void checkKnown(String worker) {
+        if (!roster.drained().contains(worker)
+                && roster.latest().stream().noneMatch(member -> member.worker().equals(worker))) {
+            throw new RefusedException(Kind.NOT_FOUND, "there is no worker named '" + worker + "'; see the status");
+        }
+    }
+
+    private static RefusedException invalid(String message) {
+        return new RefusedException(Kind.INVALID, message);
+    }
+}

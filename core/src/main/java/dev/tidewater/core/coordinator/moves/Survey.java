@@ -1,0 +1,114 @@
+package dev.tidewater.core.coordinator.moves;
+
+import dev.tidewater.core.coordinator.cluster.ClusterState;
+import dev.tidewater.core.coordinator.cluster.StoredPlan;
+import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.load.Loads;
+import dev.tidewater.core.coordinator.membership.Member;
+import dev.tidewater.core.coordinator.membership.Roster;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.plan.Host;
+import dev.tidewater.core.plan.Plan;
+import dev.tidewater.core.plan.Slot;
+import dev.tidewater.core.plan.Step;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/// Describes the cluster to the planner, as it will be once the steps that are due have completed.
+public final class Survey {
+    /// Says which of a writer's bins in a lane must move.
+    @FunctionalInterface
+    interface Evacuees {
+        Evacuees NONE = (_, _) -> BinSet.EMPTY;
+
+        BinSet of(Member owner, Lane lane);
+
+        static Evacuees allOn(String worker) {
+            return (owner, lane) ->
+                    owner.worker().equals(worker) ? lane.ledger().all() : BinSet.EMPTY;
+        }
+    }
+
+    private final Collection<Lane> lanes;
+    private final ClusterState state;
+    private final Roster roster;
+    private final Loads loads;
+    private final Mover mover;
+    private final Clock clock;
+
+    public Survey(Collection<Lane> lanes, ClusterState state, Roster roster, Loads loads, Mover mover, Clock clock) {
+        this.lanes = lanes;
+        this.state = state;
+        this.roster = roster;
+        this.loads = loads;
+        this.mover = mover;
+        this.clock = clock;
+    }
+
+    /// The writers that a plan may choose, apart from those of one worker.
+    List<Member> takers(String except) {
+        List<Member> takers = roster.takers().stream()
+                .filter(taker -> !taker.worker().equals(except))
+                .toList();
+        List<Member> trusted =
+                takers.stream().filter(taker -> !taker.isShunned(clock.nowMs())).toList();
+        return trusted.isEmpty() ? takers : trusted;
+    }
+
+    /// The steps that can be counted on. Those of a paused drain are, or its bins would be planned again.
+    Stream<Step> promised() {
+        long wallMs = clock.wallMs();
+        return mover.pending()
+                .filter(move -> {
+                    StoredPlan plan = state.plan(move.planId());
+                    Plan.Kind kind = plan.plan().kind();
+                    boolean soon = plan.isDue(wallMs) && plan.plan().plannedMs() <= wallMs;
+                    boolean held =
+                            plan.state() == Plan.State.PAUSED && (kind == Plan.Kind.DRAIN || kind == Plan.Kind.LEAVE);
+                    return soon || held || move.phase() == Move.Phase.ASSIGNED;
+                })
+                .map(Move::step);
+    }
+
+    /// @param expect whether to count bins where their pending steps will put them
+    ClusterSnapshot take(List<Member> takers, Evacuees evacuees, boolean expect) {
+        Set<Member> accepting = Set.copyOf(takers);
+        List<Member> owners =
+                roster.latest().stream().filter(member -> !member.isDoomed()).toList();
+        Map<Slot, Integer> hostOf = new HashMap<>();
+        List<Host> hosts = new ArrayList<>();
+        for (Member owner : owners) {
+            hostOf.put(owner.slot(), hosts.size());
+            hosts.add(new Host(owner.slot(), loads.speed(owner), accepting.contains(owner), loads.diskBytes(owner)));
+        }
+        Map<LaneId, List<Step>> steps = expect ? promised().collect(Collectors.groupingBy(Step::lane)) : Map.of();
+        List<ClusterSnapshot.OfLane> pictured = new ArrayList<>();
+        for (Lane lane : lanes) {
+            List<ClusterSnapshot.Owned> owned = new ArrayList<>();
+            for (Member holder : lane.holders()) {
+                Integer host = hostOf.get(holder.slot());
+                if (host != null && !holder.isDoomed()) {
+                    owned.add(new ClusterSnapshot.Owned(
+                            host, holder.holding(lane.id()).newest(), evacuees.of(holder, lane)));
+                }
+            }
+            List<ClusterSnapshot.Promised> promised = new ArrayList<>();
+            for (Step step : steps.getOrDefault(lane.id(), List.of())) {
+                Integer to = hostOf.get(step.to());
+                if (to != null) {
+                    promised.add(new ClusterSnapshot.Promised(step.bins(), step.from(), to));
+                }
+            }
+            pictured.add(new ClusterSnapshot.OfLane(loads.figures(lane.id()), owned, promised));
+        }
+        return new ClusterSnapshot(hosts, pictured);
+    }
+}

@@ -1,0 +1,204 @@
+package dev.tidewater.core.coordinator.placement;
+
+import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.membership.Member;
+import dev.tidewater.core.coordinator.membership.Portion;
+import dev.tidewater.core.coordinator.membership.Roster;
+import dev.tidewater.core.coordinator.membership.StartupGate;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.plan.Slot;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/// Records evictions, and finds owners for the bins that have none. Both go into the ledger together, so that the
+/// new owners load while the old one is being fenced.
+public final class Placer {
+    /// Among how many writers one writer's bins in a lane are spread. More would load faster, but all read the lane.
+    private static final int SPREAD = 8;
+
+    /// How many writers share an exchange's lane at first, unless a source's lanes have more. A closing sends it a
+    /// record for every key before it, and its broker has to send them all to each of its readers.
+    private static final int EXCHANGE_READERS = 4;
+
+    /// Reading this many lanes weighs like a whole share of the bins. Otherwise an empty writer would be given a few
+    /// bins of every lane, stall on all their ledgers, be evicted, and come back empty.
+    private static final int LANES_PER_SHARE = 4;
+
+    private record Orphans(Lane lane, BinSet bins) {}
+
+    private final Layout layout;
+    private final Roster roster;
+    private final StartupGate startupGate;
+
+    public Placer(Layout layout, Roster roster, StartupGate startupGate) {
+        this.layout = layout;
+        this.roster = roster;
+        this.startupGate = startupGate;
+    }
+
+    public static boolean isNeeded(Lane lane) {
+        return !lane.ownerless().isEmpty()
+                || lane.holders().stream()
+                        .anyMatch(holder -> holder.isDoomed()
+                                && (!lane.ledger().isEvicted(holder.id())
+                                        || !holder.holding(lane.id()).newest().isEmpty()));
+    }
+
+    /// Takes settled lanes. Bins stay as they are if nobody can take them.
+    public void place(List<Lane> lanes) {
+        List<Member> takers = takers();
+        boolean share = startupGate.isCold() && hasNewcomer(takers);
+        List<Orphans> left = new ArrayList<>();
+        for (Lane lane : lanes) {
+            if (lane.ownerless().equals(lane.ledger().all())
+                    && (lane.ledger().generation() == 0 || startupGate.isCold())) {
+                placeRanges(lane, firstTakers(layout.stage(lane.id().stage()), takers));
+            } else {
+                left.add(new Orphans(lane, toFollowers(lane, lane.ownerless())));
+            }
+            for (Member holder : List.copyOf(lane.holders())) {
+                String doom = holder.doom();
+                if (doom != null) {
+                    if (!lane.ledger().isEvicted(holder.id())) {
+                        lane.evict(holder, doom);
+                    }
+                    BinSet rest = toFollowers(lane, holder.holding(lane.id()).newest());
+                    left.add(new Orphans(lane, toSuccessor(lane, rest, holder, takers, share)));
+                }
+            }
+        }
+        left.forEach(orphans -> spread(orphans.lane(), orphans.bins(), takers, share));
+    }
+
+    /// A drained worker is better than none.
+    private List<Member> takers() {
+        List<Member> takers = roster.takers();
+        return takers.isEmpty()
+                ? roster.responsive().stream()
+                        .filter(member -> !member.heartbeat().leaving())
+                        .toList()
+                : takers;
+    }
+
+    /// Whether some writer's thread held nothing before.
+    private boolean hasNewcomer(List<Member> takers) {
+        Set<Slot> holding = roster.members().stream()
+                .filter(member -> !member.holdings().isEmpty())
+                .map(Member::slot)
+                .collect(Collectors.toSet());
+        return takers.stream().anyMatch(taker -> !holding.contains(taker.slot()));
+    }
+
+    /// Those who get a stage's bins at first. Exchanges take turns, so that few writers have two.
+    private List<Member> firstTakers(Stage stage, List<Member> takers) {
+        int count = stage.lanes()
+                * Math.max(
+                        EXCHANGE_READERS,
+                        Math.ceilDiv(takers.size(), layout.spec().lanes()));
+        if (stage.kind() != Stage.Kind.EXCHANGE || count >= takers.size()) {
+            return takers;
+        }
+        return IntStream.range(0, count)
+                .mapToObj(i -> takers.get((i * takers.size() / count + stage.index()) % takers.size()))
+                .toList();
+    }
+
+    /// Lays the stage's bins end to end and gives each writer an equal range, so that each lane has few writers.
+    private void placeRanges(Lane lane, List<Member> takers) {
+        Stage stage = layout.stage(lane.id().stage());
+        long total = (long) stage.lanes() * stage.binsPerLane();
+        int first = stage.binNumber(lane.id().index(), 0);
+        for (int bin = 0; bin < stage.binsPerLane() && !takers.isEmpty(); ) {
+            int taker = (int) ((first + (long) bin) * takers.size() / total);
+            int end = (int) Math.min(stage.binsPerLane(), Math.ceilDiv((taker + 1) * total, takers.size()) - first);
+            lane.place(BinSet.range(bin, end), takers.get(taker));
+            bin = end;
+        }
+    }
+
+    /// Gives bins to writers that already hold them, the ready ones first. Returns the rest.
+    private BinSet toFollowers(Lane lane, BinSet orphans) {
+        BinSet rest = orphans;
+        for (boolean onlyReady : new boolean[] {true, false}) {
+            for (Member holder : List.copyOf(lane.holders())) {
+                if (!rest.isEmpty()
+                        && roster.isResponsive(holder)
+                        && !holder.heartbeat().leaving()) {
+                    Portion holding = holder.holding(lane.id());
+                    BinSet warm = holder.followed(lane.id()).ready().union(holding.head());
+                    BinSet held = onlyReady ? holding.pinned().intersect(warm) : holding.pinned();
+                    rest = give(lane, rest, rest.intersect(held), holder);
+                }
+            }
+        }
+        return rest;
+    }
+
+    /// Gives bins to the new writer on the old one's thread, whose disk is warm. Returns the rest.
+    ///
+    /// @param share whether to stop at an equal share, and leave some for newcomers
+    private BinSet toSuccessor(Lane lane, BinSet orphans, Member old, List<Member> takers, boolean share) {
+        Member successor = roster.find(old.slot());
+        if (orphans.isEmpty() || successor == null || !takers.contains(successor)) {
+            return orphans;
+        }
+        Stage stage = layout.stage(lane.id().stage());
+        int room = Math.ceilDiv(stage.lanes() * stage.binsPerLane(), takers.size()) - successor.ownedIn(stage.index());
+        return give(lane, orphans, share ? BinSet.of(orphans.stream().limit(Math.max(0, room))) : orphans, successor);
+    }
+
+    /// Tops up the writers with the fewest of the stage's bins, favouring those that read the lane anyway.
+    private void spread(Lane lane, BinSet orphans, List<Member> takers, boolean toNewcomers) {
+        if (orphans.isEmpty() || takers.isEmpty()) {
+            return;
+        }
+        record Candidate(Member member, int owned, int rank) {}
+        int size = orphans.size();
+        Stage stage = layout.stage(lane.id().stage());
+        int laneCost = Math.ceilDiv(stage.lanes() * stage.binsPerLane(), takers.size() * LANES_PER_SHARE);
+        List<Candidate> chosen = takers.stream()
+                .map(taker -> {
+                    int owned = taker.ownedIn(lane.id().stage());
+                    boolean reads = taker.holdings().containsKey(lane.id());
+                    return new Candidate(
+                            taker,
+                            owned,
+                            reads
+                                    ? owned
+                                    : owned + size / SPREAD + taker.holdings().size() * laneCost);
+                })
+                .sorted(Comparator.comparingInt(Candidate::rank))
+                .limit(firstTakers(stage, takers).size() < takers.size() ? EXCHANGE_READERS / 2 : SPREAD)
+                .toList();
+        int[] counts = chosen.stream().mapToInt(Candidate::owned).toArray();
+        // After a failure, output resumes only when the writer that takes the most has loaded them.
+        int most = toNewcomers ? size : Math.ceilDiv(size, counts.length);
+        for (int bin = 0; bin < size; bin++) {
+            int least = -1;
+            for (int i = 0; i < counts.length; i++) {
+                if (counts[i] - chosen.get(i).owned() < most && (least < 0 || counts[i] < counts[least])) {
+                    least = i;
+                }
+            }
+            counts[least]++;
+        }
+        BinSet rest = orphans;
+        for (int i = 0; i < counts.length; i++) {
+            Candidate candidate = chosen.get(i);
+            rest = give(lane, rest, BinSet.of(rest.stream().limit(counts[i] - candidate.owned())), candidate.member());
+        }
+    }
+
+    private static BinSet give(Lane lane, BinSet orphans, BinSet some, Member taker) {
+        if (!some.isEmpty()) {
+            lane.place(some, taker);
+        }
+        return orphans.minus(some);
+    }
+}

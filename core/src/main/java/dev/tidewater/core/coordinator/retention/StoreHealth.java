@@ -1,0 +1,161 @@
+package dev.tidewater.core.coordinator.retention;
+
+import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.DamagedFile;
+import dev.tidewater.core.state.StoreFindings;
+import dev.tidewater.core.state.StoreNotice;
+import dev.tidewater.core.state.SuspectFile;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// What a leader knows of damage in the store. Its janitor, which does the reading, asks here what to look at and says
+/// what it found. The damaged files go out to every worker, since nobody knows whose disk has a copy.
+public final class StoreHealth {
+    /// The most files in one notice.
+    static final int NOTICE_FILES = 128;
+    /// A checkpoint that nobody has repaired in this time is not worth a standby's pin.
+    static final long BEYOND_REPAIR_MS = 20_000;
+
+    private static final long RETRY_MS = 3_000;
+    private static final int NAMES_SHOWN = 3;
+
+    /// @param damagedSinceMs for each checkpoint that needs a damaged file
+    private record Sweep(StoreFindings findings, long timeMs, Map<CheckpointId, Long> damagedSinceMs) {}
+
+    private final int laneCount;
+    private final Clock clock;
+    private final SortedMap<LaneId, Sweep> sweeps = new TreeMap<>();
+    private final SortedMap<LaneId, Set<String>> suspects = new TreeMap<>();
+    private long found;
+    private long repaired;
+    private long lastFoundMs;
+
+    private @Nullable StoreNotice notice;
+    private long noticeSecond;
+
+    public StoreHealth(int laneCount, Clock clock) {
+        this.laneCount = laneCount;
+        this.clock = clock;
+    }
+
+    /// The lanes that should not wait for the next round, each with the files to read.
+    public SortedMap<LaneId, Set<String>> takeUrgent() {
+        SortedMap<LaneId, Set<String>> urgent = new TreeMap<>(suspects);
+        suspects.clear();
+        sweeps.forEach((lane, last) -> {
+            if (last.findings().unchecked() != null && clock.nowMs() - last.timeMs() >= RETRY_MS) {
+                urgent.putIfAbsent(lane, Set.of());
+            }
+        });
+        return urgent;
+    }
+
+    public void onSwept(LaneId lane, StoreFindings findings) {
+        Sweep last = sweeps.get(lane);
+        Map<CheckpointId, Long> before = last == null ? Map.of() : last.damagedSinceMs();
+        Map<CheckpointId, Long> sinceMs = new HashMap<>();
+        findings.damaged().stream()
+                .flatMap(file -> file.neededBy().stream())
+                .forEach(id -> sinceMs.put(id, before.getOrDefault(id, clock.nowMs())));
+        sweeps.put(lane, new Sweep(findings, clock.nowMs(), sinceMs));
+        found += findings.found();
+        repaired += findings.repaired();
+        lastFoundMs = findings.found() > 0 ? clock.wallMs() : lastFoundMs;
+        notice = null;
+    }
+
+    public void suspect(List<SuspectFile> files) {
+        files.forEach(file ->
+                suspects.computeIfAbsent(file.lane(), _ -> new TreeSet<>()).add(file.name()));
+    }
+
+    public boolean isDamaged(LaneId lane) {
+        Sweep last = sweeps.get(lane);
+        return last != null && !last.findings().damaged().isEmpty();
+    }
+
+    public boolean isBeyondRepair(LaneId lane, CheckpointId checkpoint) {
+        Sweep last = sweeps.get(lane);
+        return last != null
+                && last.timeMs() - last.damagedSinceMs().getOrDefault(checkpoint, last.timeMs()) >= BEYOND_REPAIR_MS;
+    }
+
+    /// The same for all workers, until the next sweep or second.
+    public StoreNotice notice() {
+        long second = Math.floorDiv(clock.nowMs(), 1_000);
+        if (notice == null || second != noticeSecond) {
+            List<DamagedFile> all =
+                    findings().flatMap(each -> each.damaged().stream()).toList();
+            long first = all.size() > NOTICE_FILES ? second * NOTICE_FILES : 0;
+            noticeSecond = second;
+            notice = new StoreNotice(
+                    sweeps.size() == laneCount && findings().allMatch(StoreFindings::isWhole),
+                    IntStream.range(0, Math.min(all.size(), NOTICE_FILES))
+                            .mapToObj(i -> all.get(Math.floorMod(first + i, all.size())))
+                            .toList());
+        }
+        return notice;
+    }
+
+    public StatusView.StoreView view() {
+        return new StatusView.StoreView(
+                findings().mapToInt(each -> each.damaged().size()).sum(), found, repaired, lastFoundMs);
+    }
+
+    public Stream<String> problems() {
+        return Stream.of(
+                        findings()
+                                .map(StoreFindings::damaged)
+                                .filter(files -> !files.isEmpty())
+                                .map(StoreHealth::describe),
+                        firstOf(StoreFindings::unchecked)
+                                .map(why -> "the store cannot be checked, so input is not trimmed: " + why),
+                        firstOf(StoreFindings::uncollected)
+                                .map(why -> "old checkpoints cannot be deleted, so the store keeps growing: " + why))
+                .flatMap(Function.identity());
+    }
+
+    /// What an earlier term found may long be out of date.
+    public void beginTerm() {
+        found = 0;
+        repaired = 0;
+        lastFoundMs = 0;
+        sweeps.clear();
+        suspects.clear();
+        notice = null;
+    }
+
+    private Stream<StoreFindings> findings() {
+        return sweeps.values().stream().map(Sweep::findings);
+    }
+
+    private Stream<String> firstOf(Function<StoreFindings, @Nullable String> reason) {
+        return findings()
+                .flatMap(each -> Optional.ofNullable(reason.apply(each)).stream())
+                .limit(1);
+    }
+
+    private static String describe(List<DamagedFile> files) {
+        List<String> names =
+                files.stream().limit(NAMES_SHOWN).map(DamagedFile::name).toList();
+        return ("lane %s needs files that are corrupt or gone in the store: %s%s. Its input is not trimmed until they are"
+                        + " repaired or replaced. Any running worker with a copy repairs them, so start those that are down")
+                .formatted(
+                        files.getFirst().lane(),
+                        String.join(", ", names),
+                        files.size() > names.size() ? " and " + (files.size() - names.size()) + " more" : "");
+    }
+}

@@ -1,0 +1,46 @@
+package dev.tidewater.core.coordinator.runtime;
+
+import dev.tidewater.core.ledger.LedgerCursor;
+import dev.tidewater.core.plan.PaceLimits;
+
+/// A coordinator's timing and limits.
+///
+/// @param expectedWorkers how many workers a job that is not running waits for before it places bins; it also waits
+///     for as many as owned bins when it stopped
+/// @param placementWaitMs the longest that it waits for the next of them
+/// @param standbys how many followers each bin has on other workers
+/// @param silenceMs for how long a writer may be unheard before it is evicted
+/// @param leaderTimeoutMs for how long the leader's pulse may be missing before another coordinator claims a term
+/// @param summaryInterval how many records of a ledger the leader lets pass between summaries
+public record CoordinatorSettings(
+        int expectedWorkers,
+        long placementWaitMs,
+        int standbys,
+        long silenceMs,
+        long leaderTimeoutMs,
+        int summaryInterval,
+        PaceLimits pace) {
+    public static final CoordinatorSettings DEFAULT =
+            new CoordinatorSettings(1, 15_000, 0, 1_500, 2_000, LedgerCursor.SUMMARY_INTERVAL, PaceLimits.DEFAULT);
+
+    public CoordinatorSettings {
+        if (expectedWorkers < 0 || standbys < 0) {
+            throw new IllegalArgumentException("the numbers of expected workers and of standbys cannot be negative");
+        }
+    }
+
+    public CoordinatorSettings withExpectedWorkers(int workers) {
+        return new CoordinatorSettings(
+                workers, placementWaitMs, standbys, silenceMs, leaderTimeoutMs, summaryInterval, pace);
+    }
+
+    public CoordinatorSettings withStandbys(int followers) {
+        return new CoordinatorSettings(
+                expectedWorkers, placementWaitMs, followers, silenceMs, leaderTimeoutMs, summaryInterval, pace);
+    }
+
+    public CoordinatorSettings withSummaryInterval(int records) {
+        return new CoordinatorSettings(
+                expectedWorkers, placementWaitMs, standbys, silenceMs, leaderTimeoutMs, records, pace);
+    }
+}

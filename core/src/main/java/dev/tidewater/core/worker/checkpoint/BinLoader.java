@@ -1,0 +1,294 @@
+package dev.tidewater.core.worker.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.bin.AgendaReserve;
+import dev.tidewater.core.bin.Bin;
+import dev.tidewater.core.ledger.BinStatus;
+import dev.tidewater.core.ledger.Checkpoint;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.state.BinState;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.DamagedCheckpointException;
+import dev.tidewater.core.state.StateBackend;
+import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.cursor.Cursor;
+import dev.tidewater.core.worker.holding.Holding;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Loads a lane's bins from checkpoints, going back to an earlier one when a checkpoint is damaged. A bin that has had
+/// to go back to the lane's start keeps trying its checkpoints meanwhile, since they may be repaired.
+///
+/// A bridge's topic may no longer hold what an earlier checkpoint would need. Its bin is made from the ledger's record
+/// of
+/// the current one instead.
+public final class BinLoader implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(BinLoader.class);
+    private static final int LEAST_AGENDA_BYTES = 4 << 10;
+    private static final long FIRST_RETRY_MS = 500;
+    private static final long LAST_RETRY_MS = 5_000;
+
+    /// @param isStored whether the bins come from the store; otherwise the ledger says all that they have
+    /// @param apart the one bin that it is for, if that is to share no cursor
+    private record Source(
+            Checkpoint checkpoint,
+            boolean isStored,
+            StateBackend.Urgency urgency,
+            @Nullable Holding apart) {}
+
+    private record Load(Source source, List<Holding> holdings, CompletableFuture<List<StateBackend.Restored>> result) {}
+
+    /// How often each checkpoint has failed a bin. Damage to a local file alone is cured by loading it again.
+    private static final class Failures {
+        final Map<CheckpointId, Integer> counts = new HashMap<>();
+        long lastMs;
+        long waitMs = FIRST_RETRY_MS;
+    }
+
+    private final WriterContext context;
+    private final LaneId lane;
+    private final LaneLedger ledger;
+    private final AgendaReserve reserve;
+    private final Function<Checkpoint, Cursor> newCursor;
+    private final Set<Holding> wanted = new LinkedHashSet<>();
+    /// For each holding that is being loaded, the load that counts. Any other has been overtaken.
+    private final Map<Holding, Load> awaited = new HashMap<>();
+
+    private final List<Load> loads = new ArrayList<>();
+    private final Map<Holding, Failures> failures = new HashMap<>();
+
+    public BinLoader(WriterContext context, LaneId lane, LaneLedger ledger, Function<Checkpoint, Cursor> newCursor) {
+        this.context = context;
+        this.lane = lane;
+        this.ledger = ledger;
+        this.reserve = new AgendaReserve(context.settings().agendaBytes());
+        this.newCursor = newCursor;
+    }
+
+    /// Discards whatever copy the holding has, and loads another.
+    public void load(Holding holding) {
+        holding.unload();
+        awaited.remove(holding);
+        wanted.add(holding);
+    }
+
+    public void forget(Holding holding) {
+        holding.unload();
+        awaited.remove(holding);
+        wanted.remove(holding);
+        failures.remove(holding);
+    }
+
+    /// Loads a bin again if its copy reports damage, or if it is time to see whether its checkpoints are repaired.
+    public void checkDamage(Holding holding) {
+        Holding.Copy copy = holding.copy;
+        if (copy == null) {
+            return;
+        }
+        String damage = copy.bin.cells().damage();
+        if (damage != null) {
+            LOG.warn("Loading bin {} of lane {} again: {}", holding.number, lane, damage);
+            fail(holding, copy.base, 1);
+            load(holding);
+        } else if (copy.base.equals(CheckpointId.ORIGIN) || copy.cursor.gap() != null) {
+            retryIfDue(holding);
+        }
+    }
+
+    /// The bin keeps its copy until a better one is open.
+    private void retryIfDue(Holding holding) {
+        Failures failed = failures.get(holding);
+        if (failed != null
+                && context.clock().nowMs() - failed.lastMs >= failed.waitMs
+                && !awaited.containsKey(holding)
+                && gainsFrom(holding, ledger.status(holding.number).current())) {
+            failed.counts.clear();
+            failed.waitMs = Math.min(2 * failed.waitMs, LAST_RETRY_MS);
+            wanted.add(holding);
+        }
+    }
+
+    private static boolean gainsFrom(Holding holding, Checkpoint checkpoint) {
+        return holding.copy == null || holding.copy.cursor.position() < checkpoint.offset();
+    }
+
+    /// Has a follower start again from the current checkpoint instead of its own. Returns false if it cannot.
+    public boolean skipToCurrent(Holding holding) {
+        BinStatus status = ledger.status(holding.number);
+        Checkpoint first = sourceOf(holding).checkpoint();
+        if (first.equals(status.current())) {
+            load(holding);
+        } else if (first.equals(status.pins().get(context.writer().id()))
+                && !status.isHeadedBy(context.writer().id())) {
+            fail(holding, first.id(), 2);
+        }
+        return holding.copy == null;
+    }
+
+    private void fail(Holding holding, CheckpointId checkpoint, int weight) {
+        Failures failed = failures.computeIfAbsent(holding, _ -> new Failures());
+        failed.counts.merge(checkpoint, weight, Integer::sum);
+        failed.lastMs = context.clock().nowMs();
+    }
+
+    public boolean doWork() {
+        boolean worked = !wanted.isEmpty();
+        if (worked) {
+            Map<Source, List<Holding>> groups = new LinkedHashMap<>();
+            for (Holding holding : wanted) {
+                Source source = sourceOf(holding);
+                if (gainsFrom(holding, source.checkpoint())) {
+                    groups.computeIfAbsent(source, _ -> new ArrayList<>()).add(holding);
+                }
+            }
+            wanted.clear();
+            groups.forEach(this::start);
+        }
+        for (int i = loads.size() - 1; i >= 0; i--) {
+            if (loads.get(i).result().isDone()) {
+                finish(loads.remove(i));
+                worked = true;
+            }
+        }
+        return worked;
+    }
+
+    /// Only a head tenure can rely on the current checkpoint staying current. Any other holder starts from its pin.
+    private Source sourceOf(Holding holding) {
+        BinStatus status = ledger.status(holding.number);
+        long me = context.writer().id();
+        Checkpoint first = status.isHeadedBy(me)
+                ? status.current()
+                : requireNonNull(status.pins().get(me));
+        boolean isInLedger = status.current().rejects() != null;
+        List<Checkpoint> candidates =
+                isInLedger ? List.of(first, status.current()) : List.of(first, status.current(), status.previous());
+        Failures failed = failures.get(holding);
+        Optional<Checkpoint> usable = candidates.stream()
+                .filter(candidate -> ledger.rejections().suffice(holding.number, candidate))
+                .filter(candidate -> failed == null || failed.counts.getOrDefault(candidate.id(), 0) < 2)
+                .filter(candidate -> gainsFrom(holding, candidate))
+                .findFirst();
+        return new Source(
+                usable.orElse(isInLedger ? status.current() : ledger.origin()),
+                usable.isPresent() && !usable.get().id().equals(CheckpointId.ORIGIN),
+                holding.isAssigned ? StateBackend.Urgency.NOW : StateBackend.Urgency.PACED,
+                holding.isApart ? holding : null);
+    }
+
+    private void start(Source source, List<Holding> holdings) {
+        holdings.sort(Comparator.comparingInt(holding -> holding.number));
+        if (!source.isStored()) {
+            startEmpty(source.checkpoint(), holdings);
+            return;
+        }
+        CheckpointId id = source.checkpoint().id();
+        BinSet bins = BinSet.of(holdings.stream().mapToInt(holding -> holding.number));
+        Load load = new Load(source, holdings, context.state().restore(lane, id, bins, source.urgency()));
+        loads.add(load);
+        holdings.forEach(holding -> awaited.put(holding, load));
+    }
+
+    /// Such copies build on no files, wherever they start.
+    private void startEmpty(Checkpoint checkpoint, List<Holding> holdings) {
+        Cursor cursor = newCursor.apply(checkpoint);
+        for (Holding holding : holdings) {
+            holding.unload();
+            Bin bin = newBin(holding, context.state().empty(lane, holding.number));
+            if (checkpoint.rejects() != null) {
+                bin.setRejects(checkpoint.rejects());
+            }
+            install(holding, bin, cursor, CheckpointId.ORIGIN);
+        }
+        cursor.checkWarmth();
+    }
+
+    private void finish(Load load) {
+        Checkpoint checkpoint = load.source().checkpoint();
+        if (load.result().isCompletedExceptionally()) {
+            if (!(load.result().exceptionNow() instanceof DamagedCheckpointException damage)) {
+                throw new IllegalStateException(
+                        "could not load lane " + lane, load.result().exceptionNow());
+            }
+            if (load.holdings().getFirst().copy == null) {
+                LOG.warn("Going back past checkpoint {} of lane {}: {}", checkpoint.id(), lane, damage.getMessage());
+            }
+            for (Holding holding : load.holdings()) {
+                if (awaited.remove(holding, load)) {
+                    fail(holding, checkpoint.id(), damage.spared().contains(holding.number) ? 0 : 2);
+                    wanted.add(holding);
+                }
+            }
+            return;
+        }
+        Cursor cursor = newCursor.apply(checkpoint);
+        Iterator<Holding> holdings = load.holdings().iterator();
+        for (StateBackend.Restored restored : load.result().resultNow()) {
+            Holding holding = holdings.next();
+            if (awaited.remove(holding, load) && gainsFrom(holding, checkpoint)) {
+                holding.unload();
+                Bin bin = newBin(holding, restored.state());
+                bin.restore(restored.extra());
+                install(holding, bin, cursor, checkpoint.id());
+            } else {
+                restored.state().close();
+            }
+        }
+    }
+
+    private Bin newBin(Holding holding, BinState cells) {
+        Stage stage = context.layout().stage(lane.stage());
+        int laneBytes = context.settings().agendaBytes();
+        return new Bin(
+                cells,
+                stage,
+                Math.max(laneBytes / stage.binsPerLane(), Math.min(laneBytes, LEAST_AGENDA_BYTES)),
+                reserve,
+                holding);
+    }
+
+    private void install(Holding holding, Bin bin, Cursor cursor, CheckpointId base) {
+        holding.copy = new Holding.Copy(bin, cursor, base);
+        cursor.add(holding);
+        if (failures.containsKey(holding)) {
+            cursor.needAllBefore(holding.checkpointOffset);
+        }
+        if (holding.isApart) {
+            cursor.makePrompt();
+        }
+        if (holding.isAssigned) {
+            context.state().hurry(bin.cells());
+        }
+    }
+
+    public boolean isIdle() {
+        return loads.isEmpty() && wanted.isEmpty();
+    }
+
+    @Override
+    public void close() {
+        for (Load load : loads) {
+            if (!load.result().cancel(false) && !load.result().isCompletedExceptionally()) {
+                load.result().resultNow().forEach(restored -> restored.state().close());
+            }
+        }
+        loads.clear();
+    }
+}

@@ -1,0 +1,280 @@
+package dev.tidewater.core.worker.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.ledger.Checkpoint;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.message.Account.Activity;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.DamagedCheckpointException;
+import dev.tidewater.core.state.StateBackend;
+import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.cursor.Cursor;
+import dev.tidewater.core.worker.cursor.Cursors;
+import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.holding.Ownership;
+import dev.tidewater.core.worker.output.AckBarrier;
+import dev.tidewater.core.worker.output.Outlet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Takes checkpoints of a writer's bins in one lane, one cursor at a time, and publishes them.
+public final class Checkpointer {
+    /// Capturing holds the thread, so a writer with more bins in a lane takes them in turns.
+    private static final int MOST_BINS = 2048;
+    /// With more turns than this the interval stretches. Each bin costs a file, a merge and garbage, however little of
+    /// it has changed, and 100,000 of them every few seconds would take more time than their events.
+    private static final int MOST_TURNS_PER_INTERVAL = 4;
+
+    /// Idle bins are taken this often too. Otherwise retention would in the end remove the part of the sinks that a
+    /// takeover scans, and nobody would notice an absent store until it was needed.
+    private static final long REFRESH_MS = 60_000;
+
+    /// In a backlog the same cells change many times over, and output is late already, so checkpoints are rarer.
+    private static final int BACKLOG_STRETCH = 2;
+
+    private sealed interface Phase {}
+
+    /// It lasts longer than `forMs` while the store is overloaded.
+    private record Resting(long sinceMs, long forMs) implements Phase {}
+
+    /// The sinks' ends are asked for before the bins are captured, so that no later output can lie before them.
+    private record Locating(Cursor cursor, List<CompletableFuture<Long>> sinkEnds) implements Phase {}
+
+    private record Storing(
+            LedgerRecord.Published record,
+            Map<Holding, Holding.Copy> copies,
+            CompletableFuture<Void> stored,
+            AckBarrier sent)
+            implements Phase {}
+
+    private record Publishing(CheckpointId id, Map<Holding, Holding.Copy> copies) implements Phase {}
+
+    private record Lineage(int generation, CheckpointId base) {}
+
+    private final WriterContext context;
+    private final LaneId lane;
+    private final LaneLedger ledger;
+    private final Cursors cursors;
+    private final Outlet outlet;
+    private Phase phase;
+    private long sequence;
+
+    /// The bins that have not been captured since `refreshedMs`, or since word of damage.
+    private final BitSet stale = new BitSet();
+
+    private long refreshedMs;
+
+    public Checkpointer(WriterContext context, LaneId lane, LaneLedger ledger, Cursors cursors, Outlet outlet) {
+        this.context = context;
+        this.lane = lane;
+        this.ledger = ledger;
+        this.cursors = cursors;
+        this.outlet = outlet;
+        // Writers and lanes start at different points of the interval, so that the store sees an even load.
+        long stagger = new SplittableRandom(context.writer().id() * 1_000_003 + lane.hashCode())
+                .nextLong(context.settings().checkpointMs());
+        this.refreshedMs = context.clock().nowMs();
+        this.phase = new Resting(refreshedMs, stagger);
+    }
+
+    /// Returns a record for the ledger when a checkpoint is durable and all output before it is acknowledged.
+    public LedgerRecord.@Nullable Published advance(long nowMs) {
+        switch (phase) {
+            case Resting(long sinceMs, long forMs)
+            when nowMs - sinceMs >= forMs * context.state().checkpointStretch() -> {
+                if (nowMs - refreshedMs >= REFRESH_MS) {
+                    refreshedMs = nowMs;
+                    stale.set(0, context.layout().stage(lane.stage()).binsPerLane());
+                }
+                Cursor cursor = mostDue();
+                phase = cursor == null ? rest() : locate(cursor);
+            }
+            case Locating(Cursor cursor, var sinkEnds)
+            when sinkEnds.stream().allMatch(CompletableFuture::isDone) -> {
+                if (cursor.members().stream().noneMatch(Checkpointer::canCapture)
+                        || sinkEnds.stream().anyMatch(CompletableFuture::isCompletedExceptionally)) {
+                    phase = rest();
+                } else if (cursor.isSettled()) {
+                    Activity before = context.account().turnTo(Activity.CHECKPOINTS);
+                    Holding first = neediest(cursor, _ -> true);
+                    phase = first == null
+                            ? rest()
+                            : capture(
+                                    cursor,
+                                    first,
+                                    sinkEnds.stream()
+                                            .map(CompletableFuture::resultNow)
+                                            .toList());
+                    context.account().turnTo(before);
+                }
+            }
+            case Storing(var record, var copies, var stored, AckBarrier sent)
+            when stored.isDone() && sent.hasPassed() -> {
+                if (!stored.isCompletedExceptionally()) {
+                    phase = new Publishing(record.checkpoint().id(), copies);
+                    return record;
+                }
+                if (!(stored.exceptionNow() instanceof DamagedCheckpointException)) {
+                    throw new IllegalStateException("could not checkpoint lane " + lane, stored.exceptionNow());
+                }
+                phase = rest(); // The damaged bin is loaded again, and the others keep their bases.
+            }
+            case Resting _, Locating _, Storing _, Publishing _ -> {}
+        }
+        return null;
+    }
+
+    /// Takes in the ledger's verdict on a publication. Returns the holdings whose copies now build on files that
+    /// nothing keeps, and so have to be loaded again.
+    public List<Holding> onPublished(CheckpointId id, BinSet valid) {
+        if (!(phase instanceof Publishing publishing) || !publishing.id().equals(id)) {
+            return List.of();
+        }
+        phase = rest();
+        List<Holding> unsupported = new ArrayList<>();
+        publishing.copies().forEach((holding, copy) -> {
+            copy.base = id;
+            if (!valid.contains(holding.number) && copy.equals(holding.copy)) {
+                unsupported.add(holding);
+            }
+        });
+        return unsupported;
+    }
+
+    /// Has even an idle bin taken again if its previous checkpoint is damaged, since that holds up trimming and
+    /// may be beyond repair. Damage to the current one alone is no reason: a new one might share it, and push
+    /// out a whole one.
+    public void onDamaged(List<CheckpointId> damaged) {
+        ledger.groups().stream()
+                .filter(group -> damaged.contains(group.status().previous().id()))
+                .forEach(group -> group.bins().stream().forEach(stale::set));
+    }
+
+    private Phase rest() {
+        int turns = cursors.all().stream()
+                .mapToInt(cursor -> Math.ceilDiv(cursor.sending().size(), MOST_BINS))
+                .sum();
+        boolean isBehind = turns > 0 && cursors.all().stream().allMatch(Cursor::isBehind);
+        long intervalMs = context.settings().checkpointMs() * (isBehind ? BACKLOG_STRETCH : 1);
+        return new Resting(context.clock().nowMs(), intervalMs / Math.clamp(turns, 1, MOST_TURNS_PER_INTERVAL));
+    }
+
+    private Phase locate(Cursor cursor) {
+        return new Locating(
+                cursor,
+                context.layout().stage(lane.stage()).sinks(lane.index()).stream()
+                        .map(context.log()::endOffset)
+                        .toList());
+    }
+
+    /// The cursor with the bin that has the oldest checkpoint, among bins that a new one would help.
+    private @Nullable Cursor mostDue() {
+        return cursors.all().stream()
+                .flatMap(cursor -> Stream.ofNullable(neediest(cursor, this::hasNews)))
+                .min(Comparator.comparingLong(holding -> holding.checkpointOffset))
+                .map(holding -> requireNonNull(holding.copy).cursor)
+                .orElse(null);
+    }
+
+    /// The first of the bins that have waited longest, stale ones before others. It ranks them by the ledger, whose
+    /// statuses are shared: a look at each of many thousand holdings would hold the thread.
+    private @Nullable Holding neediest(Cursor cursor, Predicate<Holding> isWanted) {
+        Holding neediest = null;
+        long leastRank = Long.MAX_VALUE;
+        BinSet sending = cursor.sending();
+        for (int bin = sending.firstFrom(0); bin >= 0; bin = sending.firstFrom(bin + 1)) {
+            long rank = 2 * ledger.status(bin).current().offset() + (stale.get(bin) ? 0 : 1);
+            Holding holding = rank < leastRank ? cursor.member(bin) : null;
+            if (holding != null && isWanted.test(holding) && canCapture(holding)) {
+                neediest = holding;
+                leastRank = rank;
+            }
+        }
+        return neediest;
+    }
+
+    /// A bin's files are checked as they are copied. A checkpoint taken before that could build on a corrupt one, and
+    /// push out the last checkpoint that does not.
+    private static boolean canCapture(Holding holding) {
+        Holding.Copy copy = holding.copy;
+        return copy != null
+                && holding.ownership != null
+                && holding.ownership.isLevelWith(copy)
+                && copy.cursor.position() >= holding.checkpointOffset
+                && copy.bin.cells().missingBytes() == 0
+                && copy.bin.cells().damage() == null;
+    }
+
+    private boolean hasNews(Holding holding) {
+        Holding.Copy copy = requireNonNull(holding.copy);
+        return stale.get(holding.number)
+                || copy.cursor.position() > holding.checkpointOffset
+                || !copy.base.equals(ledger.status(holding.number).current().id());
+    }
+
+    /// The bin that has waited longest and those that follow it, round the lane. Sorting all would hold the thread.
+    private List<Holding> turnOf(Cursor cursor, int first) {
+        int bins = context.layout().stage(lane.stage()).binsPerLane();
+        return IntStream.range(first, first + bins)
+                .mapToObj(number -> cursor.member(number % bins))
+                .filter(Objects::nonNull)
+                .filter(Checkpointer::canCapture)
+                .limit(MOST_BINS)
+                .sorted(Comparator.comparingInt(holding -> holding.number))
+                .toList();
+    }
+
+    private Phase capture(Cursor cursor, Holding first, List<Long> sinkEnds) {
+        List<Holding> holdings = turnOf(cursor, first.number);
+        Map<Holding, Holding.Copy> copies = new LinkedHashMap<>();
+        Map<Lineage, IntStream.Builder> lineages = new LinkedHashMap<>();
+        List<StateBackend.Capture> captures = new ArrayList<>();
+        for (Holding holding : holdings) {
+            Holding.Copy copy = requireNonNull(holding.copy);
+            copies.put(holding, copy);
+            stale.clear(holding.number);
+            Ownership ownership = requireNonNull(holding.ownership);
+            ownership.beforeCapture(copy);
+            Lineage lineage = new Lineage(ownership.generation, copy.base);
+            lineages.computeIfAbsent(lineage, _ -> IntStream.builder()).add(holding.number);
+            captures.add(new StateBackend.Capture(holding.number, copy.bin.cells(), copy.bin.capture()));
+        }
+        List<LedgerRecord.Part> parts = lineages.entrySet().stream()
+                .map(part -> new LedgerRecord.Part(
+                        BinSet.of(part.getValue().build()),
+                        part.getKey().generation(),
+                        part.getKey().base()))
+                .toList();
+        CheckpointId id = new CheckpointId(context.writer().id(), ++sequence);
+        Long rejects = context.layout().stage(lane.stage()).kind() == Stage.Kind.BRIDGE
+                ? requireNonNull(first.copy).bin.produced(Stage.REJECTS)
+                : null;
+        Checkpoint checkpoint = new Checkpoint(
+                id, cursor.position(), cursor.frontierMs(), sinkEnds, cursor.versions(), cursor.landmark(), rejects);
+        return new Storing(
+                new LedgerRecord.Published(checkpoint, parts),
+                copies,
+                context.state().checkpoint(lane, id, captures),
+                outlet.barrier());
+    }
+
+    public boolean isIdle() {
+        return phase instanceof Resting;
+    }
+}

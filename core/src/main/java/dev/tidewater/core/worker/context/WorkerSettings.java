@@ -1,0 +1,19 @@
+package dev.tidewater.core.worker.context;
+
+/// A writer's timing and limits.
+///
+/// @param heldBytes the most output that its followed bins keep, together
+/// @param backlogBytes unacknowledged output for one partition at which its lanes' input waits
+/// @param agendaBytes the heap that one lane's bins share out for timers and buffered records, and may borrow again
+/// @param handoffBoundMs how long past its time a handoff may take before the owner releases where it stands
+/// @param sliceItems how many events and timers one cursor handles before others get their turn
+public record WorkerSettings(
+        long heartbeatMs,
+        long checkpointMs,
+        long heldBytes,
+        long backlogBytes,
+        int agendaBytes,
+        long handoffBoundMs,
+        int sliceItems) {
+    public static final WorkerSettings DEFAULT = new WorkerSettings(200, 5_000, 32 << 20, 4 << 20, 8 << 20, 1_000, 512);
+}

@@ -1,0 +1,31 @@
+package dev.tidewater.core.worker.context;
+
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.VersionLoader;
+import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.state.StateBackend;
+import dev.tidewater.core.wire.Signer;
+import dev.tidewater.core.worker.output.HeldOutput;
+import dev.tidewater.core.worker.schedule.BulkScheduler;
+import dev.tidewater.core.worker.schedule.TimeAccount;
+
+/// What all of a writer's lanes share.
+public record WriterContext(
+        Writer writer,
+        Layout layout,
+        VersionLoader versions,
+        WorkerSettings settings,
+        Log log,
+        StateBackend state,
+        Clock clock,
+        Signer signer,
+        HeldOutput.Budget held,
+        BulkScheduler bulk,
+        TimeAccount account) {
+    /// The present by the log's clock, with which a lane's time can be compared even if this machine's clock is wrong.
+    public long presentMs() {
+        return clock.wallMs() + log.clockOffsetMs();
+    }
+}

@@ -1,0 +1,437 @@
+package dev.tidewater.core.worker.cursor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.bridge.LaneReaders;
+import dev.tidewater.core.bridge.Skip;
+import dev.tidewater.core.ledger.Checkpoint;
+import dev.tidewater.core.log.Landmark;
+import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.message.Account.Activity;
+import dev.tidewater.core.message.Account.Hold;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.tenure.Handoff;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// A place in a lane, with the bins that have applied exactly the records before it.
+///
+/// Bins loaded from a checkpoint start on a cursor of their own, so that their catching up and their cold reads hold
+/// up no others. Warm cursors merge when they meet.
+///
+/// Millions of timers can fall due in one millisecond. While a source's cursor is level with the present, it lets
+/// events pass them and works them off in between. No channel's order changes, so this need not be deterministic.
+public final class Cursor implements AutoCloseable {
+    private static final byte[] CONTROL_HEADER = Control.HEADER.getBytes(UTF_8);
+    /// Events pass timers only if they are fresher than this. In a backlog, that would be work for nothing.
+    private static final long FRESH_MS = 1_000;
+
+    /// After this long, events wait for all timers that are due. It is the last resort of an overloaded thread.
+    private static final long LONGEST_DEFERRAL_MS = Handoff.CROWD_WAIT_MS + 5_000;
+
+    private static final long SCOUTED_MS = 5_000;
+    /// An exchange's records come from every writer, and are of no use until a frontier follows them.
+    private static final long EXCHANGE_GATHER_MS = 4;
+
+    /// Hears of the handoff records that a cursor meets.
+    public interface Listener {
+        void onHandoff(Cursor cursor, Control.Handoff handoff);
+    }
+
+    private final WriterContext context;
+    private final LaneId lane;
+    private final Stage stage;
+    private final BinRunner runner;
+    private final Upgrades upgrades;
+    private final Listener listener;
+    private final CursorMembers members;
+    private final Allowance allowance = new Allowance();
+    private final Timetable timetable;
+    private final Dispatcher dispatcher;
+    private final TimerSorter timerSorter;
+    private final Scout scout;
+    private final @Nullable Landmark startLandmark;
+
+    /// Up to this time it may differ from other cursors at its position: an accepted loss takes checkpoints of
+    /// different times back to one offset.
+    private final long ownMs;
+
+    private @Nullable LogReader reader;
+    private long position;
+    /// Whether the record at the position has begun to take effect.
+    private boolean isMidRecord;
+
+    private boolean settlesSoon;
+    private boolean mayDefer;
+    private boolean hasFreshEventsWaiting;
+    private boolean isLogCongested;
+    private boolean isWarm;
+    private boolean isPrompt;
+    private boolean isReplaying = true;
+    private @Nullable String gap;
+    private @Nullable Skip skip;
+    private long neededBefore;
+
+    public Cursor(WriterContext context, LaneId lane, BinRunner runner, Listener listener, Checkpoint start) {
+        this.context = context;
+        this.lane = lane;
+        this.stage = context.layout().stage(lane.stage());
+        this.runner = runner;
+        this.upgrades = new Upgrades(context, runner, start.versions());
+        this.listener = listener;
+        this.members = new CursorMembers(stage.binsPerLane());
+        this.timetable = new Timetable(stage, runner, members, allowance, start.timeMs());
+        this.timerSorter = new TimerSorter(timetable, allowance);
+        this.scout = new Scout(this::open, runner, members, allowance);
+        this.dispatcher = new Dispatcher(
+                stage,
+                runner,
+                upgrades,
+                members,
+                timetable,
+                allowance,
+                context.state().prefetcher());
+        this.position = start.offset();
+        this.ownMs = runner.hasRewound() ? start.timeMs() : -1;
+        this.startLandmark = start.landmark();
+    }
+
+    /// Applies records before `limit`, for up to `items` of them and their timers. Returns whether it got anywhere.
+    public boolean advance(long limit, int items) {
+        if (gap != null) {
+            return false;
+        }
+        if (reader == null) {
+            reader = open(position);
+            reader.gather(stage.kind() == Stage.Kind.EXCHANGE ? EXCHANGE_GATHER_MS : 0);
+        }
+        long presentMs = context.presentMs();
+        mayDefer = stage.kind() == Stage.Kind.SOURCE
+                && presentMs - timeMs() < FRESH_MS
+                && timeMs() - frontierMs() < LONGEST_DEFERRAL_MS;
+        Activity before = context.account().turnTo(activity(Activity.EVENTS));
+        allowance.grant(items);
+        try {
+            read(reader, settlesSoon ? Math.min(limit, position + 1) : limit);
+            settlesSoon = false;
+            scoutIfCold(presentMs);
+        } catch (LogGapException e) {
+            gap = e.getMessage();
+        }
+        boolean worked = allowance.isUsed();
+        isReplaying = isReplaying && !isAtEnd();
+        hasFreshEventsWaiting = mayDefer && !isMidRecord && !allowance.remains();
+        if (isMidRecord && !isInExchange() && !sending().isEmpty()) {
+            context.account().onHeld(Hold.CELL_OR_TIMERS);
+        }
+        if (mayDefer ? isMidRecord || !isLogCongested : !isMidRecord) {
+            worked |= (isPrompt && mayDefer && !isMidRecord)
+                    ? context.bulk().offer(turnItems -> applyDue(Math.min(turnItems, items)))
+                    : applyDue(Math.ceilDiv(items, 2));
+        }
+        context.account().turnTo(before);
+        return worked;
+    }
+
+    private Activity activity(Activity inSource) {
+        if (!isPrompt) {
+            return Activity.REPLAYS;
+        }
+        return isInExchange() ? Activity.LATER_STAGES : inSource;
+    }
+
+    /// Works off what is due, and then gets ready for what will be. Returns whether it got anywhere.
+    private boolean applyDue(int items) {
+        Activity before = context.account().turnTo(activity(Activity.TIMERS));
+        allowance.grant(items);
+        if (timetable.applyDue() && mayDefer) {
+            timerSorter.prepare(timeMs());
+        }
+        context.account().turnTo(before);
+        return allowance.isUsed();
+    }
+
+    /// A further reader, from the first record that its bins have not applied in full.
+    public LogReader readAhead() {
+        return open(position);
+    }
+
+    private LogReader open(long offset) {
+        return LaneReaders.open(
+                context.log(), context.layout(), context.signer(), lane, offset, landmark(), this::onSkip);
+    }
+
+    /// Has it stop, where a bridge would otherwise go on, if records before this offset have been removed. A bin that
+    /// stands in for a damaged checkpoint would miscount the output which that one covers.
+    public void needAllBefore(long offset) {
+        neededBefore = Math.max(neededBefore, offset);
+    }
+
+    private void onSkip(Skip found) {
+        if (found.from() < neededBefore) {
+            throw new LogGapException(
+                    "offsets %d to %d of %s are needed in place of a damaged checkpoint, but have been removed"
+                            .formatted(found.from(), found.to() - 1, stage.partition(lane.index())));
+        }
+        skip = found;
+    }
+
+    /// Only a cold cell stops a cursor in the middle of a record with work to spare. Once it is level, detours suffice.
+    private void scoutIfCold(long presentMs) {
+        if (isWarm || presentMs - timeMs() < FRESH_MS) {
+            scout.close();
+        } else if (isPrompt && isMidRecord && allowance.remains()) {
+            scout.repeatIfOver(presentMs);
+            scout.rehearseAgendas(presentMs + SCOUTED_MS);
+            if (stage.kind() == Stage.Kind.SOURCE) {
+                scout.rehearseEvents(position);
+            }
+        }
+    }
+
+    private void read(LogReader records, long limit) {
+        while (allowance.remains()) {
+            dispatcher.prepare(records);
+            LogRecord record = records.peek();
+            position = record == null ? records.position() : record.offset();
+            if (record == null || position >= limit) {
+                return;
+            }
+            isMidRecord = true;
+            if (!apply(records, record)) {
+                return;
+            }
+            isMidRecord = false;
+            position++;
+            records.advance();
+            if (position == dispatcher.appliedThrough() + 1) {
+                return; // It is settled here, which a checkpoint may be waiting for.
+            }
+        }
+    }
+
+    /// Takes the record as far as the budget and warm cells allow, and returns whether it is done. It can be resumed.
+    private boolean apply(LogReader records, LogRecord record) {
+        Control control = null;
+        if (record.key().isNull() && record.header(CONTROL_HEADER) != null) {
+            control = Control.read(record.value(), context.signer(), lane);
+        }
+        long toMs = timeMs();
+        if (stage.kind() != Stage.Kind.EXCHANGE) {
+            toMs = Math.max(toMs, record.timestampMs());
+        } else if (control instanceof Control.Frontier(long passedMs)) {
+            toMs = Math.max(toMs, passedMs);
+        }
+        if (!upgrades.isLoadedThrough(toMs)) {
+            return false;
+        }
+        timetable.moveTo(toMs, position);
+        if (!mayDefer && !timetable.applyDue()) {
+            return false;
+        }
+        if (control instanceof Control.Handoff handoff) {
+            listener.onHandoff(this, handoff);
+        } else if (control instanceof Control.Upgrade(JobVersion version)) {
+            upgrades.add(version.notBefore(untouchedMs()));
+        } else if (control == null && !dispatcher.deliver(records, record, mayDefer)) {
+            return false;
+        }
+        allowance.spendOnPassing(record);
+        return true;
+    }
+
+    /// Works off some of one bin's due timers before the others', and returns whether it has none left.
+    public boolean applyDueFirst(Holding holding, int items) {
+        allowance.grant(items);
+        return timetable.applyDue(holding);
+    }
+
+    public void add(Holding holding) {
+        requireNonNull(holding.copy).cursor = this;
+        isPrompt |= holding.isAssigned;
+        members.add(holding);
+        timetable.setAlarm(holding);
+    }
+
+    public void remove(Holding holding) {
+        members.remove(holding);
+        timetable.clearAlarm(holding);
+    }
+
+    /// Takes over the bins of a cursor that has applied the same records.
+    void absorb(Cursor other) {
+        timetable.absorb(other.timetable, Math.max(position, other.position));
+        isMidRecord |= other.isMidRecord;
+        isPrompt |= other.isPrompt;
+        isReplaying &= other.isReplaying;
+        dispatcher.absorb(other.dispatcher);
+        upgrades.absorb(other.upgrades);
+        other.members().forEach(this::add);
+        List.copyOf(other.members()).forEach(other::remove);
+    }
+
+    public Collection<Holding> members() {
+        return members.all();
+    }
+
+    public @Nullable Holding member(int number) {
+        return members.get(number);
+    }
+
+    /// The bins whose output this writer is sending.
+    public BinSet sending() {
+        return members.sending();
+    }
+
+    /// The bins in which this writer has no started tenure.
+    BinSet following() {
+        return members.following();
+    }
+
+    public void ownershipChanged(Holding holding) {
+        members.ownershipChanged(holding);
+    }
+
+    /// Checks whether all of its bins have become warm.
+    public void checkWarmth() {
+        isWarm = isWarm
+                || members().stream()
+                        .allMatch(
+                                holding -> CursorMembers.binOf(holding).cells().isWarm());
+    }
+
+    /// Says whether so much output is unacknowledged that timers which events can pass should wait.
+    public void setLogCongested(boolean isCongested) {
+        isLogCongested = isCongested;
+    }
+
+    /// Has its next slice end after the present record. If it went straight on to wait at the next, as in a run of bad
+    /// records, no checkpoint would ever find it settled.
+    public void settleSoon() {
+        settlesSoon = true;
+    }
+
+    /// Ends its pacing, since output waits for it or it has only to keep up with the lane.
+    public void makePrompt() {
+        isPrompt = true;
+    }
+
+    /// Whether its time follows from the lane's records alone. Until then a merge would change its bins' results.
+    boolean hasLanesTime() {
+        return timeMs() > ownMs;
+    }
+
+    boolean isPrompt() {
+        return isPrompt;
+    }
+
+    /// Whether it has yet to reach the lane's end for the first time.
+    public boolean isReplaying() {
+        return isReplaying;
+    }
+
+    boolean isWarm() {
+        return isWarm;
+    }
+
+    /// The offset of the first record that its bins have not applied in full.
+    public long position() {
+        return position;
+    }
+
+    /// Whether its bins reflect exactly the records before the position, with no timer left over.
+    public boolean isSettled() {
+        return !isMidRecord && frontierMs() == timeMs() && position > dispatcher.appliedThrough();
+    }
+
+    /// Whether its last slice was too short for the events of the present.
+    boolean hasFreshEventsWaiting() {
+        return hasFreshEventsWaiting;
+    }
+
+    boolean isInExchange() {
+        return stage.kind() == Stage.Kind.EXCHANGE;
+    }
+
+    /// Whether events are passing timers that are due.
+    public boolean isDeferring() {
+        return mayDefer && frontierMs() < timeMs();
+    }
+
+    public long timeMs() {
+        return timetable.timeMs();
+    }
+
+    /// Its bins have produced everything before this time for a channel.
+    public long frontierMs(int channel) {
+        return runner.isTimed(channel) ? timetable.producedMs() : timeMs();
+    }
+
+    public long frontierMs() {
+        return timetable.frontierMs();
+    }
+
+    public long untouchedMs() {
+        return timetable.untouchedMs();
+    }
+
+    public long nextDueMs() {
+        return timetable.nextDueMs();
+    }
+
+    /// Whether it is working through a backlog of input, so that a little more delay would not be noticed.
+    public boolean isBehind() {
+        return stage.kind() != Stage.Kind.EXCHANGE && !isAtEnd() && context.presentMs() - timeMs() >= FRESH_MS;
+    }
+
+    public boolean isAtEnd() {
+        return reader != null && reader.atEnd();
+    }
+
+    /// A batch at or beyond all that its bins reflect.
+    public @Nullable Landmark landmark() {
+        return reader == null ? startLandmark : reader.landmark();
+    }
+
+    /// The versions that a checkpoint taken here has to record.
+    public List<JobVersion> versions() {
+        return upgrades.from(timeMs());
+    }
+
+    /// What it last found removed from a bridged topic, once.
+    public @Nullable Skip takeSkip() {
+        Skip taken = skip;
+        skip = null;
+        return taken;
+    }
+
+    /// Why it cannot go on for now, or null.
+    @Nullable
+    String problem() {
+        return gap != null ? gap : upgrades.problem();
+    }
+
+    /// Why the lane cannot be read from here, or null.
+    public @Nullable String gap() {
+        return gap;
+    }
+
+    @Override
+    public void close() {
+        scout.close();
+        if (reader != null) {
+            reader.close();
+        }
+    }
+}

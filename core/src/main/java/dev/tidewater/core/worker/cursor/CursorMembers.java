@@ -1,0 +1,70 @@
+package dev.tidewater.core.worker.cursor;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.bin.Bin;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.holding.HoldingSet;
+import java.util.BitSet;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/// The bins on one cursor, and which of them this writer sends for.
+final class CursorMembers {
+    private final HoldingSet all;
+    private final BitSet sendingBits = new BitSet();
+    private final BitSet followingBits = new BitSet();
+    private @Nullable BinSet sending;
+
+    CursorMembers(int binsPerLane) {
+        all = new HoldingSet(binsPerLane);
+    }
+
+    static Bin binOf(Holding member) {
+        return requireNonNull(member.copy).bin;
+    }
+
+    @Nullable
+    Holding get(int number) {
+        return all.get(number);
+    }
+
+    /// The first with this number or a higher one.
+    @Nullable
+    Holding from(int number) {
+        return all.firstFrom(number);
+    }
+
+    Collection<Holding> all() {
+        return all;
+    }
+
+    void add(Holding holding) {
+        all.put(holding);
+        ownershipChanged(holding);
+    }
+
+    void remove(Holding holding) {
+        all.drop(holding.number);
+        ownershipChanged(holding);
+    }
+
+    BinSet sending() {
+        if (sending == null) {
+            sending = BinSet.copyOf(sendingBits);
+        }
+        return sending;
+    }
+
+    BinSet following() {
+        return BinSet.copyOf(followingBits);
+    }
+
+    void ownershipChanged(Holding holding) {
+        boolean isMember = all.get(holding.number) != null;
+        sendingBits.set(holding.number, isMember && holding.isSending());
+        followingBits.set(holding.number, isMember && holding.ownership == null);
+        sending = null;
+    }
+}

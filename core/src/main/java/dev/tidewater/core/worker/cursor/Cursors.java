@@ -1,0 +1,196 @@
+package dev.tidewater.core.worker.cursor;
+
+import dev.tidewater.core.message.Account.Hold;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.output.Outlet;
+import dev.tidewater.core.worker.schedule.FollowerPace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// A writer's cursors in one lane. It shares the thread between them and merges those that meet.
+public final class Cursors implements AutoCloseable {
+    private final WriterContext context;
+    private final Outlet outlet;
+    private final List<Cursor> cursors = new ArrayList<>();
+    private final FollowerPace catchUp;
+    private boolean isCatchingUp;
+    private long missingBytes;
+    private int turn;
+
+    public Cursors(WriterContext context, Outlet outlet) {
+        this.context = context;
+        this.outlet = outlet;
+        this.catchUp = new FollowerPace(context.clock());
+    }
+
+    public List<Cursor> all() {
+        return cursors;
+    }
+
+    public void add(Cursor cursor) {
+        cursors.add(cursor);
+    }
+
+    /// Gives a slice to each source's cursor that keeps up with the lane. The other prompt ones are bulk work, as
+    /// is the rearmost follower. The rest wait for it to take them along, so that the lane is read once for all.
+    public boolean advance() {
+        if (context.state().isFull() || outlet.hasBacklogOver(context.settings().backlogBytes())) {
+            context.account().onHeld(context.state().isFull() ? Hold.MEMORY : Hold.OUTPUT_BACKLOG);
+            return false;
+        }
+        // Short of the limit, so that a crowd of timers never fills the backlog and stops the events.
+        boolean isCongested = outlet.hasBacklogOver(context.settings().backlogBytes() / 8 * 7);
+        boolean worked = false;
+        Cursor rearmost = null;
+        turn = cursors.isEmpty() ? 0 : (turn + 1) % cursors.size();
+        for (int i = 0; i < cursors.size(); i++) {
+            Cursor cursor = cursors.get((turn + i) % cursors.size());
+            cursor.setLogCongested(isCongested);
+            if (cursor.isPrompt()) {
+                worked |= (cursor.isInExchange() || cursor.isReplaying())
+                        ? context.bulk().offer(items -> advance(cursor, items))
+                        : advance(cursor, context.settings().sliceItems());
+            } else if (canMerge(cursor) && (rearmost == null || cursor.position() < rearmost.position())) {
+                rearmost = cursor;
+            }
+        }
+        isCatchingUp = rearmost != null;
+        if (rearmost != null) {
+            Cursor follower = rearmost;
+            worked |= context.bulk().offer(items -> catchUp(follower, items));
+        }
+        for (int i = cursors.size() - 1; i >= 0; i--) {
+            if (cursors.get(i).members().isEmpty()) {
+                cursors.remove(i).close();
+            }
+        }
+        return worked;
+    }
+
+    private boolean catchUp(Cursor cursor, int items) {
+        if (!catchUp.mayGoOn()) {
+            return false;
+        }
+        long fromMs = cursor.timeMs();
+        boolean worked = advance(cursor, items);
+        catchUp.onReplayed(fromMs, cursor.timeMs());
+        if (cursor.isAtEnd()) {
+            cursor.makePrompt();
+        }
+        return worked;
+    }
+
+    private boolean advance(Cursor cursor, int items) {
+        if (cursor.members().isEmpty()) {
+            return false;
+        }
+        Cursor ahead = (canMerge(cursor) && cursor.hasLanesTime()) ? nearestAhead(cursor) : null;
+        boolean worked = cursor.advance(ahead == null ? Long.MAX_VALUE : ahead.position(), items);
+        if (ahead != null && cursor.position() >= ahead.position()) {
+            merge(cursor, ahead);
+            return true;
+        }
+        return worked;
+    }
+
+    /// Merging takes time for each bin that changes its cursor, and one of the two may have tens of thousands.
+    private static void merge(Cursor arrived, Cursor ahead) {
+        if (arrived.position() == ahead.position()
+                && arrived.members().size() > ahead.members().size()) {
+            arrived.absorb(ahead);
+        } else {
+            ahead.absorb(arrived);
+        }
+    }
+
+    private static boolean canMerge(Cursor cursor) {
+        return cursor.isWarm() && cursor.gap() == null && !cursor.members().isEmpty() && !isApart(cursor);
+    }
+
+    private static boolean isApart(Cursor cursor) {
+        return cursor.members().size() == 1 && cursor.members().iterator().next().isApart;
+    }
+
+    private @Nullable Cursor nearestAhead(Cursor cursor) {
+        Cursor nearest = null;
+        for (Cursor other : cursors) {
+            if (!other.equals(cursor)
+                    && canMerge(other)
+                    && other.hasLanesTime()
+                    && other.position() >= cursor.position()
+                    && (nearest == null || other.position() < nearest.position())) {
+                nearest = other;
+            }
+        }
+        return nearest;
+    }
+
+    /// Whether a cursor is warm, and no further behind than the lane's end or this writer's own bins.
+    private static boolean isLevel(Cursor cursor) {
+        return cursor.isWarm()
+                && cursor.gap() == null
+                && (cursor.isAtEnd() || !cursor.sending().isEmpty());
+    }
+
+    public boolean hasFreshEventsWaiting() {
+        for (Cursor cursor : cursors) {
+            if (cursor.hasFreshEventsWaiting() && !cursor.sending().isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /// Whether it sends the output of the present, which somebody may be waiting for.
+    public boolean sendsFreshOutput() {
+        for (Cursor cursor : cursors) {
+            if (!cursor.isReplaying() && !cursor.isBehind() && !cursor.sending().isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public int sendingCount() {
+        return cursors.stream().mapToInt(cursor -> cursor.sending().size()).sum();
+    }
+
+    /// Finds how much the followers have left to copy, which takes a look at each of their files.
+    public void countMissingBytes() {
+        missingBytes = cursors.stream()
+                .filter(cursor -> !cursor.isWarm())
+                .flatMap(cursor -> cursor.members().stream())
+                .filter(holding -> holding.ownership == null)
+                .mapToLong(holding -> CursorMembers.binOf(holding).cells().missingBytes())
+                .sum();
+    }
+
+    public WorkerMessage.Followed followed(LaneId lane) {
+        BinSet ready =
+                cursors.stream().filter(Cursors::isLevel).map(Cursor::following).reduce(BinSet.EMPTY, BinSet::union);
+        return new WorkerMessage.Followed(lane, ready, missingBytes);
+    }
+
+    public Stream<WorkerMessage.Problem> problems(LaneId lane) {
+        return cursors.stream()
+                .flatMap(cursor -> Stream.ofNullable(cursor.problem())
+                        .map(text -> new WorkerMessage.Problem(
+                                lane, BinSet.of(cursor.members().stream().mapToInt(holding -> holding.number)), text)));
+    }
+
+    /// How long until a follower may go on, if one is resting.
+    public long idleMs() {
+        return isCatchingUp && catchUp.isResting() ? 1 : Long.MAX_VALUE;
+    }
+
+    @Override
+    public void close() {
+        cursors.forEach(Cursor::close);
+        cursors.clear();
+    }
+}

@@ -1,0 +1,120 @@
+package dev.tidewater.core.worker.cursor;
+
+import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.bin.Passing;
+import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.state.Prefetcher;
+import dev.tidewater.core.worker.holding.Holding;
+
+/// Takes a cursor's data records to their bins: in turn, ahead of timers that are due, or on a [Detour].
+final class Dispatcher {
+    private final Stage stage;
+    private final BinRunner runner;
+    private final Upgrades upgrades;
+    private final CursorMembers members;
+    private final Timetable timetable;
+    private final Allowance allowance;
+    private final Prefetcher prefetcher;
+    private final Lookahead lookahead;
+    private final Detour detour;
+
+    Dispatcher(
+            Stage stage,
+            BinRunner runner,
+            Upgrades upgrades,
+            CursorMembers members,
+            Timetable timetable,
+            Allowance allowance,
+            Prefetcher prefetcher) {
+        this.stage = stage;
+        this.runner = runner;
+        this.upgrades = upgrades;
+        this.members = members;
+        this.timetable = timetable;
+        this.allowance = allowance;
+        this.prefetcher = prefetcher;
+        this.lookahead = new Lookahead(
+                new TimerPrefetcher(prefetcher, runner, stage, members, timetable),
+                keyHash -> members.get(stage.binOf(keyHash)) != null);
+        this.detour = new Detour(runner, upgrades, lookahead, members, this::applyAt);
+    }
+
+    /// Has the cells of the reader's next records brought near. Call [LogReader#peek] afterwards.
+    void prepare(LogReader records) {
+        if (stage.kind() == Stage.Kind.SOURCE) {
+            lookahead.keepAhead(records);
+        }
+    }
+
+    /// Applies the reader's next record, if its bin is on this cursor. Returns false if it has to be tried again.
+    boolean deliver(LogReader records, LogRecord record, boolean isFresh) {
+        Holding holding = members.get(runner.binOf(record));
+        if (holding == null || Detour.hasApplied(holding, record) || applyTo(holding, records, record, isFresh)) {
+            return true;
+        }
+        timetable.setAlarm(holding);
+        return false;
+    }
+
+    private boolean applyTo(Holding holding, LogReader records, LogRecord record, boolean isFresh) {
+        if (!timetable.applySparse(holding)) {
+            Passing passing = runner.applyAhead(CursorMembers.binOf(holding), record, timetable.timeMs(), prefetcher);
+            if (passing == Passing.APPLIED) {
+                countEvent(holding);
+                return true;
+            }
+            if (passing == Passing.WAITS_FOR_CELL) {
+                awaitCell(holding, records, record.offset(), isFresh);
+                return false;
+            }
+            if (!timetable.applyDue(holding)) {
+                return false;
+            }
+        }
+        if (applyAt(holding, record, timetable.timeMs())) {
+            return true;
+        }
+        awaitCell(holding, records, record.offset(), isFresh);
+        return false;
+    }
+
+    /// In a backlog, where cost counts for more than delay, one detour is enough.
+    private void awaitCell(Holding holding, LogReader records, long offset, boolean isFresh) {
+        detour.take(records, holding, offset, timetable.timeMs());
+        SuspectSearch.inEvents(runner, members, upgrades, records, timetable.timeMs());
+        if (isFresh) {
+            detour.rehearseNewer(records, holding);
+        }
+    }
+
+    private boolean applyAt(Holding holding, LogRecord record, long atMs) {
+        prefetcher.beginKey(record.keyHash());
+        boolean applied = runner.apply(CursorMembers.binOf(holding), holding.number, record, atMs);
+        prefetcher.endKey();
+        if (applied) {
+            countEvent(holding);
+        }
+        return applied;
+    }
+
+    private void countEvent(Holding holding) {
+        holding.events++;
+        if (stage.kind() == Stage.Kind.EXCHANGE) {
+            allowance.spendOnBuffering(holding);
+        } else {
+            allowance.spend(holding, 1);
+        }
+        timetable.setAlarm(holding);
+    }
+
+    /// See [Detour#appliedThrough].
+    long appliedThrough() {
+        return detour.appliedThrough();
+    }
+
+    void absorb(Dispatcher other) {
+        detour.absorb(other.detour);
+    }
+}

@@ -1,0 +1,47 @@
+package dev.tidewater.core.worker.cursor;
+
+import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.state.Prefetcher;
+import dev.tidewater.core.worker.holding.Holding;
+
+/// While events pass a crowd of timers, brings each key's timer close before its event, as well as its cells.
+///
+/// Each link of the chain is followed for several keys in a loop of its own, so that the processor overlaps the misses.
+final class TimerPrefetcher implements Prefetcher {
+    private final Prefetcher cells;
+    private final BinRunner runner;
+    private final Stage stage;
+    private final CursorMembers members;
+    private final Timetable timetable;
+
+    @SuppressWarnings("unused") // Without a place for their results, the compiler would drop the loads.
+    private long loaded;
+
+    TimerPrefetcher(Prefetcher cells, BinRunner runner, Stage stage, CursorMembers members, Timetable timetable) {
+        this.cells = cells;
+        this.runner = runner;
+        this.stage = stage;
+        this.members = members;
+        this.timetable = timetable;
+    }
+
+    @Override
+    public void expect(int[] keyHashes, int from, int count) {
+        if (runner.looksForTimers() && timetable.frontierMs() < timetable.timeMs()) {
+            for (int i = from; i < from + count; i++) {
+                Holding holding = members.get(stage.binOf(keyHashes[i]));
+                if (holding != null && timetable.hasDue(holding)) {
+                    loaded += CursorMembers.binOf(holding).touchTimerSlot(keyHashes[i]);
+                }
+            }
+            for (int i = from; i < from + count; i++) {
+                Holding holding = members.get(stage.binOf(keyHashes[i]));
+                if (holding != null && timetable.hasDue(holding)) {
+                    loaded += CursorMembers.binOf(holding).touchTimer(keyHashes[i]);
+                }
+            }
+        }
+        cells.expect(keyHashes, from, count);
+    }
+}

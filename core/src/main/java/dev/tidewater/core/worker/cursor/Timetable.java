@@ -1,0 +1,171 @@
+package dev.tidewater.core.worker.cursor;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.bin.Bin;
+import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.bin.Turn;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.worker.holding.Holding;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/// A cursor's time, and the timers and waiting records that it makes due in the cursor's bins.
+///
+/// They are worked off by [Turn] across the bins, so that a crowd of records delays no bin's timers for their time.
+final class Timetable {
+    /// So many timers of one time are a crowd, however few each bin has.
+    private static final int CROWD_ITEMS = 512;
+
+    private final boolean isExchange;
+    private final BinRunner runner;
+    private final CursorMembers members;
+    private final Allowance allowance;
+    private final Alarms alarms;
+    private final AgendaSearch search;
+    /// While work is due: each value that [#untouchedMs] has taken, with the offset of the record that brought it.
+    private final TreeMap<Long, Long> triggers = new TreeMap<>();
+
+    private long timeMs;
+    private long frontierMs;
+    /// The time whose timers are being worked off, and how many have been.
+    private long headMs = -1;
+
+    private long headItems;
+
+    Timetable(Stage stage, BinRunner runner, CursorMembers members, Allowance allowance, long startMs) {
+        this.isExchange = stage.kind() == Stage.Kind.EXCHANGE;
+        this.runner = runner;
+        this.members = members;
+        this.allowance = allowance;
+        this.alarms = new Alarms(stage.binsPerLane());
+        this.search = new AgendaSearch(runner, this, allowance);
+        this.timeMs = startMs;
+        this.frontierMs = startMs;
+    }
+
+    /// The lane's time: in a source the largest timestamp, and in an exchange the largest frontier, so far.
+    long timeMs() {
+        return timeMs;
+    }
+
+    /// The bins have applied everything before this time. It lags [#timeMs] only while due work is being done.
+    long frontierMs() {
+        return frontierMs;
+    }
+
+    /// The bins have produced all their output before this time.
+    long producedMs() {
+        return frontierMs == timeMs ? frontierMs : Math.min(timeMs, nextDueMs());
+    }
+
+    /// The first time of which nothing is due yet. A source's timers fire at their time, and an exchange's after it.
+    long untouchedMs() {
+        return isExchange ? timeMs : timeMs + 1;
+    }
+
+    /// The time of the bins' first timer or waiting record, or [Long#MAX_VALUE].
+    long nextDueMs() {
+        return Turn.timeMs(alarms.firstTurn());
+    }
+
+    private boolean isCrowded(long dueMs) {
+        return headItems >= CROWD_ITEMS && dueMs == headMs;
+    }
+
+    /// Takes in the time of the record at `offset`.
+    void moveTo(long toMs, long offset) {
+        if (toMs > timeMs) {
+            timeMs = toMs;
+            if (triggers.isEmpty() && nextDueMs() >= untouchedMs()) {
+                frontierMs = timeMs;
+            } else {
+                triggers.put(untouchedMs(), offset);
+            }
+        }
+    }
+
+    /// The first bin, from this number on, with something due by a time. It touches none of the others.
+    @Nullable
+    Holding firstDueBy(long throughMs, int fromBin) {
+        int bin = alarms.dueBy(throughMs, fromBin);
+        return bin < 0 ? null : members.get(bin);
+    }
+
+    boolean hasDue(Holding holding) {
+        return Turn.timeMs(alarms.turnOf(holding.number)) < untouchedMs();
+    }
+
+    /// Works off what is due, as far as the allowance and warm cells allow, and returns whether all of it is done.
+    boolean applyDue() {
+        if (frontierMs == timeMs) {
+            return true;
+        }
+        for (long dueMs; (dueMs = nextDueMs()) < untouchedMs(); ) {
+            headItems = dueMs == headMs ? headItems : 0;
+            headMs = dueMs;
+            if (!applySome(requireNonNull(members.get(alarms.firstBin())))) {
+                return false;
+            }
+        }
+        triggers.clear();
+        frontierMs = timeMs;
+        return true;
+    }
+
+    /// The same for one bin.
+    boolean applyDue(Holding holding) {
+        while (hasDue(holding)) {
+            if (!applySome(holding)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /// Works off what one bin has due before its first crowd, and returns whether that was all.
+    boolean applySparse(Holding holding) {
+        while (hasDue(holding)) {
+            boolean isInCrowd = isCrowded(Turn.timeMs(alarms.turnOf(holding.number)));
+            if (isInCrowd || !CursorMembers.binOf(holding).isNextSparse() || !applySome(holding)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean applySome(Holding holding) {
+        if (!allowance.remains()) {
+            return false;
+        }
+        Bin bin = CursorMembers.binOf(holding);
+        int done = runner.applyDue(bin, triggers.higherEntry(bin.nextDueMs()).getValue(), allowance.items());
+        allowance.spend(holding, done);
+        headItems += done;
+        setAlarm(holding);
+        SuspectSearch.inAgendas(runner, this);
+        if (done == 0) {
+            search.whileWaiting(holding);
+        }
+        return done > 0;
+    }
+
+    /// Must follow anything that may have changed the time of the bin's first timer or waiting record.
+    void setAlarm(Holding holding) {
+        alarms.set(holding.number, CursorMembers.binOf(holding).nextTurn());
+    }
+
+    void clearAlarm(Holding holding) {
+        alarms.set(holding.number, Turn.NEVER);
+    }
+
+    /// Takes on what is due for another cursor. Both stand at the record at `offset`, which only one may have begun.
+    void absorb(Timetable other, long offset) {
+        if (timeMs != other.timeMs) {
+            timeMs = Math.max(timeMs, other.timeMs);
+            triggers.put(untouchedMs(), offset);
+        }
+        frontierMs = Math.min(frontierMs, other.frontierMs);
+        triggers.putAll(other.triggers);
+    }
+}

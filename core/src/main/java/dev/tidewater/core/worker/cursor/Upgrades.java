@@ -1,0 +1,84 @@
+package dev.tidewater.core.worker.cursor;
+
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.worker.context.WriterContext;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// The later versions of the job that a cursor has met in its lane, or took from its checkpoint.
+final class Upgrades {
+    private final WriterContext context;
+    private final BinRunner runner;
+    /// Numbers and times both ascend.
+    private final List<JobVersion> versions;
+    /// The first version that the runner lacks. The lane's time must not reach it.
+    private @Nullable JobVersion missing;
+
+    private boolean isWaiting;
+
+    Upgrades(WriterContext context, BinRunner runner, List<JobVersion> known) {
+        this.context = context;
+        this.runner = runner;
+        this.versions = new ArrayList<>(known);
+        load();
+    }
+
+    /// Takes in a version with this lane's time for it. It replaces those that would not have begun by then.
+    void add(JobVersion version) {
+        if (versions.isEmpty() || versions.getLast().number() < version.number()) {
+            versions.removeIf(earlier -> earlier.fromMs() >= version.fromMs());
+            versions.add(version);
+            load();
+        }
+    }
+
+    /// Takes in what a cursor at the same place knows, which may have begun the next record.
+    void absorb(Upgrades other) {
+        other.versions.forEach(this::add);
+    }
+
+    /// Whether the runner has the code for everything up to and including a time.
+    boolean isLoadedThrough(long timeMs) {
+        if (missing == null) {
+            return true;
+        }
+        load();
+        isWaiting = missing != null && missing.fromMs() <= timeMs;
+        return !isWaiting;
+    }
+
+    private void load() {
+        missing = null;
+        isWaiting = false;
+        for (JobVersion version : versions) {
+            if (!runner.hasVersion(version.number())) {
+                Graph graph = context.versions().find(version.id());
+                if (graph != null) {
+                    runner.addVersion(
+                            version, new Layout(graph, context.layout().spec()));
+                } else if (missing == null) {
+                    missing = version;
+                }
+            }
+        }
+    }
+
+    /// The version in force at a time, unless it is the first, and those after it.
+    List<JobVersion> from(long timeMs) {
+        int begun = (int)
+                versions.stream().filter(version -> version.fromMs() <= timeMs).count();
+        return List.copyOf(versions.subList(Math.max(begun - 1, 0), versions.size()));
+    }
+
+    /// Why the cursor stands still, or null.
+    @Nullable
+    String problem() {
+        return isWaiting && missing != null
+                ? "waiting for version " + missing.number() + " of the job to be loaded from the store"
+                : null;
+    }
+}

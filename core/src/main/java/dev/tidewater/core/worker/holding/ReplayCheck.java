@@ -1,0 +1,88 @@
+package dev.tidewater.core.worker.holding;
+
+import dev.tidewater.core.bin.Bin;
+import dev.tidewater.core.bin.Output;
+import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.model.Channel;
+import java.util.ArrayList;
+import java.util.List;
+
+/// Compares what a bin's copy computes with what earlier tenures have sent, before the next one sends anything.
+///
+/// A digest covers all of a channel's records so far, so one comparison for each channel is enough.
+public final class ReplayCheck {
+    public enum Verdict {
+        PENDING,
+        SAME,
+        DIFFERENT
+    }
+
+    /// The one that waits.
+    public final Ownership tenure;
+
+    public final Cut cut;
+    private final List<Cut.Witness> all = new ArrayList<>();
+    private final List<Cut.Witness> open = new ArrayList<>();
+    private boolean differs;
+
+    /// Forwards are copies, which no job code computes.
+    public ReplayCheck(Ownership tenure, List<Channel> channels) {
+        this.tenure = tenure;
+        this.cut = tenure.start();
+        for (int channel = 0; channel < cut.digests().size(); channel++) {
+            int digest = cut.digests().get(channel);
+            if (digest != 0 && !(channels.get(channel) instanceof Channel.Forward)) {
+                all.add(new Cut.Witness(channel, cut.ordinals().get(channel), digest, cut.timeMs()));
+            }
+        }
+        all.addAll(cut.witnesses());
+        restart();
+    }
+
+    /// For a new copy of the bin.
+    void restart() {
+        open.clear();
+        open.addAll(all);
+    }
+
+    /// Takes in an output of the copy.
+    void see(Output output) {
+        for (int i = open.size() - 1; i >= 0; i--) {
+            Cut.Witness witness = open.get(i);
+            if (witness.channel() == output.channel && output.ordinal == witness.count() - 1) {
+                compare(i, output.digest);
+            } else if (witness.channel() == output.channel && output.ordinal == witness.count()) {
+                compare(i, output.digestBefore);
+            }
+        }
+    }
+
+    private void compare(int index, int digest) {
+        differs |= open.remove(index).digest() != digest;
+    }
+
+    /// Whether the copy has passed a place of comparison unseen.
+    boolean hasMissed(Bin bin) {
+        return open.stream().anyMatch(witness -> bin.produced(witness.channel()) > witness.count());
+    }
+
+    /// A copy that [#hasMissed] a place must come from a checkpoint after it, which then stands for what was sent.
+    public Verdict judge(Holding holding) {
+        Holding.Copy copy = holding.copy;
+        for (int i = open.size() - 1; copy != null && i >= 0; i--) {
+            Cut.Witness witness = open.get(i);
+            long produced = copy.bin.produced(witness.channel());
+            if (produced == witness.count()) {
+                compare(i, copy.bin.digest(witness.channel()));
+            } else if (produced > witness.count()) {
+                open.remove(i);
+            } else {
+                differs |= holding.frontierMs() > witness.timeMs();
+            }
+        }
+        if (differs) {
+            return Verdict.DIFFERENT;
+        }
+        return open.isEmpty() ? Verdict.SAME : Verdict.PENDING;
+    }
+}

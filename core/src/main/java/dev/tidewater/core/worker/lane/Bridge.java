@@ -1,0 +1,169 @@
+package dev.tidewater.core.worker.lane;
+
+import dev.tidewater.core.bridge.Ferry;
+import dev.tidewater.core.bridge.Progress;
+import dev.tidewater.core.bridge.Skip;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.worker.context.ControlAppender;
+import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.output.AckBarrier;
+import dev.tidewater.core.worker.output.Outlet;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Runs the [Ferry] of a bridge's lane while this writer owns the lane's bin, and keeps its progress in the ledger.
+final class Bridge implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Bridge.class);
+
+    /// For how long status tells of records that were removed before they were read.
+    private static final long NOTICE_MS = TimeUnit.DAYS.toMillis(1);
+
+    /// Progress that becomes true once the barrier has passed.
+    private record Saving(Progress progress, AckBarrier sent) {}
+
+    private final WriterContext context;
+    private final LaneId lane;
+    private final LaneLedger ledger;
+    private final Outlet outlet;
+    private final ControlAppender controls;
+
+    private @Nullable Ferry ferry;
+    private @Nullable Saving saving;
+    private @Nullable String gap;
+    private long savedMs;
+    private boolean isHeldUp;
+
+    Bridge(WriterContext context, LaneId lane, LaneLedger ledger, Outlet outlet, ControlAppender controls) {
+        this.context = context;
+        this.lane = lane;
+        this.ledger = ledger;
+        this.outlet = outlet;
+        this.controls = controls;
+    }
+
+    /// It must have its turn before a handoff does. Its last progress then precedes the release in the ledger, and the
+    /// successor repeats nothing.
+    boolean doWork(@Nullable Holding holding, long nowMs) {
+        boolean worked = false;
+        if (holding != null) {
+            // A follower's first copy should not wait for the topic to be described.
+            var _ = context.log()
+                    .partitions(context.layout().stage(lane.stage()).topic());
+        }
+        if (holding != null && holding.isSending() && ledger.format() > Formats.FIRST) {
+            worked = run(holding, nowMs);
+        } else if (ferry != null) {
+            saving = new Saving(ferry.progress(), outlet.barrier());
+            close();
+        }
+        if (saving != null && saving.sent().hasPassed()) {
+            if (!saving.progress().offsets().isEmpty()
+                    && !ledger.bridged().plus(saving.progress()).equals(ledger.bridged())) {
+                controls.record(new LedgerRecord.Bridged(saving.progress()));
+            }
+            saving = null;
+        }
+        return worked;
+    }
+
+    private boolean run(Holding holding, long nowMs) {
+        if (ferry == null) {
+            ferry = new Ferry(
+                    context.log(),
+                    context.layout(),
+                    context.signer(),
+                    lane,
+                    ledger.bridged(),
+                    ledger.rewinds(),
+                    this::onSkip);
+            savedMs = nowMs;
+        }
+        Skip skip = holding.copy == null ? null : holding.copy.cursor.takeSkip();
+        if (skip != null && skip.to() > holding.checkpointOffset) {
+            onSkip(skip);
+        }
+        int taken = 0;
+        isHeldUp = gap != null || outlet.hasBacklogOver(context.settings().backlogBytes());
+        try {
+            taken = isHeldUp ? 0 : ferry.doWork(context.settings().sliceItems(), nowMs, context.presentMs());
+        } catch (LogGapException e) {
+            gap = e.getMessage();
+        }
+        holding.events += taken;
+        holding.items += taken;
+        if (saving == null && nowMs - savedMs >= context.settings().checkpointMs()) {
+            savedMs = nowMs;
+            saving = new Saving(ferry.progress(), outlet.barrier());
+        }
+        return taken > 0;
+    }
+
+    /// A job starts with what the topic holds when it first reads it, so what goes before that is not missed.
+    private void onSkip(Skip skip) {
+        boolean hasBegun = context.layout().spec().hasSourceTime()
+                ? !ledger.bridged().offsets().isEmpty()
+                : !ledger.status(Stage.HOUSEKEEPING_BIN).current().id().equals(CheckpointId.ORIGIN);
+        if (hasBegun) {
+            LOG.warn("The bridge of lane {} goes on past offsets that have been removed: {}", lane, skip);
+            controls.record(new LedgerRecord.Bridged(Progress.skipped(skip, context.presentMs())));
+        }
+    }
+
+    long idleMs() {
+        return ferry == null || isHeldUp
+                ? Long.MAX_VALUE
+                : ferry.idleMs(context.clock().nowMs());
+    }
+
+    long lagMs() {
+        return ferry == null ? 0 : ferry.lagMs(context.presentMs());
+    }
+
+    Stream<WorkerMessage.Problem> problems() {
+        Stream.Builder<WorkerMessage.Problem> problems = Stream.builder();
+        if (gap != null) {
+            problems.add(new WorkerMessage.Problem(lane, ledger.all(), gap));
+        }
+        String notice = skipNotice();
+        if (notice != null) {
+            problems.add(new WorkerMessage.Problem(lane, BinSet.EMPTY, notice));
+        }
+        return problems.build();
+    }
+
+    private @Nullable String skipNotice() {
+        Progress progress = ledger.bridged();
+        Skip skip = progress.skip();
+        if (ferry == null || skip == null || context.presentMs() - progress.skippedMs() > NOTICE_MS) {
+            return null;
+        }
+        return "at %s, offsets %d to %d of %s had been removed, perhaps before they were copied; the job went on from the next"
+                .formatted(
+                        Instant.ofEpochMilli(progress.skippedMs()),
+                        skip.from(),
+                        skip.to() - 1,
+                        context.layout().stage(lane.stage()).partition(skip.partition()));
+    }
+
+    @Override
+    public void close() {
+        if (ferry != null) {
+            ferry.close();
+        }
+        ferry = null;
+        gap = null;
+    }
+}

@@ -1,0 +1,305 @@
+package dev.tidewater.core.worker.lane;
+
+import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.ledger.Checkpoint;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.LedgerReader;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.log.TrimmedException;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.worker.checkpoint.BinLoader;
+import dev.tidewater.core.worker.checkpoint.Checkpointer;
+import dev.tidewater.core.worker.context.ControlAppender;
+import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.cursor.Cursor;
+import dev.tidewater.core.worker.cursor.Cursors;
+import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.output.AckBarrier;
+import dev.tidewater.core.worker.output.EvictionCheck;
+import dev.tidewater.core.worker.output.Outlet;
+import dev.tidewater.core.worker.reject.Rejecter;
+import dev.tidewater.core.worker.tenure.LaneHoldings;
+import dev.tidewater.core.worker.tenure.Parking;
+import dev.tidewater.core.worker.tenure.Tenures;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// A writer's part in one lane. It reads the lane's ledger, gives each of its parts a turn, and ticks an idle lane.
+public final class LaneWorker implements AutoCloseable {
+    private static final int LEDGER_RECORDS_PER_CYCLE = 4;
+    /// How long a busy lane is given to move its time on by itself.
+    private static final long TICK_DELAY_MS = 2;
+
+    private static final long TICK_INTERVAL_MS = 5;
+
+    public final LaneId id;
+    public final Stage stage;
+    public final Outlet outlet;
+    public final Cursors cursors;
+    public final BinRunner runner;
+    public final EvictionCheck confirmation;
+    private final WriterContext context;
+    private final LedgerReader ledgerReader;
+    private final LaneLedger ledger;
+    private final ControlAppender controls;
+    private final BinLoader loader;
+    private final Checkpointer checkpointer;
+    private final LaneHoldings holdings;
+    private final Tenures tenures;
+    private final Rejecter rejecter;
+    private final @Nullable Bridge bridge;
+
+    private final boolean isTicked;
+
+    private @Nullable Parking parking;
+    private boolean isInformed;
+    private boolean hasRehearsed;
+    private long lastTickMs = Long.MIN_VALUE / 2;
+
+    public LaneWorker(WriterContext context, LaneId id) {
+        this.context = context;
+        this.id = id;
+        this.stage = context.layout().stage(id.stage());
+        this.runner = new BinRunner(context.layout(), id, context.signer());
+        this.outlet = new Outlet(context.log(), context.layout(), id, runner::isTimed);
+        this.cursors = new Cursors(context, outlet);
+        this.ledgerReader = new LedgerReader(context.log(), context.layout(), id);
+        this.ledger = ledgerReader.ledger();
+        this.controls = new ControlAppender(context, id);
+        this.confirmation = new EvictionCheck(context.log(), context.layout().ledger(id));
+        this.loader = new BinLoader(context, id, ledger, this::newCursor);
+        this.holdings = new LaneHoldings(context, id, outlet, loader);
+        this.tenures = new Tenures(context, id, ledger, outlet, controls, loader, holdings);
+        this.rejecter = new Rejecter(context, id, ledger, runner, holdings, loader, controls);
+        this.checkpointer = new Checkpointer(context, id, ledger, cursors, outlet);
+        this.bridge = stage.kind() == Stage.Kind.BRIDGE ? new Bridge(context, id, ledger, outlet, controls) : null;
+        this.isTicked = stage.kind() == Stage.Kind.SOURCE && !context.layout().hasSourceTime(stage);
+    }
+
+    private Cursor newCursor(Checkpoint start) {
+        runner.setRewinds(ledger.rewinds());
+        Cursor cursor = new Cursor(context, id, runner, tenures, start);
+        cursors.add(cursor);
+        return cursor;
+    }
+
+    /// Reads the ledger, and moves loads, scans and cursors on. Returns whether it got anywhere.
+    ///
+    /// @throws TrimmedException if records of the ledger that it had to act on are gone
+    public boolean doWork() {
+        boolean worked = readLedger();
+        if (isEvicted()) {
+            return true;
+        }
+        confirmation.onRead(ledgerReader.position());
+        worked |= loader.doWork();
+        worked |= tenures.advanceScans();
+        worked |= cursors.advance();
+        return worked;
+    }
+
+    /// The rest of its turn, which acts on where the cursors have come to.
+    public boolean finishTurn(long nowMs) {
+        boolean worked = bridge != null && bridge.doWork(holding(Stage.HOUSEKEEPING_BIN), nowMs);
+        tenures.advanceHandoffs(nowMs);
+        worked |= rejecter.advance(nowMs);
+        controls.record(checkpointer.advance(nowMs));
+        if (nowMs - lastTickMs >= TICK_INTERVAL_MS && untilTickMs() <= 0) {
+            lastTickMs = nowMs;
+            controls.appendToLane(new Control.Tick());
+        }
+        return worked;
+    }
+
+    private boolean readLedger() {
+        int count = 0;
+        for (LedgerReader.Entry entry;
+                count < LEDGER_RECORDS_PER_CYCLE && !isEvicted() && (entry = ledgerReader.next()) != null;
+                count++) {
+            rejecter.onRecord(entry);
+            if (isInformed && !isEvicted()) {
+                tenures.reconcile(entry.verdict().bins());
+                if (entry.record() instanceof LedgerRecord.Published published) {
+                    checkpointer
+                            .onPublished(
+                                    published.checkpoint().id(), entry.verdict().bins())
+                            .forEach(loader::load);
+                }
+            }
+        }
+        if (!isInformed && ledgerReader.hasCaughtUp()) {
+            isInformed = true;
+            rejecter.onInformed();
+            tenures.reconcile(ledger.all());
+        }
+        return count > 0;
+    }
+
+    /// A cursor's sending bins have appended all their output for a channel before this time. A bin that is being
+    /// handed off may run past its tenure's end before it is stopped, and what it produces there is not sent.
+    public long sentBeforeMs(Cursor cursor, int channel) {
+        return Math.min(cursor.frontierMs(channel), tenures.awaitedMs());
+    }
+
+    /// The first time that this writer's own bins wait for in an idle lane, or [Long#MAX_VALUE].
+    public long awaitedMs() {
+        long awaitedMs = tenures.awaitedMs();
+        for (Cursor cursor : cursors.all()) {
+            if (!cursor.sending().isEmpty()
+                    && !cursor.isDeferring()
+                    && (cursor.isAtEnd() || stage.kind() == Stage.Kind.EXCHANGE)) {
+                awaitedMs = Math.min(awaitedMs, cursor.nextDueMs());
+            }
+        }
+        return awaitedMs;
+    }
+
+    /// How long until a tick would move the lane's time to where it is awaited.
+    private long untilTickMs() {
+        long awaitedMs = isTicked ? awaitedMs() : Long.MAX_VALUE;
+        if (awaitedMs == Long.MAX_VALUE || controls.isAppendingToLane()) {
+            return Long.MAX_VALUE;
+        }
+        return awaitedMs - context.presentMs() + TICK_DELAY_MS;
+    }
+
+    /// How long the thread may wait for I/O, as far as this lane goes.
+    public long idleMs() {
+        return Math.min(Math.min(untilTickMs(), cursors.idleMs()), bridge == null ? Long.MAX_VALUE : bridge.idleMs());
+    }
+
+    /// How far behind the partitions are that it merges, if it is a bridge.
+    public long bridgeLagMs() {
+        return bridge == null ? 0 : bridge.lagMs();
+    }
+
+    /// Does what need not be done in every cycle.
+    public void tend(boolean thoroughly) {
+        confirmation.retry();
+        cursors.all().forEach(Cursor::checkWarmth);
+        holdings.checkSome(thoroughly);
+        rejecter.tend();
+        if (thoroughly && isFollowing()) {
+            cursors.countMissingBytes();
+            prepareToSend();
+        }
+    }
+
+    /// A follower's first output should not wait for connections, nor for the code that appends to be loaded.
+    private void prepareToSend() {
+        outlet.connect();
+        controls.connect();
+        if (!hasRehearsed && stage.kind() == Stage.Kind.SOURCE) {
+            hasRehearsed = true;
+            controls.appendToLane(new Control.Tick());
+        }
+    }
+
+    private boolean isFollowing() {
+        return cursors.sendingCount() < holdings().size();
+    }
+
+    /// Its progress with the bins that others own, or null if there are none.
+    public WorkerMessage.@Nullable Followed followed() {
+        return isFollowing() ? cursors.followed(id) : null;
+    }
+
+    /// See [SinkScan#expired].
+    public Stream<Sighting> expired() {
+        return tenures.expired();
+    }
+
+    public List<WorkerMessage.Problem> problems() {
+        return Stream.of(
+                        cursors.problems(id),
+                        tenures.problems(),
+                        holdings.problems(),
+                        rejecter.problems(),
+                        Stream.ofNullable(bridge).flatMap(Bridge::problems))
+                .flatMap(Function.identity())
+                .toList();
+    }
+
+    public Collection<Holding> holdings() {
+        return holdings.all();
+    }
+
+    public Iterable<Holding> holdingsFrom(int bin) {
+        return holdings.from(bin);
+    }
+
+    public @Nullable Holding holding(int bin) {
+        return holdings.get(bin);
+    }
+
+    public void onDamaged(List<CheckpointId> checkpoints) {
+        checkpointer.onDamaged(checkpoints);
+    }
+
+    public boolean isEvicted() {
+        return ledger.isEvicted(context.writer().id());
+    }
+
+    /// Whether it has nothing to do until the ledger names this writer again.
+    public boolean isIdle() {
+        return holdings().isEmpty()
+                && !outlet.hasBacklogOver(0)
+                && confirmation.isIdle()
+                && loader.isIdle()
+                && checkpointer.isIdle()
+                && cursors.all().isEmpty();
+    }
+
+    /// Stops reading the ledger until [#doWork] is called again. An idle lane waits for no record, so it may then jump
+    /// to a summary, as a new one does.
+    public void pause() {
+        isInformed = false;
+        ledgerReader.pause();
+    }
+
+    /// Ends its output for good, in place of [#doWork]. Returns whether there is nothing left to record.
+    public boolean park() {
+        try {
+            while (ledgerReader.next() != null) {
+                // It acts on no more records, but may send its last output only while it knows of no eviction.
+            }
+        } catch (TrimmedException _) {
+            return true;
+        }
+        if (isEvicted() || ledger.format() == Formats.FIRST) {
+            return true;
+        }
+        confirmation.onRead(ledgerReader.position());
+        parking = parking == null ? new Parking(holdings(), outlet, controls) : parking;
+        return parking.advance();
+    }
+
+    /// Records this writer's own eviction, and returns a barrier behind the record.
+    public AckBarrier evictSelf(String reason) {
+        controls.record(
+                new LedgerRecord.Evicted(LedgerRecord.NO_TERM, context.writer().id(), reason));
+        return controls.ledgerBarrier();
+    }
+
+    @Override
+    public void close() {
+        if (bridge != null) {
+            bridge.close();
+        }
+        holdings.close();
+        loader.close();
+        tenures.close();
+        rejecter.close();
+        cursors.close();
+        ledgerReader.pause();
+    }
+}

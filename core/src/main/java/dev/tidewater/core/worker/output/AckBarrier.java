@@ -1,0 +1,25 @@
+package dev.tidewater.core.worker.output;
+
+import dev.tidewater.core.log.Appender;
+import java.util.Arrays;
+
+/// The records that had been appended at some moment. It has passed once the log has acknowledged them all.
+public final class AckBarrier {
+    private final Appender[] appenders;
+    private final long[] marks;
+
+    public AckBarrier(Appender[] appenders) {
+        this.appenders = appenders;
+        this.marks = new long[appenders.length];
+        Arrays.setAll(marks, i -> appenders[i].appended());
+    }
+
+    public boolean hasPassed() {
+        for (int i = 0; i < marks.length; i++) {
+            if (appenders[i].acknowledged() < marks[i]) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

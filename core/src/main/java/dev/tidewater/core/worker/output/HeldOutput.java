@@ -1,0 +1,187 @@
+package dev.tidewater.core.worker.output;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.bin.Bin;
+import dev.tidewater.core.bin.Output;
+import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.wire.ByteReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/// The latest output of a bin that this writer does not own, kept in case its owner has not sent it.
+///
+/// In each channel it is always the end of what the bin has produced, with no gap.
+public final class HeldOutput {
+    private static final int CHUNK_BYTES = 4 << 10;
+
+    /// The memory that a writer's bins share for this.
+    public static final class Budget {
+        private final long limitBytes;
+        private long usedBytes;
+
+        public Budget(long limitBytes) {
+            this.limitBytes = limitBytes;
+        }
+
+        public boolean isOverdrawn() {
+            return usedBytes > limitBytes;
+        }
+    }
+
+    private static final class Chunk {
+        final ByteWriter bytes = new ByteWriter();
+        long firstOffset = Long.MAX_VALUE;
+        long lastOffset;
+        /// For each channel, how many records it has and the ordinal of the last. A handoff then reads few chunks.
+        int[] counts = {};
+        long[] lastOrdinals = {};
+
+        void count(Output output) {
+            if (output.channel >= counts.length) {
+                counts = Arrays.copyOf(counts, output.channel + 1);
+                lastOrdinals = Arrays.copyOf(lastOrdinals, output.channel + 1);
+            }
+            counts[output.channel]++;
+            lastOrdinals[output.channel] = output.ordinal;
+            firstOffset = Math.min(firstOffset, output.offset);
+            lastOffset = Math.max(lastOffset, output.offset);
+        }
+
+        void forEach(Consumer<Output> receiver) {
+            Output output = new Output();
+            ByteReader in = new ByteReader().reset(bytes.array(), 0, bytes.length());
+            while (in.remaining() > 0) {
+                output.read(in);
+                receiver.accept(output);
+            }
+        }
+
+        /// Whether it has a record beyond the cut, or one of the last before it, by which the digests are compared.
+        boolean reaches(Cut cut) {
+            for (int channel = 0; channel < counts.length; channel++) {
+                if (counts[channel] > 0
+                        && lastOrdinals[channel] >= cut.ordinals().get(channel) - 1) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    private final Budget budget;
+    /// An owned bin has none, and so needs no list of its own.
+    private List<Chunk> chunks = List.of();
+
+    /// The last lane offset that caused output which is not here.
+    private long missingThrough = -1;
+
+    /// The same for output that was skipped, which counts as missing only once the tenure has started.
+    private long skippedThrough = -1;
+
+    public HeldOutput(Budget budget) {
+        this.budget = budget;
+    }
+
+    @SuppressWarnings("JdkObsolete")
+    public // It is a queue that is also a list, and most have one chunk.
+    void add(Output output) {
+        if (chunks.isEmpty() || chunks.getLast().bytes.length() >= CHUNK_BYTES - 256) {
+            chunks = chunks.isEmpty() ? new LinkedList<>() : chunks;
+            chunks.add(new Chunk());
+        }
+        Chunk chunk = chunks.getLast();
+        budget.usedBytes -= chunk.bytes.length();
+        output.write(chunk.bytes);
+        chunk.count(output);
+        budget.usedBytes += chunk.bytes.length();
+    }
+
+    /// Notes output that went elsewhere.
+    public void pass(Output output) {
+        missingThrough = Math.max(missingThrough, output.offset);
+    }
+
+    /// Notes output from before the cut of a tenure that is about to start.
+    public void skip(Output output) {
+        skippedThrough = Math.max(skippedThrough, output.offset);
+    }
+
+    /// Drops what a checkpoint at this lane offset shows to be acknowledged.
+    public void dropBefore(long offset) {
+        while (!chunks.isEmpty() && chunks.getFirst().lastOffset < offset) {
+            dropFirst();
+        }
+    }
+
+    public void dropOlderHalf() {
+        for (int left = Math.ceilDiv(chunks.size(), 2); left > 0; left--) {
+            dropFirst();
+        }
+    }
+
+    /// Forgets everything, for a bin that starts again from a checkpoint.
+    public void reset() {
+        dropBefore(Long.MAX_VALUE);
+        missingThrough = -1;
+        skippedThrough = -1;
+    }
+
+    private void dropFirst() {
+        Chunk chunk = chunks.removeFirst();
+        chunks = chunks.isEmpty() ? List.of() : chunks;
+        budget.usedBytes -= chunk.bytes.length();
+        missingThrough = Math.max(missingThrough, chunk.lastOffset);
+    }
+
+    /// Whether it has all that the lane's records from this offset on have caused so far.
+    public boolean isCompleteFrom(long offset) {
+        return missingThrough < offset;
+    }
+
+    /// For each channel, how many of its records were caused from a lane offset on.
+    public long[] countFrom(long offset, int channels) {
+        long[] counts = new long[channels];
+        for (Chunk chunk : chunks) {
+            if (chunk.firstOffset < offset) {
+                chunk.forEach(output -> counts[output.channel] += output.offset < offset ? 0 : 1);
+            } else {
+                Arrays.setAll(counts, i -> counts[i] + (i < chunk.counts.length ? chunk.counts[i] : 0));
+            }
+        }
+        return counts;
+    }
+
+    /// Whether it has all that `bin` has produced beyond both the cut and the checkpoint at `checkpointOffset`.
+    public boolean covers(Bin bin, Cut cut, long checkpointOffset) {
+        if (isCompleteFrom(checkpointOffset)) {
+            return true;
+        }
+        long[] held = countFrom(0, cut.ordinals().size());
+        return IntStream.range(0, held.length)
+                .allMatch(channel ->
+                        bin.produced(channel) - held[channel] <= cut.ordinals().get(channel));
+    }
+
+    /// Shows what may matter to a tenure that starts at the cut, oldest first.
+    public void show(Cut cut, Consumer<Output> viewer) {
+        chunks.stream().filter(chunk -> chunk.reaches(cut)).forEach(chunk -> chunk.forEach(viewer));
+    }
+
+    /// Forgets all that it has, and hands over what may matter to a tenure that starts at the cut, oldest first. The
+    /// receiver may add to it again.
+    public void drain(Cut cut, Consumer<Output> receiver) {
+        missingThrough = Math.max(missingThrough, skippedThrough);
+        List<Chunk> taken = new ArrayList<>();
+        while (!chunks.isEmpty()) {
+            if (chunks.getFirst().reaches(cut)) {
+                taken.add(chunks.getFirst());
+            }
+            dropFirst();
+        }
+        taken.forEach(chunk -> chunk.forEach(receiver));
+    }
+}

@@ -1,0 +1,164 @@
+package dev.tidewater.core.worker.output;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.bin.Output;
+import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Header;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.Channel;
+import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.wire.Origin;
+import dev.tidewater.core.wire.OutputPosition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/// Writes the output of one lane's bins to the partitions of their channels.
+public final class Outlet {
+    private final Layout layout;
+    private final Stage stage;
+    private final LaneId lane;
+    private final Channel[] channels;
+    private final Appender[][] appenders;
+    private final Appender[] all;
+    /// Those that do not gather.
+    private final Appender[] prompt;
+    /// For each channel, the time of the latest record sent.
+    private final long[] latestMs;
+
+    private final ByteWriter position = new ByteWriter();
+    private final Slice positionBytes = new Slice();
+    private final Header[] positionHeader = {new Header(OutputPosition.HEADER, positionBytes)};
+
+    public Outlet(Log log, Layout layout, LaneId lane, IntPredicate isTimed) {
+        this.layout = layout;
+        this.stage = layout.stage(lane.stage());
+        this.lane = lane;
+        this.channels = stage.channels().toArray(Channel[]::new);
+        this.appenders = new Appender[channels.length][];
+        Arrays.setAll(
+                appenders,
+                i -> partitionsOf(channels[i]).stream().map(log::appender).toArray(Appender[]::new));
+        this.all = Arrays.stream(appenders).flatMap(Arrays::stream).toArray(Appender[]::new);
+        this.prompt = favourEvents(isTimed);
+        this.latestMs = new long[channels.length];
+    }
+
+    /// Where events and timers have separate outputs, lets the timers' gather, so that the events' go faster. Returns
+    /// the other appenders.
+    private Appender[] favourEvents(IntPredicate isTimed) {
+        IntPredicate isEventSink = i -> i != Stage.REJECTS && channels[i] instanceof Channel.Sink && !isTimed.test(i);
+        boolean eventsHaveSink = IntStream.range(0, channels.length).anyMatch(isEventSink);
+        IntStream.range(0, channels.length).filter(isEventSink).forEach(i -> appenders[i][0].keepApart());
+        List<Appender> others = new ArrayList<>();
+        for (int i = 0; i < channels.length; i++) {
+            List.of(appenders[i]).forEach(eventsHaveSink && isTimed.test(i) ? Appender::gather : others::add);
+        }
+        return others.toArray(Appender[]::new);
+    }
+
+    private List<Partition> partitionsOf(Channel channel) {
+        return switch (channel) {
+            case Channel.Sink(String topic) -> List.of(new Partition(topic, lane.index()));
+            case Channel.Exchange(int to) -> lanesOf(layout.stage(to));
+            case Channel.Forward(int to) -> lanesOf(layout.stage(to));
+        };
+    }
+
+    private static List<Partition> lanesOf(Stage target) {
+        return IntStream.range(0, target.lanes()).mapToObj(target::partition).toList();
+    }
+
+    public void send(int bin, int generation, Output output) {
+        int channel = output.channel;
+        latestMs[channel] = Math.max(latestMs[channel], output.timeMs);
+        switch (channels[channel]) {
+            case Channel.Sink _ -> {
+                setPosition(bin, generation, output);
+                Header[] headers = output.note.isNull() ? positionHeader : headersOfReject(output);
+                appenders[channel][0].append(output.key, output.value, headers);
+            }
+            case Channel.Exchange(int to) -> {
+                setPosition(bin, generation, output);
+                laneFor(output, to).append(output.key, output.value, positionHeader);
+            }
+            case Channel.Forward(int to) ->
+                laneFor(output, to).append(output.key, output.value, new Header(Origin.HEADER, output.note));
+        }
+    }
+
+    private Header[] headersOfReject(Output output) {
+        Header reason = new Header(OutputPosition.REASON_HEADER, output.note);
+        if (stage.kind() != Stage.Kind.BRIDGE) {
+            return new Header[] {reason, positionHeader[0]};
+        }
+        ByteWriter offset = new ByteWriter();
+        offset.putVarint(output.offset);
+        return new Header[] {
+            reason, new Header(OutputPosition.OFFSET_HEADER, Slice.of(offset.toArray())), positionHeader[0]
+        };
+    }
+
+    private void setPosition(int bin, int generation, Output output) {
+        position.truncate(0);
+        OutputPosition.write(
+                position,
+                stage.index(),
+                stage.binNumber(lane.index(), bin),
+                generation,
+                output.ordinal,
+                output.timeMs,
+                output.digest);
+        positionBytes.set(position);
+    }
+
+    private Appender laneFor(Output output, int target) {
+        Slice key = output.key;
+        return appenders[output.channel][
+                layout.stage(target).laneOf(KeyHash.of(key.array(), key.offset(), key.length()))];
+    }
+
+    public long latestMs(int channel) {
+        return latestMs[channel];
+    }
+
+    public void connect() {
+        List.of(all).forEach(Appender::connect);
+    }
+
+    /// Stands behind all that has been sent.
+    public AckBarrier barrier() {
+        return new AckBarrier(all);
+    }
+
+    /// The same, and hurries it.
+    public AckBarrier urgentBarrier() {
+        List.of(all).forEach(Appender::hurry);
+        return barrier();
+    }
+
+    /// Stands behind the output that is sent without delay.
+    public AckBarrier promptBarrier() {
+        return new AckBarrier(prompt);
+    }
+
+    public AckBarrier barrier(int channel) {
+        return new AckBarrier(appenders[channel]);
+    }
+
+    public boolean hasBacklogOver(long bytes) {
+        for (Appender appender : all) {
+            if (appender.backlogBytes() > bytes) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

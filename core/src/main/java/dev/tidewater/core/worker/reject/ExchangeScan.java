@@ -1,0 +1,173 @@
+package dev.tidewater.core.worker.reject;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.core.bin.Suspect;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.log.TrimmedException;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.wire.ByteReader;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.worker.context.WriterContext;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/// Looks through one lane of an exchange for signs that an earlier owner got past a [Suspect]: a record that comes from
+/// it, or a frontier beyond it. A cut cannot tell, since nobody counts what a fenced writer sent to exchanges.
+///
+/// It steps back from the lane's end until the records are older than the suspect, and reads forward from there.
+final class ExchangeScan implements AutoCloseable {
+    /// How far brokers' clocks may differ.
+    static final long SKEW_MS = 1_000;
+
+    private static final byte[] CONTROL_HEADER = Control.HEADER.getBytes(UTF_8);
+    private static final int FIRST_STEP_BACK = 256;
+    private static final int MARKS = 1 << 15;
+
+    private final long untilMs;
+    private final int stage;
+    final LaneId lane;
+    private final WriterContext context;
+    private final Partition partition;
+    private final Suspect suspect;
+    private final ByteReader in = new ByteReader();
+    private final Slice cause = new Slice();
+    /// By [Suspect#markOf], the latest time of a record that it has read.
+    private final long[] latestMs = new long[MARKS];
+
+    private CompletableFuture<Long> end;
+    private @Nullable LogReader reader;
+    private long start;
+    private long from = Long.MAX_VALUE;
+    private long stepBack = FIRST_STEP_BACK;
+    private boolean isPlaced;
+    private boolean isOver;
+    private boolean isPassed;
+    /// It reads all that comes from the inputs of this time and later.
+    private long coveredFromMs = Long.MIN_VALUE;
+
+    private long frontierMs = Long.MIN_VALUE;
+
+    /// @param stage the suspect's
+    /// @param untilMs when the present tenure began, by the log's clock
+    ExchangeScan(WriterContext context, LaneId lane, int stage, Suspect suspect, long untilMs) {
+        this.stage = stage;
+        this.context = context;
+        this.lane = lane;
+        this.partition = context.layout().stage(lane.stage()).partition(lane.index());
+        this.suspect = suspect;
+        this.untilMs = untilMs;
+        this.start = context.layout().spec().startOffset(partition);
+        this.end = context.log().endOffset(partition);
+    }
+
+    /// Reads a slice, and returns whether it got anywhere.
+    boolean advance() {
+        if (end.isCompletedExceptionally()) {
+            end = context.log().endOffset(partition);
+        }
+        if (isOver || !end.isDone()) {
+            return false;
+        }
+        try {
+            return read(reader == null ? goBack() : reader);
+        } catch (TrimmedException e) {
+            start = e.start(); // Retention has passed since, and so has a frontier unless the job stood still.
+            goBack();
+        } catch (LogGapException _) {
+            finish(true);
+        }
+        return true;
+    }
+
+    private LogReader goBack() {
+        close();
+        from = Math.max(start, Math.min(from, end.resultNow()) - stepBack);
+        stepBack *= 4;
+        isPlaced = from == start;
+        reader = context.log().read(partition, from, Log.Isolation.REPLICATED);
+        return reader;
+    }
+
+    private boolean read(LogReader records) {
+        int count = 0;
+        for (LogRecord record; count < context.settings().sliceItems() && (record = records.peek()) != null; count++) {
+            if (!isPlaced && record.timestampMs() >= suspect.id.timeMs() - SKEW_MS) {
+                goBack();
+                return true;
+            }
+            if (!isPlaced) {
+                isPlaced = true;
+                coveredFromMs = record.timestampMs() + SKEW_MS;
+            }
+            if (record.timestampMs() > untilMs + SKEW_MS) {
+                finish(false);
+                return true;
+            }
+            if (showsPassing(record)) {
+                finish(true);
+                return true;
+            }
+            records.advance();
+        }
+        if (records.atEnd() && records.position() >= end.resultNow()) {
+            finish(false);
+        }
+        return count > 0 || isOver;
+    }
+
+    private boolean showsPassing(LogRecord record) {
+        if (record.key().isNull() && record.header(CONTROL_HEADER) != null) {
+            if (Control.read(record.value(), context.signer(), lane) instanceof Control.Frontier(long timeMs)) {
+                frontierMs = Math.max(frontierMs, timeMs);
+                return timeMs > suspect.id.timeMs();
+            }
+            return false;
+        }
+        try {
+            in.reset(record.value()).getByte();
+            long timeMs = in.getVarint();
+            int mark = Math.floorMod(Suspect.markOf(timeMs, in.getSized(cause), stage), MARKS);
+            latestMs[mark] = Math.max(latestMs[mark], timeMs);
+            return suspect.isPassedBy(timeMs, cause);
+        } catch (IndexOutOfBoundsException _) {
+            return false; // Not a record that Tidewater wrote.
+        }
+    }
+
+    private void finish(boolean passed) {
+        isOver = true;
+        isPassed = passed;
+        close();
+    }
+
+    boolean isOver() {
+        return isOver;
+    }
+
+    boolean isPassed() {
+        return isPassed;
+    }
+
+    /// Whether a scan for another suspect is sure to find nothing. That spares a backlog a scan for each bad record.
+    boolean clears(Suspect other, long otherUntilMs) {
+        return isOver
+                && !isPassed
+                && otherUntilMs <= untilMs
+                && other.id.timeMs() >= Math.max(coveredFromMs, frontierMs)
+                && other.marks().allMatch(mark -> latestMs[Math.floorMod(mark, MARKS)] < other.id.timeMs());
+    }
+
+    @Override
+    public void close() {
+        if (reader != null) {
+            reader.close();
+            reader = null;
+        }
+    }
+}

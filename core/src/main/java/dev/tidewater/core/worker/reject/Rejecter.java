@@ -1,0 +1,304 @@
+package dev.tidewater.core.worker.reject;
+
+import dev.tidewater.api.guard.Failure;
+import dev.tidewater.api.guard.InputId;
+import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.bin.Suspect;
+import dev.tidewater.core.bin.Suspects;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.LedgerReader;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Rejection;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.worker.checkpoint.BinLoader;
+import dev.tidewater.core.worker.context.ControlAppender;
+import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.holding.Ownership;
+import dev.tidewater.core.worker.tenure.LaneHoldings;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Settles a lane's [Suspect]s. A bin's owner has the ledger reject one, unless the machine is to blame or its output
+/// has been sent. Every holder of the bin, the owner too, acts only on what it then reads in the ledger.
+///
+/// A suspect that is not rejected is tried again now and then, and its bin goes on a cursor of its own meanwhile.
+public final class Rejecter implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Rejecter.class);
+
+    private static final long FIRST_RETRY_MS = 1_000;
+    private static final int MOST_DOUBLINGS = 5;
+    /// The other bins get at least this many times as long as a try took, before the next.
+    private static final int REST_PER_TRY = 3;
+    /// A suspect that has waited so long is a problem, and must hold up no other bin.
+    private static final long PATIENCE_MS = 2_000;
+
+    /// Only checkpoints let a ledger forget decisions. Past this many, each one more waits longer, so that a lane's
+    /// summaries stay small enough to write even if the store is away for days.
+    private static final int UNPACED_DECISIONS = 20_000;
+
+    private static final int DECISIONS_PER_MS_OF_WAIT = 100;
+    private static final long LOG_INTERVAL_MS = 1_000;
+    private static final int MOST_PROBLEMS = 5;
+    private static final int NO_GENERATION = -1;
+
+    /// What has been done about one suspect.
+    private static final class Case {
+        final long openedMs;
+        /// The tenure in which its rejection has been appended to the ledger.
+        int proposedIn = NO_GENERATION;
+
+        int tries;
+        /// When it is next tried, or [Long#MAX_VALUE] from then until that has failed.
+        long retryMs = Long.MAX_VALUE;
+
+        String obstacle = "";
+
+        Case(long openedMs) {
+            this.openedMs = openedMs;
+        }
+    }
+
+    private final WriterContext context;
+    private final LaneId lane;
+    private final LaneLedger ledger;
+    private final Suspects suspects;
+    private final LaneHoldings holdings;
+    private final BinLoader loader;
+    private final ControlAppender controls;
+    private final SentCheck sentCheck;
+    private final Map<Suspect, Case> cases = new LinkedHashMap<>();
+    private long lastRecordMs;
+    private long proposedMs = Long.MIN_VALUE / 2;
+    private long loggedMs = Long.MIN_VALUE / 2;
+
+    public Rejecter(
+            WriterContext context,
+            LaneId lane,
+            LaneLedger ledger,
+            BinRunner runner,
+            LaneHoldings holdings,
+            BinLoader loader,
+            ControlAppender controls) {
+        this.context = context;
+        this.lane = lane;
+        this.ledger = ledger;
+        this.suspects = runner.suspects();
+        this.holdings = holdings;
+        this.loader = loader;
+        this.controls = controls;
+        this.sentCheck = new SentCheck(context, lane, ledger, runner);
+    }
+
+    /// Takes in all that the ledger knows, before any bin is loaded.
+    public void onInformed() {
+        sentCheck.onSuccession(lastRecordMs);
+        sentCheck.onScanned(lastRecordMs);
+        ledger.rejections().kept().forEach(this::onRejected);
+    }
+
+    /// Takes in each record that is read from the ledger.
+    public void onRecord(LedgerReader.Entry entry) {
+        lastRecordMs = Math.max(lastRecordMs, entry.timestampMs());
+        if (!entry.verdict().valid()) {
+            return;
+        }
+        switch (entry.record()) {
+            case LedgerRecord.Rejected rejected -> onRejected(rejected.rejection());
+            case LedgerRecord.Released _ -> sentCheck.onSuccession(lastRecordMs);
+            case LedgerRecord.Scanned scanned -> {
+                sentCheck.onSuccession(lastRecordMs);
+                scanned.cuts().forEach(cut -> sentCheck.onScanned(cut.timeMs()));
+            }
+            default -> {}
+        }
+    }
+
+    /// A copy that may have got through the input is loaded again.
+    private void onRejected(Rejection rejection) {
+        Suspect suspect = suspects.reject(rejection.bin(), rejection.input(), rejection.reason());
+        Holding holding = holdings.get(rejection.bin());
+        Holding.Copy copy = holding == null ? null : holding.copy;
+        if (holding == null || copy == null) {
+            return;
+        }
+        if (suspect != null && suspect.holdsUp(copy.bin)) {
+            copy.cursor.settleSoon();
+        } else if (mayHaveApplied(copy, rejection)) {
+            loader.load(holding);
+        }
+    }
+
+    private boolean mayHaveApplied(Holding.Copy copy, Rejection rejection) {
+        if (rejection.offset() != Rejection.NO_OFFSET) {
+            return copy.cursor.position() > rejection.offset() || copy.aheadThrough >= rejection.offset();
+        }
+        long timeMs = rejection.input().timeMs();
+        boolean runsInOrder = context.layout().stage(lane.stage()).kind() == Stage.Kind.EXCHANGE;
+        return copy.cursor.untouchedMs() > timeMs && !(runsInOrder && copy.bin.nextDueMs() < timeMs);
+    }
+
+    /// Follows the cursors' turn in the duty cycle that began at `cycleMs`. Returns whether it got anywhere.
+    public boolean advance(long cycleMs) {
+        if (cases.isEmpty() && suspects.waiting().isEmpty()) {
+            return false;
+        }
+        long nowMs = context.clock().nowMs();
+        boolean worked = sentCheck.advance();
+        for (Suspect suspect : List.copyOf(suspects.waiting())) {
+            Case open = cases.computeIfAbsent(suspect, _ -> new Case(nowMs));
+            if (open.retryMs == Long.MAX_VALUE && !suspect.isRetryDue()) {
+                long restMs = Math.max(FIRST_RETRY_MS, REST_PER_TRY * (nowMs - cycleMs));
+                open.retryMs = nowMs + (restMs << Math.min(open.tries++, MOST_DOUBLINGS));
+            }
+            if (!pursue(suspect, open, nowMs)) {
+                suspects.waiting().remove(suspect);
+            }
+        }
+        List.copyOf(cases.keySet()).stream()
+                .filter(suspect -> !suspects.isWaiting(suspect))
+                .forEach(this::closeCase);
+        return worked;
+    }
+
+    /// Returns false if the suspect no longer concerns this writer.
+    private boolean pursue(Suspect suspect, Case open, long nowMs) {
+        Holding holding = holdings.get(suspect.bin);
+        if (holding == null) {
+            return false;
+        }
+        Holding.Copy copy = holding.copy;
+        Ownership ownership = tenureOf(holding);
+        if (ownership != null && open.proposedIn == ownership.generation) {
+            return true;
+        }
+        if (copy == null || !suspect.holdsUp(copy.bin)) {
+            return holding.frontierMs() <= suspect.id.timeMs();
+        }
+        if (ledger.status(suspect.bin).current().timeMs() > suspect.id.timeMs() && loader.skipToCurrent(holding)) {
+            return false;
+        }
+        String obstacle = obstacle(suspect, holding, copy, ownership);
+        if (obstacle == null && ownership != null && !suspect.isRetryDue()) {
+            open.proposedIn = ownership.generation;
+            propose(suspect, ownership.generation, nowMs);
+            return true;
+        }
+        open.obstacle = obstacle == null ? "" : obstacle;
+        if (nowMs >= open.retryMs) {
+            open.retryMs = Long.MAX_VALUE;
+            suspect.retry();
+        } else if (nowMs - open.openedMs >= PATIENCE_MS && copy.cursor.members().size() > 1) {
+            holding.isApart = true;
+            loader.load(holding);
+        }
+        return true;
+    }
+
+    /// This writer's tenure, once its cut is known. It may still be waiting for a replay that only a decision lets on.
+    private @Nullable Ownership tenureOf(Holding holding) {
+        Ownership tenure = holding.tenure();
+        return tenure != null && ledger.hasBegun(holding.number, tenure.generation) ? tenure : null;
+    }
+
+    /// Why this writer cannot reject a suspect now, or null.
+    private @Nullable String obstacle(
+            Suspect suspect, Holding holding, Holding.Copy copy, @Nullable Ownership ownership) {
+        if (suspect.failure().blame() == Failure.Blame.MACHINE) {
+            return "that may be this worker's fault; give it more memory, restart it or move the bin";
+        }
+        if (ownership == null || ownership.isStopped()) {
+            return "only its bin's owner can reject it";
+        }
+        if (ledger.format() < LedgerRecord.Rejected.FORMAT) {
+            return "some nodes run a release that could not read the decision; upgrade them";
+        }
+        if (context.clock().nowMs() - proposedMs
+                < (ledger.rejections().kept().size() - UNPACED_DECISIONS) / DECISIONS_PER_MS_OF_WAIT) {
+            return "so many inputs have been rejected since the last checkpoints that it has to wait its turn";
+        }
+        return switch (sentCheck.ask(suspect, holding, copy, ownership)) {
+            case NOT_SENT -> null;
+            case NOT_KNOWN_YET -> "the exchanges are being searched for its output";
+            case SENT -> "it has succeeded before, and its output was sent; mend this worker or move the bin";
+        };
+    }
+
+    private void propose(Suspect suspect, int generation, long nowMs) {
+        Rejection rejection = new Rejection(
+                suspect.bin,
+                suspect.id,
+                suspect.isEvent() ? suspect.offset() : Rejection.NO_OFFSET,
+                suspect.describe(context.layout()),
+                suspect.keyText(),
+                suspect.failure().reason(),
+                suspect.failure().stack());
+        controls.record(new LedgerRecord.Rejected(generation, rejection));
+        proposedMs = nowMs;
+        if (nowMs - loggedMs >= LOG_INTERVAL_MS) {
+            loggedMs = nowMs;
+            LOG.warn(
+                    "Rejecting {} with the key {}: {}\n{}",
+                    rejection.what(),
+                    rejection.key(),
+                    rejection.reason(),
+                    rejection.stack());
+        }
+    }
+
+    private void closeCase(Suspect suspect) {
+        cases.remove(suspect);
+        sentCheck.forget(suspect);
+        Holding holding = holdings.get(suspect.bin);
+        if (holding != null && holding.isApart) {
+            holding.isApart = cases.keySet().stream().anyMatch(other -> other.bin == suspect.bin);
+        }
+    }
+
+    /// Forgets the decisions that the ledger has forgotten, once this writer's own copies are past them.
+    public void tend() {
+        if (suspects.rejectedCount() > ledger.rejections().kept().size()) {
+            suspects.forgetIf((bin, input) -> !ledger.rejections().keeps(input) && isPast(holdings.get(bin), input));
+        }
+    }
+
+    private static boolean isPast(@Nullable Holding holding, InputId input) {
+        return holding == null || holding.frontierMs() > input.timeMs();
+    }
+
+    public Stream<WorkerMessage.Problem> problems() {
+        long nowMs = context.clock().nowMs();
+        return cases.entrySet().stream()
+                .filter(entry -> nowMs - entry.getValue().openedMs >= PATIENCE_MS)
+                .filter(entry -> entry.getValue().proposedIn == NO_GENERATION)
+                .limit(MOST_PROBLEMS)
+                .map(entry -> problemOf(entry.getKey(), entry.getValue()));
+    }
+
+    private WorkerMessage.Problem problemOf(Suspect suspect, Case open) {
+        String text = "waiting at %s with the key %s, which fails with %s, at %s. It is not rejected, since %s"
+                .formatted(
+                        suspect.describe(context.layout()),
+                        suspect.keyText(),
+                        suspect.failure().reason(),
+                        String.join(
+                                " < ",
+                                suspect.failure().stack().lines().limit(4).toList()),
+                        open.obstacle);
+        return new WorkerMessage.Problem(lane, BinSet.of(IntStream.of(suspect.bin)), text);
+    }
+
+    @Override
+    public void close() {
+        sentCheck.close();
+    }
+}

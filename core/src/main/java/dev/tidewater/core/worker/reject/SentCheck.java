@@ -1,0 +1,176 @@
+package dev.tidewater.core.worker.reject;
+
+import dev.tidewater.core.bin.Bin;
+import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.bin.Suspect;
+import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.Transfer;
+import dev.tidewater.core.model.Channel;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.holding.Ownership;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/// Finds whether anything has left a bin that counts on a [Suspect] having succeeded. If so it cannot be rejected.
+final class SentCheck implements AutoCloseable {
+    enum Answer {
+        NOT_SENT,
+        SENT,
+        NOT_KNOWN_YET
+    }
+
+    private final WriterContext context;
+    private final Stage stage;
+    private final LaneLedger ledger;
+    private final BinRunner runner;
+    private final Map<Suspect, List<ExchangeScan>> scans = new HashMap<>();
+    private final Map<Suspect, KeyScan> keyScans = new LinkedHashMap<>();
+    /// For each lane of an exchange, the last one that found nothing.
+    private final Map<LaneId, ExchangeScan> latestScans = new HashMap<>();
+
+    /// When the lane's latest tenure began, by the log's clock, or some time after that.
+    private long successionMs;
+    /// No scan has given a later cut.
+    private long scannedMs;
+
+    SentCheck(WriterContext context, LaneId lane, LaneLedger ledger, BinRunner runner) {
+        this.context = context;
+        this.stage = context.layout().stage(lane.stage());
+        this.ledger = ledger;
+        this.runner = runner;
+    }
+
+    /// Notes that tenures may have begun by this time.
+    void onSuccession(long timeMs) {
+        successionMs = Math.max(successionMs, timeMs);
+    }
+
+    /// Notes that a scan may have given a cut at this time.
+    void onScanned(long cutMs) {
+        scannedMs = Math.max(scannedMs, cutMs);
+    }
+
+    /// Asks for a bin whose copy stands at the suspect, in a tenure that has started.
+    Answer ask(Suspect suspect, Holding holding, Holding.Copy copy, Ownership ownership) {
+        long timeMs = suspect.id.timeMs();
+        // Events may have passed a source's timer, but only with output that no timer has a part in.
+        boolean isPassable = suspect.isTimer() && stage.kind() == Stage.Kind.SOURCE;
+        int[] channels = IntStream.range(0, stage.channels().size())
+                .filter(channel -> !isPassable || runner.isTimedAt(channel, timeMs))
+                .toArray();
+        if (copy.cursor.position() < holding.checkpointOffset
+                || timeMs < holding.reachedMs
+                || (timeMs < ledger.lastCut(suspect.bin).timeMs() && (!isPassable || hasFiredTimers(suspect.bin)))
+                || IntStream.of(channels)
+                        .anyMatch(channel -> !ownership.hasReplayed(copy.bin, channel)
+                                || isWitnessedLater(suspect.bin, copy.bin, channel))) {
+            return Answer.SENT;
+        }
+        long passedMs = isPassable && runner.looksForTimers() ? unreplayedMs(suspect.bin, copy.bin, ownership) : 0;
+        if (passedMs > timeMs) {
+            // An event of the timer's own key has run it first, so any output after that event counts on it.
+            KeyScan scan =
+                    keyScans.computeIfAbsent(suspect, _ -> new KeyScan(copy.cursor.readAhead(), suspect, passedMs));
+            if (scan.isFound() || !scan.isOver()) {
+                return scan.isFound() ? Answer.SENT : Answer.NOT_KNOWN_YET;
+            }
+        }
+        if (timeMs > successionMs + ExchangeScan.SKEW_MS) {
+            return Answer.NOT_SENT;
+        }
+        List<ExchangeScan> own = scans.computeIfAbsent(suspect, _ -> open(suspect, channels));
+        if (own.stream().anyMatch(ExchangeScan::isPassed)) {
+            return Answer.SENT;
+        }
+        return own.stream().allMatch(ExchangeScan::isOver) ? Answer.NOT_SENT : Answer.NOT_KNOWN_YET;
+    }
+
+    /// The time of the latest output that an earlier tenure sent and the copy has yet to produce, or 0.
+    private long unreplayedMs(int number, Bin bin, Ownership ownership) {
+        Cut cut = ledger.lastCut(number);
+        boolean isBehindCut =
+                IntStream.range(0, stage.channels().size()).anyMatch(channel -> !ownership.hasReplayed(bin, channel));
+        return cut.witnesses().stream()
+                .filter(witness -> witness.count() > bin.produced(witness.channel()))
+                .mapToLong(Cut.Witness::timeMs)
+                .reduce(isBehindCut ? cut.timeMs() : 0, Math::max);
+    }
+
+    /// Whether the takeover's scan found a record in an exchange that the copy has yet to produce.
+    private boolean isWitnessedLater(int number, Bin bin, int channel) {
+        return ledger.lastCut(number).witnesses().stream()
+                .anyMatch(witness -> witness.channel() == channel && witness.count() > bin.produced(channel));
+    }
+
+    /// Whether an owner fired all the timers before a bin's cut. A scan's cut is only the time of the latest output,
+    /// and an owner that gets no further passes that on.
+    private boolean hasFiredTimers(int bin) {
+        long cutMs = ledger.lastCut(bin).timeMs();
+        Transfer move = ledger.transfer(bin);
+        return cutMs > scannedMs
+                || (move != null
+                        && move.fate() == Transfer.Fate.RELEASED
+                        && move.agreedMs() == cutMs
+                        && move.cutMs() == cutMs);
+    }
+
+    private List<ExchangeScan> open(Suspect suspect, int[] channels) {
+        List<ExchangeScan> opened = new ArrayList<>();
+        for (int channel : channels) {
+            if (stage.channels().get(channel) instanceof Channel.Exchange(int to)) {
+                for (int index = 0; index < context.layout().stage(to).lanes(); index++) {
+                    LaneId lane = new LaneId(to, index);
+                    ExchangeScan latest = latestScans.get(lane);
+                    if (latest == null || !latest.clears(suspect, successionMs)) {
+                        opened.add(new ExchangeScan(context, lane, stage.index(), suspect, successionMs));
+                    }
+                }
+            }
+        }
+        return opened;
+    }
+
+    /// Reads on, and returns whether it got anywhere.
+    boolean advance() {
+        boolean worked = false;
+        for (KeyScan scan : keyScans.values()) {
+            worked |= scan.advance();
+        }
+        for (List<ExchangeScan> own : scans.values()) {
+            for (ExchangeScan scan : own) {
+                if (scan.advance()) {
+                    worked = true;
+                    if (scan.isOver() && !scan.isPassed()) {
+                        latestScans.put(scan.lane, scan);
+                    }
+                }
+            }
+        }
+        return worked;
+    }
+
+    void forget(Suspect suspect) {
+        KeyScan ahead = keyScans.remove(suspect);
+        if (ahead != null) {
+            ahead.close();
+        }
+        List<ExchangeScan> own = scans.remove(suspect);
+        if (own != null) {
+            own.forEach(ExchangeScan::close);
+        }
+    }
+
+    @Override
+    public void close() {
+        List.copyOf(keyScans.keySet()).forEach(this::forget);
+        List.copyOf(scans.keySet()).forEach(this::forget);
+    }
+}

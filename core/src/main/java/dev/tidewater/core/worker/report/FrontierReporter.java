@@ -1,0 +1,137 @@
+package dev.tidewater.core.worker.report;
+
+import dev.tidewater.core.message.Link;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Channel;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.worker.cursor.Cursor;
+import dev.tidewater.core.worker.lane.LaneWorker;
+import dev.tidewater.core.worker.output.AckBarrier;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/// Tells the leader how far each exchange has all of this writer's records, and what time the exchanges wait for.
+public final class FrontierReporter {
+    private static final long REPEAT_MS = 1_000;
+    private static final int MAX_PROBES = 64;
+
+    /// Frontiers that become facts once the barrier has passed.
+    private record Probe(List<WorkerMessage.Frontier> frontiers, AckBarrier sent) {}
+
+    /// One lane's output to one exchange.
+    private static final class Feed {
+        final LaneWorker lane;
+        final int channel;
+        final int exchange;
+        final ArrayDeque<Probe> probes = new ArrayDeque<>();
+        List<WorkerMessage.Frontier> probed = List.of();
+        List<WorkerMessage.Frontier> proven = List.of();
+        boolean isNews;
+
+        Feed(LaneWorker lane, int channel, int exchange) {
+            this.lane = lane;
+            this.channel = channel;
+            this.exchange = exchange;
+        }
+
+        void probe() {
+            List<WorkerMessage.Frontier> now = new ArrayList<>(1);
+            for (Cursor cursor : lane.cursors.all()) {
+                if (!cursor.sending().isEmpty()) {
+                    now.add(new WorkerMessage.Frontier(
+                            exchange, lane.id, cursor.sending(), lane.sentBeforeMs(cursor, channel)));
+                }
+            }
+            if (!now.equals(probed) && probes.size() < MAX_PROBES) {
+                probed = now;
+                probes.add(new Probe(now, lane.outlet.barrier(channel)));
+            }
+            while (!probes.isEmpty() && probes.getFirst().sent().hasPassed()) {
+                proven = probes.removeFirst().frontiers();
+                isNews = true;
+            }
+        }
+    }
+
+    private final Link link;
+    private final List<Feed> feeds = new ArrayList<>();
+    private final List<LaneWorker> receivers = new ArrayList<>();
+    private List<WorkerMessage.Want> reportedWants = List.of();
+    private long checkedMs = Long.MIN_VALUE / 2;
+    private long repeatedMs = Long.MIN_VALUE / 2;
+    private long intervalMs = 2;
+    private boolean isBehind;
+
+    public FrontierReporter(Link link) {
+        this.link = link;
+    }
+
+    public void add(LaneWorker lane) {
+        List<Channel> channels = lane.stage.channels();
+        for (int channel = 0; channel < channels.size(); channel++) {
+            if (channels.get(channel) instanceof Channel.Exchange(int exchange)) {
+                feeds.add(new Feed(lane, channel, exchange));
+            }
+        }
+        if (lane.stage.kind() == Stage.Kind.EXCHANGE) {
+            receivers.add(lane);
+        }
+    }
+
+    public void setInterval(long newIntervalMs) {
+        intervalMs = newIntervalMs;
+    }
+
+    /// Says everything again in the next report, for a leader that is new.
+    public void repeat() {
+        repeatedMs = Long.MIN_VALUE / 2;
+    }
+
+    /// How long until it should be called again, even if nothing arrives.
+    public long idleMs(long nowMs) {
+        return isBehind ? checkedMs + intervalMs - nowMs : Long.MAX_VALUE;
+    }
+
+    public void report(long nowMs) {
+        isBehind = nowMs - checkedMs < intervalMs;
+        if (isBehind) {
+            return;
+        }
+        boolean inFull = nowMs - repeatedMs >= REPEAT_MS;
+        List<WorkerMessage.Frontier> frontiers = new ArrayList<>();
+        for (Feed feed : feeds) {
+            feed.probe();
+            if (feed.isNews || inFull) {
+                frontiers.addAll(feed.proven);
+                feed.isNews = false;
+            }
+        }
+        List<WorkerMessage.Want> wants = wants();
+        boolean tellWants = inFull || !wants.equals(reportedWants);
+        repeatedMs = inFull ? nowMs : repeatedMs;
+        if (!frontiers.isEmpty() || (tellWants && !wants.isEmpty())) {
+            link.sendToLeader(new WorkerMessage.Frontiers(frontiers, tellWants ? wants : List.of()));
+            checkedMs = nowMs;
+        }
+        reportedWants = wants;
+    }
+
+    /// A sender knows of a record one trip through the log before its receiver does, so both speak up.
+    private List<WorkerMessage.Want> wants() {
+        List<WorkerMessage.Want> wants = new ArrayList<>();
+        for (Feed feed : feeds) {
+            long latestMs = feed.lane.outlet.latestMs(feed.channel);
+            if (latestMs > 0) {
+                wants.add(new WorkerMessage.Want(feed.exchange, latestMs));
+            }
+        }
+        for (LaneWorker lane : receivers) {
+            long awaitedMs = lane.awaitedMs();
+            if (awaitedMs != Long.MAX_VALUE) {
+                wants.add(new WorkerMessage.Want(lane.id.stage(), awaitedMs));
+            }
+        }
+        return wants;
+    }
+}

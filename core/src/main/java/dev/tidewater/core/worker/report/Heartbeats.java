@@ -1,0 +1,88 @@
+package dev.tidewater.core.worker.report;
+
+import dev.tidewater.core.message.Link;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.lane.LaneWorker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/// Tells the coordinators that a writer is alive, how far it has followed, and what troubles it. A heartbeat goes out
+/// at each interval, and at once when the bins that it is ready to take have changed.
+public final class Heartbeats {
+    private final WriterContext context;
+    private final Link link;
+    private final LossWitness witness;
+    private final boolean isFirst;
+    private List<BinSet> announcedReady = List.of();
+    private boolean isFollowing;
+    private long sentMs = Long.MIN_VALUE / 2;
+    private long stalledMs;
+    private volatile boolean isLeaving;
+
+    public Heartbeats(WriterContext context, Link link, LossWitness witness, boolean isFirst) {
+        this.witness = witness;
+        this.context = context;
+        this.link = link;
+        this.isFirst = isFirst;
+    }
+
+    public long dueMs() {
+        return sentMs + context.settings().heartbeatMs();
+    }
+
+    public void maybeSend(List<LaneWorker> lanes, long nowMs) {
+        List<WorkerMessage.Followed> followed = lanes.stream()
+                .map(LaneWorker::followed)
+                .filter(Objects::nonNull)
+                .toList();
+        List<BinSet> ready =
+                followed.stream().map(WorkerMessage.Followed::ready).toList();
+        isFollowing = !followed.isEmpty();
+        if (nowMs >= dueMs() || !ready.equals(announcedReady)) {
+            noteStall(nowMs - sentMs);
+            sentMs = nowMs;
+            announcedReady = ready;
+            link.sendToAll(new WorkerMessage.Heartbeat(
+                    context.writer(),
+                    Formats.NEWEST,
+                    link.coordinatorsFormat(),
+                    isFirst,
+                    isLeaving,
+                    stalledMs,
+                    followed,
+                    problems(lanes),
+                    context.state().suspects()));
+        }
+    }
+
+    /// A thread that is held up reads no answers, so the time by which a heartbeat is late is not blamed on the log.
+    private void noteStall(long elapsedMs) {
+        long listenedMs = Math.min(elapsedMs, context.settings().heartbeatMs() * 3 / 2);
+        stalledMs = Math.min(context.log().stalledMs(), stalledMs + listenedMs);
+    }
+
+    private List<WorkerMessage.Problem> problems(List<LaneWorker> lanes) {
+        List<WorkerMessage.Problem> problems =
+                new ArrayList<>(witness.problems(lanes.stream().flatMap(LaneWorker::expired)));
+        String trouble = context.state().trouble();
+        if (trouble != null) {
+            problems.add(new WorkerMessage.Problem(null, BinSet.EMPTY, trouble));
+        }
+        lanes.forEach(lane -> problems.addAll(lane.problems()));
+        return problems;
+    }
+
+    /// Whether the writer followed any bin at the last [#maybeSend].
+    public boolean isFollowing() {
+        return isFollowing;
+    }
+
+    /// Any thread may call it.
+    public void announceLeaving() {
+        isLeaving = true;
+    }
+}

@@ -1,0 +1,164 @@
+package dev.tidewater.core.worker.report;
+
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.cursor.Cursor;
+import dev.tidewater.core.worker.lane.LaneWorker;
+import dev.tidewater.core.worker.output.AckBarrier;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/// Measures a writer's load and latency, for the planner and the pacing of moves.
+public final class LoadMeter {
+    private static final long REPORT_MS = 1_000;
+    private static final long DETAIL_MS = 3_000;
+    /// Bounds what a writer with very many bins sends, and for how long writing one report holds its thread.
+    private static final int DETAILED_BINS_PER_REPORT = 2_048;
+    private static final long SAMPLE_MS = 4;
+    private static final int MAX_SAMPLES = 1024;
+    private static final long LONGEST_LATENCY_MS = 3_600_000;
+
+    /// Output caused by an event that the log stamped at `timeMs`, and that was applied at `appliedMs`.
+    private record Sample(long timeMs, long appliedMs, AckBarrier sent) {}
+
+    private final WriterContext context;
+    private final Histogram latencyMs = new Histogram(LONGEST_LATENCY_MS, 2);
+    private final Histogram applyMs = new Histogram(LONGEST_LATENCY_MS, 2);
+    private final Histogram sendMs = new Histogram(LONGEST_LATENCY_MS, 2);
+    private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+    private final Map<LaneId, Long> sampledThrough = new HashMap<>();
+    private long sampledMs = Long.MIN_VALUE / 2;
+    private long reportedMs;
+    private long busyNs;
+
+    private @Nullable BinCensus census;
+    private long countedMs;
+    private long busyNsSinceCount;
+    private double eventsPerSecond;
+    private long stateBytes;
+    private final ArrayDeque<BinCensus.Piece> detail = new ArrayDeque<>();
+    private long detailedMs = Long.MIN_VALUE / 2;
+    private int detailedBins;
+
+    public LoadMeter(WriterContext context) {
+        this.context = context;
+        this.reportedMs = context.clock().nowMs();
+        this.countedMs = reportedMs;
+    }
+
+    public void addBusy(long ns) {
+        busyNs += ns;
+        busyNsSinceCount += ns;
+    }
+
+    /// Follows the latest record of each source lane until its output is acknowledged.
+    public void sample(Collection<LaneWorker> lanes, long nowMs) {
+        while (!samples.isEmpty() && samples.getFirst().sent().hasPassed()) {
+            Sample sample = samples.removeFirst();
+            long presentMs = context.presentMs();
+            record(latencyMs, presentMs - sample.timeMs());
+            record(applyMs, sample.appliedMs() - sample.timeMs());
+            record(sendMs, presentMs - sample.appliedMs());
+        }
+        if (nowMs - sampledMs < SAMPLE_MS || samples.size() >= MAX_SAMPLES) {
+            return;
+        }
+        for (LaneWorker lane : lanes) {
+            Cursor slowest = lane.stage.kind() == Stage.Kind.SOURCE ? slowest(lane) : null;
+            if (slowest != null
+                    && slowest.timeMs() > 0
+                    && !Objects.equals(sampledThrough.put(lane.id, slowest.position()), slowest.position())) {
+                samples.add(new Sample(slowest.timeMs(), context.presentMs(), lane.outlet.promptBarrier()));
+                sampledMs = nowMs;
+            }
+        }
+    }
+
+    private static void record(Histogram histogram, long ms) {
+        histogram.recordValue(Math.clamp(ms, 0, LONGEST_LATENCY_MS));
+    }
+
+    private static long takeP99Us(Histogram histogram) {
+        long us = histogram.getValueAtPercentile(99) * 1000;
+        histogram.reset();
+        return us;
+    }
+
+    private static @Nullable Cursor slowest(LaneWorker lane) {
+        Cursor slowest = null;
+        for (Cursor cursor : lane.cursors.all()) {
+            if (!cursor.sending().isEmpty() && (slowest == null || cursor.position() < slowest.position())) {
+                slowest = cursor;
+            }
+        }
+        return slowest;
+    }
+
+    /// The last second's figures, once a second, and otherwise null.
+    public WorkerMessage.@Nullable Load report(List<LaneWorker> lanes, long nowMs) {
+        long elapsedMs = nowMs - reportedMs;
+        if (census == null && elapsedMs >= REPORT_MS && (detail.isEmpty() || nowMs - countedMs >= DETAIL_MS)) {
+            census = new BinCensus(lanes);
+        }
+        if (census != null && census.advance()) {
+            takeIn(census, nowMs);
+            census = null;
+        }
+        if (elapsedMs < REPORT_MS) {
+            return null;
+        }
+        WorkerMessage.Load load = new WorkerMessage.Load(
+                context.writer().id(),
+                Math.min(1, busyNs / 1e6 / elapsedMs),
+                eventsPerSecond,
+                stateBytes,
+                latencyMs.getValueAtPercentile(50) * 1000,
+                takeP99Us(latencyMs),
+                lanes.stream().mapToLong(this::lagMs).max().orElse(0),
+                context.state().diskBytes(),
+                context.account().take(takeP99Us(applyMs), takeP99Us(sendMs)),
+                takeDetail());
+        busyNs = 0;
+        reportedMs = nowMs;
+        return load;
+    }
+
+    private @Nullable List<WorkerMessage.LaneLoad> takeDetail() {
+        List<WorkerMessage.LaneLoad> some = new ArrayList<>();
+        for (int left = DETAILED_BINS_PER_REPORT; left > 0 && !detail.isEmpty(); ) {
+            left -= detail.getFirst().bins();
+            some.add(detail.removeFirst().figures().get());
+        }
+        return some.isEmpty() && detailedBins > 0 ? null : some;
+    }
+
+    private void takeIn(BinCensus done, long nowMs) {
+        float seconds = Math.max(1, nowMs - countedMs) / 1e3f;
+        eventsPerSecond = done.sourceEvents() / (double) seconds;
+        stateBytes = done.stateBytes();
+        int bins = done.ownedBins();
+        if (detail.isEmpty() && (bins != detailedBins || nowMs - detailedMs >= DETAIL_MS)) {
+            detail.addAll(done.detail(seconds, busyNsSinceCount, DETAILED_BINS_PER_REPORT));
+            detailedMs = nowMs;
+            detailedBins = bins;
+        }
+        busyNsSinceCount = 0;
+        countedMs = nowMs;
+    }
+
+    private long lagMs(LaneWorker lane) {
+        Cursor slowest = lane.stage.kind() == Stage.Kind.EXCHANGE ? null : slowest(lane);
+        return slowest == null || slowest.isAtEnd() || slowest.timeMs() == 0
+                ? lane.bridgeLagMs()
+                : Math.max(0, context.presentMs() - slowest.timeMs());
+    }
+}

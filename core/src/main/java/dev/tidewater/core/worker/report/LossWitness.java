@@ -1,0 +1,65 @@
+package dev.tidewater.core.worker.report;
+
+import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.message.CoordinatorMessage.LossNotice;
+import dev.tidewater.core.message.WorkerMessage.Problem;
+import dev.tidewater.core.message.WorkerMessage.Witnessed;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.LaneLogs;
+import dev.tidewater.core.worker.context.WriterContext;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// What a writer has read or sent and then found lost, and the lanes that it stops for that or at the leader's word.
+///
+/// No writer outlives an acceptance of losses. So all that it knows is from one side of that, and the leader can tell
+/// a new loss from a late report of an accepted one.
+public final class LossWitness {
+    private final WriterContext context;
+    private final Set<LaneId> halted = new HashSet<>();
+    private @Nullable LossNotice first;
+
+    public LossWitness(WriterContext context) {
+        this.context = context;
+    }
+
+    /// Returns whether a loss has been accepted since the first notice, so that the writer has to go.
+    public boolean heed(LossNotice notice) {
+        first = first == null ? notice : first;
+        if (notice.acceptances() == first.acceptances()) {
+            halted.addAll(notice.halted());
+        }
+        return notice.acceptances() > first.acceptances();
+    }
+
+    public boolean hasSeenLoss() {
+        return !losses().isEmpty();
+    }
+
+    public boolean stops(LaneId lane) {
+        return (!halted.isEmpty() && halted.contains(lane))
+                || (hasSeenLoss()
+                        && losses().stream()
+                                .map(Sighting::partition)
+                                .anyMatch(new LaneLogs(context.layout(), lane)::contains));
+    }
+
+    /// @param expired what its scans have found missing. The leader halts those lanes too.
+    List<Problem> problems(Stream<Sighting> expired) {
+        return Stream.concat(losses().stream(), expired.distinct())
+                .map(lost -> new Problem(
+                        null,
+                        BinSet.EMPTY,
+                        lost.lossText(),
+                        first == null ? null : new Witnessed(lost, first.acceptances())))
+                .toList();
+    }
+
+    private List<Sighting> losses() {
+        return context.log().landmarks().losses();
+    }
+}

@@ -1,0 +1,101 @@
+package dev.tidewater.core.worker.tenure;
+
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.TrimmedException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// Reads the end of an exchange's lane, in ever longer stretches backwards, until it has come to an earlier time.
+///
+/// The lane holds every writer's records, so the whole read is bounded too.
+final class ExchangeTail implements AutoCloseable {
+    private static final int FIRST_STRETCH = 1024;
+    private static final int GROWTH = 4;
+
+    private final Log log;
+    private final Partition partition;
+    private final long sinceMs;
+    private final long mostRecords;
+    private final Consumer<LogRecord> visitor;
+    private final CompletableFuture<Long> end;
+    private @Nullable LogReader reader;
+    /// The lowest offset that is worth reading, or -1 until the end is known.
+    private long lowest = -1;
+
+    private long from;
+    private long to;
+    private boolean isDone;
+
+    ExchangeTail(Log log, Partition partition, long sinceMs, long mostRecords, Consumer<LogRecord> visitor) {
+        this.log = log;
+        this.partition = partition;
+        this.sinceMs = sinceMs;
+        this.mostRecords = mostRecords;
+        this.visitor = visitor;
+        this.end = log.endOffset(partition);
+    }
+
+    /// Reads up to `limit` records, and returns whether it got anywhere. A lane that cannot be read has nothing to
+    /// tell, and its own readers report why.
+    boolean advance(int limit) {
+        if (isDone || !end.isDone()) {
+            return false;
+        }
+        if (lowest < 0) {
+            long last = end.isCompletedExceptionally() ? 0 : end.resultNow();
+            lowest = Math.max(0, last - mostRecords);
+            beginStretch(last, FIRST_STRETCH);
+            return true;
+        }
+        try {
+            return read(limit);
+        } catch (TrimmedException e) {
+            lowest = Math.max(lowest, e.start());
+            beginStretch(to, to - from);
+        } catch (LogGapException _) {
+            beginStretch(lowest, 0);
+        }
+        return true;
+    }
+
+    private boolean read(int limit) {
+        reader = reader == null ? log.read(partition, from, Log.Isolation.REPLICATED) : reader;
+        int count = 0;
+        for (LogRecord record; count < limit && reader.position() < to && (record = reader.peek()) != null; count++) {
+            if (record.timestampMs() < sinceMs) {
+                lowest = from;
+            }
+            visitor.accept(record);
+            reader.advance();
+        }
+        if (reader.position() < to) {
+            return count > 0;
+        }
+        beginStretch(from, GROWTH * (to - from));
+        return true;
+    }
+
+    private void beginStretch(long before, long records) {
+        close();
+        to = before;
+        from = Math.max(lowest, before - records);
+        isDone = from >= to;
+    }
+
+    boolean isDone() {
+        return isDone;
+    }
+
+    @Override
+    public void close() {
+        if (reader != null) {
+            reader.close();
+            reader = null;
+        }
+    }
+}

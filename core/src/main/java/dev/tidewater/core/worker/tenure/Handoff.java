@@ -1,0 +1,171 @@
+package dev.tidewater.core.worker.tenure;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.cursor.Cursor;
+import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.holding.Ownership;
+import dev.tidewater.core.worker.output.AckBarrier;
+import dev.tidewater.core.worker.output.Outlet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/// The old owner's side of a move: stop at the agreed time, wait for the acknowledgements, and release.
+///
+/// If the time does not come within a bound, or has passed, the bins are released where they stand. A bin whose events
+/// have passed its timers stands at no one time, so it is kept until they have fired, while the others go. If that
+/// never happens, the leader has this writer fenced.
+public final class Handoff {
+    /// A planned time is never waited for longer than this, in case this worker's clock is behind.
+    private static final long LONGEST_WAIT_MS = 30_000;
+
+    /// For how long a handoff that has no planned time waits for a crowd of timers to be worked off.
+    public static final long CROWD_WAIT_MS = 10_000;
+
+    private final int generation;
+    private final BinSet bins;
+    private final Outlet outlet;
+    private final WriterContext context;
+    private final long plannedMs;
+    private final long announceByMs;
+    private final List<Holding> running;
+    /// Of the bins that have stopped and are not yet released.
+    private final Map<Integer, Cut> cuts = new TreeMap<>();
+    /// Set when the handoff is announced.
+    private long deadlineMs = Long.MAX_VALUE;
+    /// 0 until the handoff record has been met.
+    private long agreedMs;
+
+    /// Whether the record came too late for a bin that has stopped. Such a bin may stand within the agreed millisecond.
+    private boolean missedRecord;
+
+    private @Nullable AckBarrier sent;
+
+    public Handoff(WriterContext context, Outlet outlet, int generation, List<Holding> holdings, long plannedMs) {
+        this.generation = generation;
+        this.bins = BinSet.of(holdings.stream().mapToInt(holding -> holding.number));
+        this.outlet = outlet;
+        this.running = new ArrayList<>(holdings);
+        this.context = context;
+        this.plannedMs = plannedMs;
+        this.announceByMs = context.clock().nowMs() + (plannedMs == Tenure.AT_ONCE ? CROWD_WAIT_MS : 0);
+    }
+
+    /// Returns the record for the lane, once. It waits out a burst of timers, which the bins' events would wait for.
+    public Control.@Nullable Handoff announce(long nowMs) {
+        if (deadlineMs != Long.MAX_VALUE
+                || (nowMs < announceByMs
+                        && running.stream()
+                                .anyMatch(holding -> holding.copy != null && holding.copy.cursor.isDeferring()))) {
+            return null;
+        }
+        deadlineMs = nowMs
+                + Math.clamp(plannedMs - context.presentMs(), 0, LONGEST_WAIT_MS)
+                + context.settings().handoffBoundMs();
+        return new Control.Handoff(bins, generation, plannedMs);
+    }
+
+    /// Takes the time from a handoff record, if it is this one's, for the bins on the cursor that met it. A copy of
+    /// the record, which a mirroring tool might append, does not change the time.
+    public void onRecord(Cursor cursor, Control.Handoff record) {
+        if (record.generation() != generation || !record.bins().equals(bins)) {
+            return;
+        }
+        if (agreedMs == 0) {
+            agreedMs = record.timeMs() == Tenure.AT_ONCE ? cursor.untouchedMs() : record.timeMs();
+        }
+        for (Holding holding : running) {
+            if (cursor.members().contains(holding) && !ownershipOf(holding).endAt(agreedMs, cursor.untouchedMs())) {
+                deadlineMs = Math.min(deadlineMs, context.clock().nowMs());
+            }
+        }
+    }
+
+    /// For a bridge, whose lane cannot take a handoff record. Its one bin's own time is the agreed one.
+    /// With source time the bin reads nothing itself, and the present stands in for that.
+    void stopWhereTheyStand() {
+        stop(_ -> true);
+        long leastMs = context.layout().spec().hasSourceTime() ? context.presentMs() : 0;
+        cuts.replaceAll((_, cut) -> cut.notBefore(leastMs));
+        agreedMs = cuts.values().iterator().next().timeMs();
+        missedRecord = false;
+    }
+
+    /// The time that the lane has to reach, or [Long#MAX_VALUE].
+    long awaitedMs() {
+        return agreedMs == 0 || running.isEmpty() ? Long.MAX_VALUE : agreedMs;
+    }
+
+    /// Stops the bins that are due to, and returns a release for them once their output is acknowledged. Until the
+    /// handoff is late, they wait for each other.
+    public LedgerRecord.@Nullable Released advance(long nowMs) {
+        if (sent == null) {
+            boolean isLate = nowMs >= deadlineMs;
+            fireTimersFirst(isLate);
+            stop(holding ->
+                    isLate ? !holding.hasPassedTimers() : ownershipOf(holding).hasEnded(holding.frontierMs()));
+            if (cuts.isEmpty() || !(isLate || running.isEmpty())) {
+                return null;
+            }
+            sent = outlet.urgentBarrier();
+        }
+        if (!sent.hasPassed()) {
+            return null;
+        }
+        LedgerRecord.Released released = new LedgerRecord.Released(
+                generation,
+                BinSet.of(cuts.keySet().stream().mapToInt(Integer::intValue)),
+                missedRecord ? 0 : agreedMs,
+                List.copyOf(cuts.values()));
+        cuts.clear();
+        missedRecord = false;
+        sent = null;
+        return released;
+    }
+
+    public boolean isOver() {
+        return running.isEmpty() && cuts.isEmpty();
+    }
+
+    /// The successor's output waits for these bins' timers, so they do not queue behind those of the bins that stay.
+    private void fireTimersFirst(boolean isLate) {
+        for (Holding holding : running) {
+            Holding.Copy copy = holding.copy;
+            if (copy == null) {
+                continue;
+            }
+            boolean areAwaited = isLate
+                    ? holding.hasPassedTimers()
+                    : copy.cursor.isDeferring() && ownershipOf(holding).hasEnded(copy.cursor.timeMs());
+            if (areAwaited
+                    && !copy.cursor.applyDueFirst(holding, context.settings().sliceItems())) {
+                return;
+            }
+        }
+    }
+
+    private void stop(Predicate<Holding> isDue) {
+        for (Holding holding : running) {
+            if (isDue.test(holding)) {
+                missedRecord |= !ownershipOf(holding).hasEnd();
+                cuts.put(holding.number, ownershipOf(holding).stop(holding.frontierMs()));
+                holding.ownershipChanged();
+            }
+        }
+        running.removeIf(holding -> cuts.containsKey(holding.number));
+    }
+
+    private static Ownership ownershipOf(Holding holding) {
+        return requireNonNull(holding.ownership);
+    }
+}

@@ -1,0 +1,117 @@
+package dev.tidewater.core.worker.tenure;
+
+import dev.tidewater.core.ledger.BinStatus;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.worker.checkpoint.BinLoader;
+import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.holding.HoldingSet;
+import dev.tidewater.core.worker.output.Outlet;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// The bins of one lane that the ledger has a writer hold, whether it owns or follows them.
+public final class LaneHoldings implements AutoCloseable {
+    private static final int BINS_CHECKED_AT_ONCE = 128;
+
+    private final WriterContext context;
+    private final LaneId lane;
+    private final Outlet outlet;
+    private final BinLoader loader;
+    private final HoldingSet all;
+    private final BitSet diverged = new BitSet();
+    private int nextToCheck;
+
+    public LaneHoldings(WriterContext context, LaneId lane, Outlet outlet, BinLoader loader) {
+        this.context = context;
+        this.lane = lane;
+        this.outlet = outlet;
+        this.loader = loader;
+        this.all = new HoldingSet(context.layout().stage(lane.stage()).binsPerLane());
+    }
+
+    /// Takes up, keeps or drops a bin, as its pins say, and forgets a tenure that has ended.
+    @Nullable
+    Holding hold(int bin, BinStatus status) {
+        long me = context.writer().id();
+        Holding holding = all.get(bin);
+        if (!status.pins().containsKey(me)) {
+            if (holding != null) {
+                all.drop(bin);
+                diverged.clear(bin);
+                loader.forget(holding);
+            }
+            return null;
+        }
+        if (holding == null) {
+            holding = new Holding(bin, outlet, context.held());
+            all.put(holding);
+            loader.load(holding);
+        }
+        holding.checkpointOffset = status.current().offset();
+        holding.held.dropBefore(holding.checkpointOffset);
+        if (!holding.isAssigned && status.hasTenure(me) && holding.copy != null) {
+            context.state().hurry(holding.copy.bin.cells());
+            holding.copy.cursor.makePrompt();
+        }
+        holding.isAssigned = status.hasTenure(me);
+        Tenure head = status.head();
+        if (holding.ownership != null && (head == null || head.generation() != holding.ownership.generation)) {
+            holding.ownership = null;
+            holding.ownershipChanged();
+        }
+        return holding;
+    }
+
+    /// Looks at a few more bins for damage and divergence. A pass over all of them begins only if it `mayBegin`.
+    public void checkSome(boolean mayBegin) {
+        if (!mayBegin && nextToCheck == 0) {
+            return;
+        }
+        int left = BINS_CHECKED_AT_ONCE;
+        for (Holding holding : from(nextToCheck)) {
+            if (left-- == 0) {
+                nextToCheck = holding.number;
+                return;
+            }
+            loader.checkDamage(holding);
+            diverged.set(holding.number, holding.ownership != null && holding.ownership.hasDiverged());
+        }
+        nextToCheck = 0;
+    }
+
+    public Stream<WorkerMessage.Problem> problems() {
+        return diverged.isEmpty()
+                ? Stream.empty()
+                : Stream.of(new WorkerMessage.Problem(
+                        lane,
+                        BinSet.copyOf(diverged),
+                        "stopped: a replay gave other output than was sent, so the job is not deterministic"));
+    }
+
+    /// In ascending order.
+    public Collection<Holding> all() {
+        return all;
+    }
+
+    public Iterable<Holding> from(int bin) {
+        return all.from(bin);
+    }
+
+    public @Nullable Holding get(int bin) {
+        return all.get(bin);
+    }
+
+    @Override
+    public void close() {
+        for (Holding holding : all) {
+            loader.forget(holding);
+            all.drop(holding.number);
+        }
+    }
+}

@@ -1,0 +1,328 @@
+package dev.tidewater.core.worker.tenure;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.ledger.Checkpoint;
+import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.log.TrimmedException;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Channel;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.wire.ByteReader;
+import dev.tidewater.core.wire.OutputPosition;
+import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.holding.Holding;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// Finds where fenced writers' output ends for some bins, by reading the lane's sinks up to the fences.
+///
+/// It reads from the checkpoint on, so it finds nothing in a sink that has been quiet since. The bin's copy knows how
+/// many records came before, and the result waits for that, as any output has to.
+///
+/// Exchanges and forwards are sent again from the last cut or checkpoint. The exchanges' ends are read all the same, so
+/// that a [ReplayCheck] can tell if that would send something else.
+final class SinkScan implements AutoCloseable {
+    private static final byte[] POSITION_HEADER = OutputPosition.HEADER.getBytes(UTF_8);
+    private static final byte[] OFFSET_HEADER = OutputPosition.OFFSET_HEADER.getBytes(UTF_8);
+    private static final int RECORDS_PER_ITEM = 8;
+    /// A step ends only once its bins' tenures have begun, and only then can a stuck bin be moved again.
+    static final long LONGEST_WAIT_MS = 30_000;
+
+    /// Of all the exchanges' lanes together. Reading them must not take longer than loading the bins does.
+    private static final int MOST_EXCHANGE_RECORDS = 1 << 19;
+
+    private enum Count {
+        AWAITED,
+        EXACT,
+        /// The copy has dropped output that it would have to count, is slow to load, or is to move on first.
+        GIVEN_UP
+    }
+
+    /// A bin's cut so far.
+    private static final class Found {
+        final Holding holding;
+        final Checkpoint current;
+        final List<Long> ordinals;
+        final List<Integer> digests;
+        final List<Long> sinkOffsets;
+        final Map<Integer, Cut.Witness> witnesses = new TreeMap<>();
+        long timeMs;
+        long rejectsFrom;
+        Count count = Count.AWAITED;
+
+        Found(Holding holding, Cut last, Checkpoint current) {
+            this.holding = holding;
+            this.current = current;
+            ordinals = new ArrayList<>(last.ordinals());
+            // A checkpoint may have passed any other cut. What came after that is found again.
+            digests = new ArrayList<>(last.parked() ? last.digests() : Collections.nCopies(ordinals.size(), 0));
+            sinkOffsets = last.sinkOffsets();
+            timeMs = Math.max(last.timeMs(), current.timeMs());
+            rejectsFrom = last.rejectsFrom() >= current.offset() ? last.rejectsFrom() : 0;
+        }
+
+        /// Where its output after the checkpoint and the last cut may begin.
+        long firstOffset(int sink) {
+            return Math.max(current.sinkOffsets().get(sink), sinkOffsets.isEmpty() ? 0 : sinkOffsets.get(sink));
+        }
+
+        void note(int sink, OutputPosition at, LogRecord record) {
+            note(sink, at.ordinal() + 1, at.timeMs(), at.digest());
+            Slice origin = sink == Stage.REJECTS ? record.header(OFFSET_HEADER) : null;
+            if (origin != null && at.ordinal() + 1 == ordinals.get(sink)) {
+                rejectsFrom =
+                        Math.max(rejectsFrom, new ByteReader().reset(origin).getVarint() + 1);
+            }
+        }
+
+        void note(int sink, long records, long latestMs, int digest) {
+            if (records > ordinals.get(sink)) {
+                rejectsFrom = 0;
+            }
+            if (records > ordinals.get(sink) || (records == ordinals.get(sink) && digest != 0)) {
+                ordinals.set(sink, records);
+                digests.set(sink, digest);
+                timeMs = Math.max(timeMs, latestMs);
+            }
+        }
+
+        void witness(int channel, OutputPosition position) {
+            if (position.timeMs() >= current.timeMs() && position.digest() != 0) {
+                witnesses.merge(
+                        channel,
+                        new Cut.Witness(channel, position.ordinal() + 1, position.digest(), position.timeMs()),
+                        BinaryOperator.maxBy(Comparator.comparingLong(Cut.Witness::count)));
+            }
+        }
+
+        Cut cut() {
+            return new Cut(timeMs, ordinals, digests, List.copyOf(witnesses.values()), sinkOffsets, false, rejectsFrom);
+        }
+
+        /// Takes in what the checkpoint covers, if the copy has come so far: all that it has produced and does not
+        /// hold.
+        void countCheckpointed() {
+            Holding.Copy copy = holding.copy;
+            if (copy == null
+                    || copy.cursor.position() < current.offset()
+                    || !(copy.cursor.isSettled() || holding.frontierMs() > current.timeMs())) {
+                return;
+            }
+            count = holding.held.isCompleteFrom(current.offset()) ? Count.EXACT : Count.GIVEN_UP;
+            if (count == Count.EXACT) {
+                long[] later = holding.held.countFrom(current.offset(), ordinals.size());
+                for (int sink = 0; sink < current.sinkOffsets().size(); sink++) {
+                    note(sink, copy.bin.produced(sink) - later[sink], current.timeMs(), 0);
+                }
+            }
+        }
+    }
+
+    private final WriterContext context;
+    private final LaneId lane;
+    private final LaneLedger ledger;
+    private final int generation;
+    private final BinSet bins;
+    private final int firstBinNumber;
+    private final long giveUpMs;
+    private final @Nullable Found[] found;
+    /// The bins that no result has named yet, in ascending order.
+    private final List<Found> unreported = new ArrayList<>();
+
+    private final List<Long> fences;
+    private final List<Partition> sinks = new ArrayList<>();
+    /// One for each sink that no longer holds all that the scan has to read.
+    private final Map<Partition, Sighting> expired = new LinkedHashMap<>();
+
+    private final List<LogReader> readers = new ArrayList<>();
+    private final List<ExchangeTail> tails = new ArrayList<>();
+    private @Nullable String problem;
+
+    /// @param holdings in ascending order
+    SinkScan(WriterContext context, LaneId lane, LaneLedger ledger, int generation, List<Holding> holdings) {
+        this.context = context;
+        this.lane = lane;
+        this.ledger = ledger;
+        this.generation = generation;
+        this.bins = BinSet.of(holdings.stream().mapToInt(holding -> holding.number));
+        Stage stage = context.layout().stage(lane.stage());
+        this.firstBinNumber = stage.binNumber(lane.index(), 0);
+        this.giveUpMs = context.clock().nowMs() + LONGEST_WAIT_MS;
+        this.found = new Found[stage.binsPerLane()];
+        for (Holding holding : holdings) {
+            int bin = holding.number;
+            unreported.add(
+                    new Found(holding, ledger.lastCut(bin), ledger.status(bin).current()));
+            found[bin] = unreported.getLast();
+        }
+        this.fences = ledger.fenceOffsets();
+        for (Partition partition : stage.sinks(lane.index())) {
+            int sink = readers.size();
+            long from = unreported.stream()
+                    .mapToLong(bin -> bin.firstOffset(sink))
+                    .min()
+                    .orElseThrow();
+            sinks.add(partition);
+            readers.add(context.log().read(partition, from, Log.Isolation.REPLICATED));
+        }
+        openTails(stage.channels());
+    }
+
+    private void openTails(List<Channel> channels) {
+        long sinceMs =
+                unreported.stream().mapToLong(bin -> bin.current.timeMs()).min().orElseThrow();
+        Map<Partition, Integer> lanes = new LinkedHashMap<>();
+        for (int channel = 0; channel < channels.size(); channel++) {
+            if (channels.get(channel) instanceof Channel.Exchange(int to)) {
+                Stage exchange = context.layout().stage(to);
+                for (int index = 0; index < exchange.lanes(); index++) {
+                    lanes.put(exchange.partition(index), channel);
+                }
+            }
+        }
+        lanes.forEach((partition, channel) -> tails.add(new ExchangeTail(
+                context.log(),
+                partition,
+                sinceMs,
+                MOST_EXCHANGE_RECORDS / lanes.size(),
+                record -> witness(channel, record))));
+    }
+
+    private void witness(int channel, LogRecord record) {
+        try {
+            ifOurs(record, (bin, position) -> bin.witness(channel, position));
+        } catch (IllegalStateException | IndexOutOfBoundsException _) {
+            // A stranger's record, which its receiver rejects.
+        }
+    }
+
+    private void ifOurs(LogRecord record, BiConsumer<Found, OutputPosition> action) {
+        Slice header = record.header(POSITION_HEADER);
+        if (header != null) {
+            OutputPosition position = OutputPosition.read(header);
+            int bin = position.bin() - firstBinNumber;
+            if (position.stage() == lane.stage()
+                    && bin >= 0
+                    && bins.contains(bin)
+                    && !ledger.rewinds().outdates(position.generation(), position.timeMs())) {
+                action.accept(requireNonNull(found[bin]), position);
+            }
+        }
+    }
+
+    /// Reads a slice of each sink, and returns whether there was anything to read. It should see a copy that has just
+    /// been loaded before that replays, and perhaps drops, any output.
+    boolean advance() {
+        boolean isOverdue = context.clock().nowMs() >= giveUpMs;
+        for (Found bin : unreported) {
+            if (bin.count == Count.AWAITED) {
+                bin.countCheckpointed();
+            }
+            if (bin.count == Count.AWAITED
+                    && (isOverdue || ledger.status(bin.holding.number).newestGeneration() > generation)) {
+                bin.count = Count.GIVEN_UP;
+            }
+        }
+        boolean worked = false;
+        for (ExchangeTail tail : tails) {
+            worked |= tail.advance(Math.ceilDiv(context.settings().sliceItems() * RECORDS_PER_ITEM, tails.size()));
+        }
+        try {
+            for (int sink = 0; sink < readers.size() && problem == null; sink++) {
+                try {
+                    worked |= !expired.containsKey(sinks.get(sink)) && read(sink, readers.get(sink));
+                } catch (TrimmedException e) {
+                    expired.put(sinks.get(sink), Sighting.expiredBefore(sinks.get(sink), e.start()));
+                }
+            }
+        } catch (LogGapException | IllegalStateException | IndexOutOfBoundsException e) {
+            problem = "cannot tell what was sent before the takeover: " + e.getMessage();
+        }
+        return worked;
+    }
+
+    private boolean read(int sink, LogReader reader) {
+        int limit = context.settings().sliceItems() * RECORDS_PER_ITEM;
+        int count = 0;
+        for (LogRecord record;
+                count < limit && reader.position() < fences.get(sink) && (record = reader.peek()) != null;
+                count++) {
+            LogRecord output = record;
+            ifOurs(output, (bin, at) -> bin.note(sink, at, output));
+            reader.advance();
+        }
+        return count > 0;
+    }
+
+    /// What was found for some more of the bins, or null. There is nothing until every sink has been read to its fence.
+    LedgerRecord.@Nullable Scanned result() {
+        if (problem != null
+                || !tails.stream().allMatch(ExchangeTail::isDone)
+                || IntStream.range(0, readers.size())
+                        .anyMatch(sink -> readers.get(sink).position() < fences.get(sink))) {
+            return null;
+        }
+        LedgerRecord.Scanned exact = report(Count.EXACT);
+        return exact != null ? exact : report(Count.GIVEN_UP);
+    }
+
+    private LedgerRecord.@Nullable Scanned report(Count count) {
+        List<Found> ready =
+                unreported.stream().filter(bin -> bin.count == count).toList();
+        if (ready.isEmpty()) {
+            return null;
+        }
+        unreported.removeIf(bin -> bin.count == count);
+        return new LedgerRecord.Scanned(
+                generation,
+                BinSet.of(ready.stream().mapToInt(bin -> bin.holding.number)),
+                ready.stream().map(Found::cut).toList(),
+                count == Count.EXACT);
+    }
+
+    /// The records that it cannot do without. They count once every sink has been tried, so that one acceptance of
+    /// their loss covers all.
+    Collection<Sighting> expired() {
+        boolean hasTriedAll = IntStream.range(0, readers.size())
+                .allMatch(sink -> expired.containsKey(sinks.get(sink))
+                        || readers.get(sink).position() >= fences.get(sink));
+        return hasTriedAll ? expired.values() : List.of();
+    }
+
+    boolean isOver() {
+        return unreported.isEmpty();
+    }
+
+    WorkerMessage.@Nullable Problem problem() {
+        return problem == null ? null : new WorkerMessage.Problem(lane, bins, problem);
+    }
+
+    @Override
+    public void close() {
+        readers.forEach(LogReader::close);
+        tails.forEach(ExchangeTail::close);
+    }
+}

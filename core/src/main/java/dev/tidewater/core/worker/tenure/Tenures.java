@@ -1,0 +1,256 @@
+package dev.tidewater.core.worker.tenure;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.ledger.BinStatus;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.worker.checkpoint.BinLoader;
+import dev.tidewater.core.worker.context.ControlAppender;
+import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.cursor.Cursor;
+import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.holding.Ownership;
+import dev.tidewater.core.worker.holding.ReplayCheck;
+import dev.tidewater.core.worker.output.Outlet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Starts and ends a writer's tenures in one lane as the ledger says, with the scans and handoffs that this takes.
+public final class Tenures implements Cursor.Listener, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Tenures.class);
+
+    /// Tenures that end together.
+    private record Succession(int generation, long plannedMs) {}
+
+    /// A tenure that is about to start. If it is superseded first, it waits for its check only until `givenUpMs`.
+    private static final class Start {
+        final ReplayCheck check;
+        long givenUpMs = Long.MAX_VALUE;
+
+        Start(ReplayCheck check) {
+            this.check = check;
+        }
+    }
+
+    private final WriterContext context;
+    private final LaneId id;
+    private final Stage stage;
+    private final LaneLedger ledger;
+    private final Outlet outlet;
+    private final ControlAppender controls;
+    private final BinLoader loader;
+    private final LaneHoldings holdings;
+    private final List<Handoff> handoffs = new ArrayList<>();
+    private final List<SinkScan> scans = new ArrayList<>();
+    /// The bins whose scan has begun, until their tenure starts.
+    private final BitSet scanning = new BitSet();
+    /// The bins whose cut is known, until their copies have been compared with it.
+    private final Map<Holding, Start> starts = new LinkedHashMap<>();
+
+    public Tenures(
+            WriterContext context,
+            LaneId id,
+            LaneLedger ledger,
+            Outlet outlet,
+            ControlAppender controls,
+            BinLoader loader,
+            LaneHoldings holdings) {
+        this.context = context;
+        this.id = id;
+        this.stage = context.layout().stage(id.stage());
+        this.ledger = ledger;
+        this.outlet = outlet;
+        this.controls = controls;
+        this.loader = loader;
+        this.holdings = holdings;
+    }
+
+    /// Brings the holdings of some bins into line with the ledger.
+    public void reconcile(BinSet bins) {
+        Map<Integer, List<Holding>> toScan = new TreeMap<>();
+        Map<Succession, List<Holding>> toRelease = new LinkedHashMap<>();
+        for (int bin : bins.toArray()) {
+            BinStatus status = ledger.status(bin);
+            Holding holding = holdings.hold(bin, status);
+            if (holding == null || !status.isHeadedBy(context.writer().id())) {
+                continue;
+            }
+            int generation = status.tenures().getFirst().generation();
+            if (!ledger.hasCut(bin)) {
+                if (!scanning.get(bin)) {
+                    scanning.set(bin);
+                    recountRejects(holding);
+                    toScan.computeIfAbsent(generation, _ -> new ArrayList<>()).add(holding);
+                }
+                continue;
+            }
+            if (holding.ownership == null && !tryStart(holding, generation)) {
+                continue;
+            }
+            if (generation < status.newestGeneration()
+                    && requireNonNull(holding.ownership).beginHandoff()) {
+                long plannedMs =
+                        status.tenures().size() > 1 ? status.tenures().get(1).plannedMs() : Tenure.AT_ONCE;
+                toRelease
+                        .computeIfAbsent(new Succession(generation, plannedMs), _ -> new ArrayList<>())
+                        .add(holding);
+            }
+        }
+        toScan.forEach((generation, which) -> scans.add(new SinkScan(context, id, ledger, generation, which)));
+        toRelease.forEach(this::beginHandoff);
+    }
+
+    /// Returns whether the bin's tenure has started. It sends only if its copy has computed what was sent before.
+    private boolean tryStart(Holding holding, int generation) {
+        Start start = starts.computeIfAbsent(holding, _ -> beginCheck(holding, generation));
+        ReplayCheck.Verdict verdict = start.check.judge(holding);
+        if (verdict == ReplayCheck.Verdict.PENDING && !isGivenUp(holding, start)) {
+            return false;
+        }
+        starts.remove(holding);
+        if (verdict != ReplayCheck.Verdict.SAME) {
+            start.check.tenure.silence(verdict == ReplayCheck.Verdict.DIFFERENT);
+        }
+        if (!holding.start(start.check.tenure) && holding.isSending()) {
+            loadAgain(holding);
+        }
+        return true;
+    }
+
+    private Start beginCheck(Holding holding, int generation) {
+        scanning.clear(holding.number);
+        ReplayCheck check = new ReplayCheck(
+                new Ownership(generation, ledger.lastCut(holding.number), stage.kind() == Stage.Kind.BRIDGE),
+                stage.channels());
+        if (!holding.submitTo(check, ledger.status(holding.number).current().id())) {
+            loadAgain(holding);
+        }
+        if (check.cut.rejectsFrom() == 0) {
+            recountRejects(holding);
+        }
+        return new Start(check);
+    }
+
+    /// A follower may have read other records of a bridged topic than the owner did. Only a copy from the current
+    /// checkpoint knows how many rejects came before that.
+    private void recountRejects(Holding holding) {
+        if (stage.kind() == Stage.Kind.BRIDGE && !context.layout().spec().hasSourceTime()) {
+            loader.load(holding);
+        }
+    }
+
+    private boolean isGivenUp(Holding holding, Start start) {
+        long nowMs = context.clock().nowMs();
+        if (ledger.status(holding.number).newestGeneration() > start.check.tenure.generation) {
+            start.givenUpMs =
+                    Math.min(start.givenUpMs, nowMs + context.settings().handoffBoundMs());
+        }
+        return nowMs >= start.givenUpMs;
+    }
+
+    private void loadAgain(Holding holding) {
+        LOG.debug("Bin {} of lane {} goes back to a checkpoint for output that it no longer holds", holding.number, id);
+        loader.load(holding);
+    }
+
+    /// Starts the tenures whose copies have come far enough, and returns whether there were any. Their output waits for
+    /// their own timers, so those do not queue behind other bins'.
+    private boolean advanceChecks() {
+        if (starts.isEmpty()) {
+            return false;
+        }
+        BitSet due = new BitSet();
+        boolean mayFire = true;
+        for (Map.Entry<Holding, Start> each : starts.entrySet()) {
+            Holding holding = each.getKey();
+            if (mayFire && holding.copy != null && holding.copy.cursor.isDeferring()) {
+                mayFire = holding.copy.cursor.applyDueFirst(
+                        holding, context.settings().sliceItems());
+            }
+            due.set(
+                    holding.number,
+                    each.getValue().check.judge(holding) != ReplayCheck.Verdict.PENDING
+                            || isGivenUp(holding, each.getValue()));
+        }
+        reconcile(BinSet.copyOf(due));
+        return !due.isEmpty();
+    }
+
+    private void beginHandoff(Succession succession, List<Holding> which) {
+        Handoff handoff = new Handoff(context, outlet, succession.generation(), which, succession.plannedMs());
+        handoffs.add(handoff);
+        if (stage.kind() == Stage.Kind.BRIDGE) {
+            handoff.stopWhereTheyStand();
+        }
+    }
+
+    @Override
+    public void onHandoff(Cursor cursor, Control.Handoff record) {
+        handoffs.forEach(handoff -> handoff.onRecord(cursor, record));
+    }
+
+    public void advanceHandoffs(long nowMs) {
+        handoffs.removeIf(handoff -> advance(handoff, nowMs));
+    }
+
+    /// Returns whether the handoff is over.
+    private boolean advance(Handoff handoff, long nowMs) {
+        Control announcement = stage.kind() == Stage.Kind.BRIDGE ? null : handoff.announce(nowMs);
+        if (announcement != null) {
+            controls.appendToLane(announcement);
+        }
+        controls.record(handoff.advance(nowMs));
+        return handoff.isOver();
+    }
+
+    /// Moves on the scans and the checks that tenures wait for.
+    public boolean advanceScans() {
+        boolean worked = advanceChecks();
+        for (int i = scans.size() - 1; i >= 0; i--) {
+            worked |= scans.get(i).advance();
+            worked |= controls.record(scans.get(i).result());
+            if (scans.get(i).isOver()) {
+                scans.remove(i).close();
+            }
+        }
+        return worked;
+    }
+
+    /// The first time that a handoff waits for the lane to reach, or [Long#MAX_VALUE].
+    public long awaitedMs() {
+        long awaitedMs = Long.MAX_VALUE;
+        for (Handoff handoff : handoffs) {
+            awaitedMs = Math.min(awaitedMs, handoff.awaitedMs());
+        }
+        return awaitedMs;
+    }
+
+    /// See [SinkScan#expired].
+    public Stream<Sighting> expired() {
+        return scans.stream().flatMap(scan -> scan.expired().stream());
+    }
+
+    public Stream<WorkerMessage.Problem> problems() {
+        return scans.stream().map(SinkScan::problem).filter(Objects::nonNull);
+    }
+
+    @Override
+    public void close() {
+        scans.forEach(SinkScan::close);
+    }
+}

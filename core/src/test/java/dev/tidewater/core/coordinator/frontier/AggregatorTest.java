@@ -1,0 +1,131 @@
+package dev.tidewater.core.coordinator.frontier;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.coordinator.Fixtures;
+import dev.tidewater.core.log.MemoryLog;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.message.WorkerMessage.Frontiers;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.Signer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class AggregatorTest {
+    private static final BinSet ALL = BinSet.range(0, 4);
+    private static final LaneId FIRST = new LaneId(0, 0);
+    private static final LaneId SECOND = new LaneId(0, 1);
+
+    private final Fixtures.HandClock clock = new Fixtures.HandClock();
+    private final MemoryLog.Topics topics = new MemoryLog.Topics();
+    private final Layout layout = Fixtures.layout(2, 8, 2);
+    private final ExchangeBoard board = new ExchangeBoard();
+    private final Aggregator aggregator = new Aggregator(layout, board, new MemoryLog(topics, 1, clock), clock);
+
+    @Test
+    void saysNothingUntilEveryBinIsCoveredAndThenTheMinimum() {
+        report(FIRST, ALL, 50);
+        report(SECOND, BinSet.of(0, 1), 70);
+        report(SECOND, BinSet.of(2), 40);
+        run(2_000);
+        assertThat(records(new LaneId(1, 0))).isEmpty();
+
+        report(SECOND, BinSet.of(3), 60);
+        run(1);
+        assertThat(records(new LaneId(1, 0))).containsExactly(new Control.Frontier(40));
+        assertThat(records(new LaneId(1, 1))).containsExactly(new Control.Frontier(40));
+    }
+
+    @Test
+    void coverageEqualsTheMinimumOverBinsOfTheirHighestReports() {
+        Random random = new Random(1);
+        Coverage coverage = new Coverage(12);
+        long[] highest = new long[12];
+        for (int i = 0; i < 5_000; i++) {
+            BinSet bins = BinSet.of(random.ints(random.nextInt(6), 0, 12));
+            long timeMs = i + random.nextLong(40);
+            coverage.report(bins, timeMs);
+            bins.stream().forEach(bin -> highest[bin] = Math.max(highest[bin], timeMs));
+            if (random.nextBoolean()) {
+                coverage.update();
+                assertThat(coverage.frontierMs())
+                        .isEqualTo(Arrays.stream(highest).min().orElseThrow());
+            }
+        }
+    }
+
+    @Test
+    void appendsOnceASecondUnlessWanted() {
+        for (int timeMs = 1; timeMs <= 2_500; timeMs++) {
+            report(FIRST, ALL, timeMs);
+            report(SECOND, ALL, timeMs);
+            run(1);
+        }
+        assertThat(records(new LaneId(1, 0))).hasSize(3);
+
+        want(1, 2_499);
+        run(1);
+        assertThat(records(new LaneId(1, 0)).getLast()).isEqualTo(new Control.Frontier(2_500));
+    }
+
+    @Test
+    void ticksOnlyTheLanesThatHoldUpADueWantThroughAnyDepth() {
+        long dueMs = clock.wallMs() + 500;
+        report(FIRST, ALL, clock.wallMs());
+        want(2, dueMs);
+        run(500);
+        assertThat(records(FIRST)).isEmpty();
+
+        report(SECOND, ALL, dueMs + 1);
+        run(5);
+        assertThat(records(FIRST)).containsExactly(new Control.Tick());
+        assertThat(records(SECOND)).isEmpty();
+
+        report(FIRST, ALL, dueMs + 2);
+        run(1);
+        assertThat(records(new LaneId(1, 0))).endsWith(new Control.Frontier(dueMs + 1));
+        run(5_000);
+        assertThat(records(FIRST)).hasSize(1);
+    }
+
+    @Test
+    void ticksThatDoNotHelpSlowDownAndTheWaitIsExplained() {
+        long dueMs = clock.wallMs();
+        report(FIRST, ALL, dueMs + 1);
+        report(SECOND, BinSet.of(0, 1), dueMs + 1);
+        for (int second = 0; second < 10; second++) {
+            want(1, dueMs);
+            run(1_000);
+        }
+        run(1);
+        assertThat(records(SECOND)).hasSizeBetween(10, 20);
+        assertThat(board.notice().problems())
+                .contains("job.exchange.x1 has waited 10 s for bins 2-3 of lane 0/1 to report their output");
+    }
+
+    private void report(LaneId lane, BinSet bins, long timeMs) {
+        aggregator.onReport(new Frontiers(List.of(new WorkerMessage.Frontier(1, lane, bins, timeMs)), List.of()));
+    }
+
+    private void want(int exchange, long timeMs) {
+        aggregator.onReport(new Frontiers(List.of(), List.of(new WorkerMessage.Want(exchange, timeMs))));
+    }
+
+    private void run(int durationMs) {
+        for (int i = 0; i < durationMs; i++) {
+            aggregator.doWork();
+            clock.elapsedMs++;
+        }
+    }
+
+    private List<Control> records(LaneId lane) {
+        return topics.of(layout.stage(lane.stage()).partition(lane.index())).stream()
+                .map(record -> Control.read(record.value(), new Signer(layout.spec()), lane))
+                .toList();
+    }
+}

@@ -1,0 +1,350 @@
+package dev.tidewater.core.worker.reject;
+
+import static dev.tidewater.core.worker.WorkerRig.BIN;
+import static dev.tidewater.core.worker.WorkerRig.LANE;
+import static dev.tidewater.core.worker.WorkerRig.OTHER;
+import static dev.tidewater.core.worker.WorkerRig.SELF;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.KeyedStream;
+import dev.tidewater.api.Params;
+import dev.tidewater.api.State;
+import dev.tidewater.api.ValueState;
+import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.ledger.LedgerCodec;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Rejection;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.log.MemoryLog;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.Signer;
+import dev.tidewater.core.worker.WorkerRig;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RejecterTest {
+    private final Spelling job = new Spelling();
+    private WorkerRig rig = new WorkerRig(job);
+
+    @ParameterizedTest
+    @CsvSource({"!, NoClassDefFoundError", "vast, outputs took more than", "bottomless, StackOverflowError"})
+    void theOwnerRecordsItsDecisionAndGoesOn(String bad, String reason) {
+        job.error = new NoClassDefFoundError("Rare");
+        own(rig);
+        send(rig, "a", bad, "b");
+        assertThat(values(rig, "words")).containsExactly("a", "ab");
+        assertThat(values(rig, "spelling.rejects")).containsExactly(bad);
+        assertThat(decisions(rig)).singleElement().satisfies(decision -> {
+            assertThat(decision.key()).isEqualTo("key");
+            assertThat(decision.what()).isEqualTo("offset 1 of in-0");
+            assertThat(decision.reason()).contains(reason);
+            assertThat(decision.stack()).contains("RejecterTest");
+        });
+    }
+
+    @Test
+    void aFollowerThatGotThroughTheInputTakesItBack() {
+        WorkerRig owner = ownerThatGot(new NoClassDefFoundError("Rare"));
+        follow();
+        send(rig, "a", "!");
+        rig.record(new LedgerRecord.Rejected(1, decisions(owner).getFirst()));
+        rig.work();
+        rig.assign(2, SELF, Tenure.AT_ONCE);
+        rig.record(new LedgerRecord.Released(1, BIN, 0, List.of(cut(0))));
+        send(rig, "b");
+        assertThat(values(rig, "words")).containsExactly("a", "ab");
+        assertThat(values(rig, "spelling.rejects")).containsExactly("!");
+    }
+
+    @Test
+    void aFollowerDecidesNothing() {
+        job.error = new NoClassDefFoundError("Rare");
+        follow();
+        send(rig, "!");
+        assertWaits("only its bin's owner");
+    }
+
+    @Test
+    void anInputWhoseOutputIsInASinkIsTriedUntilItSucceeds() {
+        job.error = new NoClassDefFoundError("Rare");
+        takeOver(cut(2));
+        send(rig, "a", "!", "b");
+        assertWaits("its output was sent");
+        job.error = null;
+        pass(60_000);
+        assertThat(values(rig, "words")).containsExactly("a!b");
+        assertThat(problems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"its record", "a later frontier", "neither"})
+    void norIsOneRejectedThatAnExchangeHasHeardOf(String inExchange) {
+        Partition exchange = rig.layout.stage(1).partition(0);
+        List<MemoryLog.Stored> sent = ownerThatGot(null).topics.of(exchange);
+        rig.time.wallMs = 10;
+        sent.subList(0, inExchange.equals("its record") ? 2 : 1)
+                .forEach(record -> rig.log.appender(exchange).append(record.key(), record.value()));
+        new Control.Frontier(inExchange.equals("a later frontier") ? 11 : 10)
+                .appendTo(rig.log.appender(exchange), new Signer(rig.layout.spec()), new LaneId(1, 0));
+        job.error = new NoClassDefFoundError("Rare");
+        takeOver(cut(0));
+        send(rig, "a", "!");
+        if (inExchange.equals("neither")) {
+            assertThat(decisions(rig)).hasSize(1);
+        } else {
+            assertWaits("its output was sent");
+        }
+    }
+
+    @Test
+    void norOneThatALaterRecordInAnExchangeCountsOn() {
+        job.error = new NoClassDefFoundError("Rare");
+        Cut none = cut(0);
+        Cut.Witness third = new Cut.Witness(Stage.REJECTS + 2, 3, 1, 10);
+        takeOver(new Cut(0, none.ordinals(), none.digests(), List.of(third), List.of(), false, 0));
+        send(rig, "a", "!", "b");
+        assertWaits("its output was sent");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"key, 0", "other, 1"})
+    void aTimerThatEventsHavePassedIsRejectedUnlessOneWasOfItsOwnKey(String passingKey, int rejects) {
+        rig = new WorkerRig(new BrokenAlarm());
+        takeOver(new Cut(40, List.of(0L, 3L, 0L, 0L), List.of(0, 0, 0, 0)));
+        send(rig, "sets it");
+        sendAt(30, passingKey);
+        sendAt(40, "last");
+        pass(10_000);
+        assertThat(decisions(rig)).hasSize(rejects);
+    }
+
+    private void sendAt(long timeMs, String key) {
+        rig.time.wallMs = timeMs;
+        rig.log.appender(rig.layout.stage(0).partition(0)).append(Slice.of(key.getBytes(UTF_8)), Slice.of(new byte[1]));
+    }
+
+    @Test
+    void aFailureOfTheMachineIsNoReject() {
+        job.error = new OutOfMemoryError("Metaspace");
+        own(rig);
+        send(rig, "!");
+        assertWaits("this worker's fault");
+        job.error = null;
+        pass(60_000);
+        assertThat(values(rig, "words")).containsExactly("!");
+    }
+
+    @Test
+    void theBadRecordsOfDifferentKeysShareOneTripToTheLedger() {
+        job.error = new NoClassDefFoundError("Rare");
+        own(rig);
+        rig.work();
+        for (int key = 0; key < 300; key++) {
+            rig.log
+                    .appender(rig.layout.stage(0).partition(0))
+                    .append(Slice.of(("key" + key).getBytes(UTF_8)), Slice.of("!".getBytes(UTF_8)));
+        }
+        rig.work();
+        assertThat(decisions(rig)).hasSize(300);
+    }
+
+    @Test
+    void nothingIsDecidedUntilEveryNodeCanReadIt() {
+        job.error = new NoClassDefFoundError("Rare");
+        rig = new WorkerRig(job, Formats.FIRST);
+        own(rig);
+        send(rig, "!");
+        assertWaits("upgrade them");
+        rig.record(new LedgerRecord.FormatRaised(Formats.NEWEST));
+        rig.work();
+        assertThat(values(rig, "spelling.rejects")).containsExactly("!");
+    }
+
+    @Test
+    void aRunOfBadRecordsDoesNotKeepCheckpointsFromBeingTaken() {
+        job.error = new NoClassDefFoundError("Rare");
+        own(rig);
+        send(rig, IntStream.range(0, 1_000).mapToObj(_ -> "!").toArray(String[]::new));
+        rig.time.nowMs += 60_000;
+        rig.work();
+        assertThat(decisions(rig)).hasSizeBetween(10, 999);
+        assertThat(rig.state.checkpoints).isPositive();
+    }
+
+    private static void own(WorkerRig rig) {
+        rig.assign(1, SELF, Tenure.AT_ONCE);
+    }
+
+    private static WorkerRig ownerThatGot(@Nullable Error error) {
+        Spelling other = new Spelling();
+        other.error = error;
+        WorkerRig owner = new WorkerRig(other);
+        own(owner);
+        send(owner, "a", "!");
+        return owner;
+    }
+
+    private void follow() {
+        rig.assign(1, OTHER, Tenure.AT_ONCE);
+        rig.record(new LedgerRecord.Follow(1, BIN, SELF));
+    }
+
+    private void takeOver(Cut scanned) {
+        follow();
+        rig.record(new LedgerRecord.Evicted(1, OTHER.id(), "silent"));
+        rig.assign(2, SELF, Tenure.AT_ONCE);
+        rig.record(new LedgerRecord.Fenced(
+                OTHER.id(), Collections.nCopies(rig.layout.stage(0).sinks(0).size(), 0L)));
+        rig.record(new LedgerRecord.Scanned(2, BIN, List.of(scanned), true));
+    }
+
+    /// After so many records in the sink, and none anywhere else.
+    private Cut cut(long words) {
+        int channels = rig.layout.stage(0).channels().size();
+        List<Long> ordinals = IntStream.range(0, channels)
+                .mapToObj(channel -> channel == Stage.REJECTS + 1 ? words : 0)
+                .toList();
+        return new Cut(0, ordinals, Collections.nCopies(channels, 0));
+    }
+
+    private static void send(WorkerRig rig, String... values) {
+        rig.time.wallMs = 10;
+        for (String value : values) {
+            rig.log
+                    .appender(rig.layout.stage(0).partition(0))
+                    .append(Slice.of("key".getBytes(UTF_8)), Slice.of(value.getBytes(UTF_8)));
+        }
+        rig.work();
+    }
+
+    private void pass(long ms) {
+        for (int step = 0; step < 4; step++) {
+            rig.time.nowMs += ms / 4;
+            rig.work();
+        }
+    }
+
+    private void assertWaits(String why) {
+        pass(10_000);
+        assertThat(decisions(rig)).isEmpty();
+        assertThat(values(rig, "spelling.rejects")).isEmpty();
+        assertThat(problems()).singleElement().asString().contains("of in-0", "the key key", why);
+    }
+
+    private List<String> problems() {
+        return rig.leader.heartbeats.getLast().problems().stream()
+                .map(WorkerMessage.Problem::text)
+                .toList();
+    }
+
+    private static List<String> values(WorkerRig rig, String topic) {
+        return rig.topics.of(new Partition(topic, 0)).stream()
+                .map(record -> new String(record.value().toArray(), UTF_8))
+                .toList();
+    }
+
+    private static List<Rejection> decisions(WorkerRig rig) {
+        return rig.topics.of(rig.layout.ledger(LANE)).stream()
+                .map(record -> LedgerCodec.decode(record, LedgerRecord.class))
+                .filter(LedgerRecord.Rejected.class::isInstance)
+                .map(record -> ((LedgerRecord.Rejected) record).rejection())
+                .toList();
+    }
+
+    /// Echoes each event. The first sets a timer, which fails on this worker.
+    private static final class BrokenAlarm implements Job, KeyedFunction<String, String, String> {
+        @Override
+        public String name() {
+            return "alarm";
+        }
+
+        @Override
+        public void define(Flow flow, Params params) {
+            KeyedStream<String, String> in = flow.source("in", Codecs.strings(), Codecs.strings());
+            in.sink("echoes", Codecs.strings());
+            in.process("alarm", this).sink("rings", Codecs.strings());
+        }
+
+        @Override
+        public List<State> states() {
+            return List.of();
+        }
+
+        @Override
+        public void onEvent(String value, Context<String, String> context) {
+            if (context.timeMs() < 20) {
+                context.setTimer(20, 0);
+            }
+        }
+
+        @Override
+        public void onTimer(long tag, Context<String, String> context) {
+            throw new NoClassDefFoundError("Rare");
+        }
+    }
+
+    /// Gives all of a key's values so far, to a sink and to an exchange. Some values then break it.
+    private static final class Spelling implements Job, KeyedFunction<String, String, String> {
+        private static final ValueState<String> WORD = new ValueState<>("word", Codecs.strings());
+
+        /// What the value `!` makes it throw.
+        @Nullable
+        Error error;
+
+        @Override
+        public String name() {
+            return "spelling";
+        }
+
+        @Override
+        public void define(Flow flow, Params params) {
+            KeyedStream<String, String> words =
+                    flow.source("in", Codecs.strings(), Codecs.strings()).process("spell", this);
+            words.sink("words", Codecs.strings());
+            words.keyBy("again", _ -> "all", Codecs.strings(), Codecs.strings()).sink("all", Codecs.strings());
+        }
+
+        @Override
+        public List<State> states() {
+            return List.of(WORD);
+        }
+
+        @Override
+        public void onEvent(String value, Context<String, String> context) {
+            String word = Objects.requireNonNullElse(context.get(WORD), "") + value;
+            context.put(WORD, word);
+            context.emit(word);
+            if (value.equals("!") && error != null) {
+                throw error;
+            } else if (value.equals("bottomless")) {
+                context.emit("" + depth(-1));
+            }
+            while (value.equals("vast")) {
+                context.emit("x".repeat(1 << 20));
+            }
+        }
+
+        private static int depth(int left) {
+            return left == 0 ? 0 : 1 + depth(left - 1);
+        }
+    }
+}

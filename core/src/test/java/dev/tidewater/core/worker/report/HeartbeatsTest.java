@@ -1,0 +1,33 @@
+package dev.tidewater.core.worker.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.worker.Echo;
+import dev.tidewater.core.worker.WorkerRig;
+import dev.tidewater.core.worker.context.WorkerSettings;
+import org.junit.jupiter.api.Test;
+
+class HeartbeatsTest {
+    private static final long INTERVAL_MS = WorkerSettings.DEFAULT.heartbeatMs();
+
+    private final WorkerRig rig = new WorkerRig(new Echo());
+
+    @Test
+    void aStallIsReportedInFullByAThreadThatKeepsListening() {
+        rig.log.cutOff();
+        for (int beat = 0; beat <= 20; beat++) {
+            rig.time.nowMs = beat * INTERVAL_MS;
+            rig.work();
+        }
+        assertThat(rig.leader.heartbeats.getLast().logStalledMs()).isEqualTo(20 * INTERVAL_MS);
+    }
+
+    @Test
+    void timeForWhichTheThreadWasHeldUpIsNotBlamedOnTheLog() {
+        rig.work();
+        rig.log.cutOff();
+        rig.time.nowMs = 20 * INTERVAL_MS;
+        rig.work();
+        assertThat(rig.leader.heartbeats.getLast().logStalledMs()).isBetween(INTERVAL_MS, 2 * INTERVAL_MS);
+    }
+}

@@ -1,0 +1,222 @@
+package dev.tidewater.state.cache;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.state.DamagedCheckpointException;
+import dev.tidewater.state.disk.Disk;
+import dev.tidewater.state.files.Copier;
+import dev.tidewater.state.files.Run;
+import dev.tidewater.state.io.Jobs;
+import dev.tidewater.state.io.Scheduler.Pool;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/// Fetches cells that are not in memory. Local reads gather for a duty cycle and go to the disk in batches, since
+/// waking a thread costs more than a read; a read that needs the store gets a thread to itself.
+public final class ColdReads {
+    private record Read(CachedBin bin, int hash, Slice key, int ticket) {}
+
+    /// A read's way through the runs of one tree, newest first.
+    private record Search(Read read, Iterator<Run> runs) {
+        Search(Read read) {
+            this(read, read.bin().files.tree().runsFor(read.hash()).iterator());
+        }
+
+        /// The next whose filter does not rule the cell out.
+        @Nullable
+        Run nextRun() {
+            while (runs.hasNext()) {
+                Run run = runs.next();
+                if (run.mayContain(read.hash())) {
+                    return run;
+                }
+            }
+            return null;
+        }
+    }
+
+    /// The block in which a read's cell most likely is.
+    private record Guess(Search search, Run run, Disk.Read block) {}
+
+    private record Answer(Read read, Slice value) {}
+
+    private static final int MAX_READERS = 16;
+
+    private final Jobs jobs;
+    private final Disk disk;
+
+    private final Queue<Read> queue = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger waiting = new AtomicInteger();
+    private final AtomicInteger readers = new AtomicInteger();
+    /// Reads that a [Preload] or a small copy is about to answer.
+    private final Map<Copier.Copy, List<Read>> heldBack = new LinkedHashMap<>();
+
+    private int lastTicket;
+    private boolean gathered;
+
+    public ColdReads(Jobs jobs, Disk disk) {
+        this.disk = disk;
+        this.jobs = jobs;
+    }
+
+    /// Returns the ticket with which the answer comes to [CachedBin#onFetched].
+    int start(CachedBin bin, int hash, byte[] key) {
+        Read read = new Read(bin, hash, Slice.of(key), ++lastTicket);
+        Copier.Copy copy = bin.files.copy;
+        if (copy != null && copy.holdsReadsBack()) {
+            heldBack.computeIfAbsent(copy, _ -> new ArrayList<>()).add(read);
+        } else {
+            enqueue(read);
+        }
+        jobs.wake();
+        return lastTicket;
+    }
+
+    private void enqueue(Read read) {
+        queue.add(read);
+        waiting.incrementAndGet();
+        gathered = true;
+    }
+
+    private void releaseHeldBack() {
+        for (Copier.Copy copy : List.copyOf(heldBack.keySet())) {
+            if (!copy.holdsReadsBack()) {
+                requireNonNull(heldBack.remove(copy)).stream()
+                        .filter(read -> read.bin().awaits(read.hash(), read.key(), read.ticket()))
+                        .forEach(this::enqueue);
+            }
+        }
+    }
+
+    /// Starts enough readers for the reads that have gathered.
+    public void dispatch() {
+        if (!heldBack.isEmpty()) {
+            releaseHeldBack();
+        }
+        if (gathered) {
+            gathered = false;
+            int wanted = Math.ceilDiv(waiting.get(), Disk.MAX_READS);
+            // Readers that are at work will not come back until the disk has answered.
+            for (int started = 0; started < wanted && readers.get() < MAX_READERS; started++) {
+                readers.incrementAndGet();
+                jobs.start(Pool.DISK_READ, this::drain);
+            }
+        }
+    }
+
+    private long drain() {
+        List<Read> batch = new ArrayList<>();
+        for (Read read; batch.size() < Disk.MAX_READS && (read = queue.poll()) != null; ) {
+            batch.add(read);
+        }
+        waiting.addAndGet(-batch.size());
+        serveTogether(batch).forEach(this::serve);
+        readers.decrementAndGet();
+        // A read that was queued just now may have counted on this reader.
+        if (queue.isEmpty()) {
+            return Jobs.DONE;
+        }
+        readers.incrementAndGet();
+        return 0;
+    }
+
+    /// Answers the reads that local runs settle, which is nearly all, and returns the others. Those that a filter has
+    /// misled go on to their next runs together, since the reads behind them would wait for each one's trip.
+    private List<Read> serveTogether(List<Read> batch) {
+        List<Read> others = new ArrayList<>();
+        List<Search> open = batch.stream().map(Search::new).toList();
+        while (!open.isEmpty()) {
+            open = searchNextRuns(open, others);
+        }
+        return others;
+    }
+
+    /// Makes one trip to the disk, and returns the searches that have to go on.
+    private List<Search> searchNextRuns(List<Search> searches, List<Read> others) {
+        List<Answer> answers = new ArrayList<>(searches.size());
+        List<Guess> guesses = new ArrayList<>(searches.size());
+        for (Search search : searches) {
+            Read read = search.read();
+            Run run = search.nextRun();
+            Disk.Read block = run == null ? null : run.locate(read.hash());
+            if (run == null) {
+                answers.add(new Answer(read, new Slice()));
+            } else if (block == null) {
+                others.add(read);
+            } else {
+                guesses.add(new Guess(search, run, block));
+            }
+        }
+        disk.readAll(guesses.stream().map(Guess::block).toList());
+        List<Search> misled = new ArrayList<>();
+        for (Guess guess : guesses) {
+            Read read = guess.search().read();
+            if (!guess.run().isIntact(guess.block(), read.hash())) {
+                others.add(read);
+                continue;
+            }
+            Slice value = Run.search(guess.block().into, read.hash(), read.key());
+            if (value == null) {
+                misled.add(guess.search());
+            } else {
+                answers.add(new Answer(read, value));
+            }
+        }
+        post(answers);
+        return misled;
+    }
+
+    private void post(List<Answer> answers) {
+        if (!answers.isEmpty()) {
+            jobs.post(answers.size(), () -> {
+                int nowMs = (int) jobs.clock.nowMs();
+                for (Answer answer : answers) {
+                    Read read = answer.read();
+                    read.bin().onFetched(read.hash(), read.key(), answer.value(), read.ticket(), nowMs);
+                }
+            });
+        }
+    }
+
+    private void serve(Read read) {
+        boolean served;
+        try {
+            served = tryRead(read, false);
+        } catch (IOException e) {
+            served = false;
+        }
+        if (!served) {
+            jobs.start(Pool.STORE_READ, () -> tryRead(read, true) ? Jobs.DONE : 0);
+        }
+    }
+
+    /// Any tree will do: they differ on this cell only if it has been written, and then the answer is ignored.
+    private boolean tryRead(Read read, boolean mayUseStore) throws IOException {
+        Slice value = null;
+        try {
+            Search search = new Search(read);
+            for (Run run; value == null && (run = search.nextRun()) != null; ) {
+                if (!mayUseStore && !run.isLocal()) {
+                    return false;
+                }
+                value = run.find(read.hash(), read.key());
+            }
+        } catch (Run.ReleasedException e) {
+            return false;
+        } catch (DamagedCheckpointException e) {
+            // The bin says so, and the cell stays cold.
+            return true;
+        }
+        post(List.of(new Answer(read, value == null ? new Slice() : value)));
+        return true;
+    }
+}

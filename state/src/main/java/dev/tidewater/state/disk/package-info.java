@@ -1,0 +1,5 @@
+/// A worker's local files, which are a cache.
+@NullMarked
+package dev.tidewater.state.disk;
+
+import org.jspecify.annotations.NullMarked;

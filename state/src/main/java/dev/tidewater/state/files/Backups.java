@@ -1,0 +1,105 @@
+package dev.tidewater.state.files;
+
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.state.disk.Copies;
+import dev.tidewater.state.disk.LocalCache;
+import dev.tidewater.state.disk.PackWriter;
+import dev.tidewater.state.format.Manifest;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Keeps all of each bin's current checkpoint on its writer's disk, so that the [Mender] can give the store back any
+/// part of it: the manifest, the extra, and the runs, even those that have since been merged away. Thread-safe.
+///
+/// A checkpoint is kept until the second one after it begins. The one between has been published by then.
+final class Backups {
+    private static final Logger LOG = LoggerFactory.getLogger(Backups.class);
+
+    /// One bin's part of a checkpoint. The tree is held, and the extents are claimed.
+    private record Backup(Tree tree, List<LocalCache.Extent> extents) {}
+
+    private final Copies copies;
+    /// Oldest first.
+    private final Map<BinFiles, List<Backup>> byBin = new LinkedHashMap<>();
+
+    Backups(Copies copies) {
+        this.copies = copies;
+    }
+
+    /// Lets go of all but the latest checkpoint of a bin that has been captured again.
+    synchronized void onCaptured(BinFiles bin) {
+        List<Backup> backups = byBin.getOrDefault(bin, List.of());
+        while (backups.size() > 1) {
+            release(backups.removeFirst(), false);
+        }
+    }
+
+    /// Keeps a checkpoint that the store has taken.
+    ///
+    /// @param extras the bytes of those that are not in the manifest, by bin
+    void keep(Manifest manifest, byte[] encoded, List<Upload.Snapshot> bins, Map<Integer, byte[]> extras) {
+        List<LocalCache.Extent> written = write(manifest, encoded, bins, extras);
+        Iterator<LocalCache.Extent> next = written.iterator();
+        List<LocalCache.Extent> shared = next.hasNext() ? List.of(next.next()) : List.of();
+        for (Upload.Snapshot bin : bins) {
+            List<LocalCache.Extent> extents = new ArrayList<>(shared);
+            shared.forEach(copies.cache()::claim);
+            if (extras.containsKey(bin.files().bin) && next.hasNext()) {
+                extents.add(next.next());
+            }
+            bin.tree().hold();
+            add(bin.files(), new Backup(bin.tree(), extents));
+        }
+        shared.forEach(extent -> copies.cache().release(extent, false));
+    }
+
+    /// What a closed bin had becomes spare, since its checkpoint stays current until a successor has published.
+    synchronized void onClosed(BinFiles bin) {
+        Objects.requireNonNullElse(byBin.remove(bin), List.<Backup>of()).forEach(backup -> release(backup, true));
+    }
+
+    synchronized void close() {
+        List.copyOf(byBin.keySet()).forEach(this::onClosed);
+    }
+
+    /// Returns the manifest's extent and then the extras', or nothing if the disk is full: checkpoints must go on.
+    private List<LocalCache.Extent> write(
+            Manifest manifest, byte[] encoded, List<Upload.Snapshot> bins, Map<Integer, byte[]> extras) {
+        LaneId lane = manifest.lane();
+        try (PackWriter out = copies.cache().newPack()) {
+            out.write(encoded);
+            out.endRun(copies.idOf(lane, manifest.id()));
+            for (Upload.Snapshot bin : bins) {
+                int number = bin.files().bin;
+                if (Objects.requireNonNull(manifest.bins().get(number)).extra() instanceof Manifest.Packed packed) {
+                    out.write(Objects.requireNonNull(extras.get(number)));
+                    out.endRun(copies.idOf(lane, packed.place()));
+                }
+            }
+            return out.finish();
+        } catch (IOException e) {
+            LOG.debug("No copy of the manifest of {} is kept", manifest.id(), e);
+            return List.of();
+        }
+    }
+
+    private synchronized void add(BinFiles bin, Backup backup) {
+        if (bin.isClosed()) {
+            release(backup, true);
+        } else {
+            byBin.computeIfAbsent(bin, _ -> new ArrayList<>(2)).add(backup);
+        }
+    }
+
+    private void release(Backup backup, boolean reusable) {
+        backup.tree().unhold();
+        backup.extents().forEach(extent -> copies.cache().release(extent, reusable));
+    }
+}

@@ -1,0 +1,101 @@
+package dev.tidewater.state.files;
+
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.state.DamagedCheckpointException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// A bin as the background jobs see it. Any thread may read it, and the event thread never takes its lock.
+public final class BinFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(BinFiles.class);
+
+    public final LaneId lane;
+    public final int bin;
+    public final long seed;
+    /// Whether the merger has the bin in its queue.
+    final AtomicBoolean queued = new AtomicBoolean();
+    /// The copy that a restore started, until it is over.
+    public volatile Copier.@Nullable Copy copy;
+
+    private final Storage storage;
+    private volatile Tree tree = Tree.EMPTY;
+    private volatile @Nullable String damage;
+    private volatile boolean closed;
+
+    public BinFiles(LaneId lane, int bin, long seed, Storage storage) {
+        this.lane = lane;
+        this.bin = bin;
+        this.seed = seed;
+        this.storage = storage;
+    }
+
+    /// Its runs may be released at any time.
+    public Tree tree() {
+        return tree;
+    }
+
+    /// Its runs stay until the caller unholds it.
+    public synchronized Tree heldTree() {
+        tree.hold();
+        return tree;
+    }
+
+    /// Changes the tree, unless the bin is closed. Runs that leave it are released.
+    synchronized void update(Function<Tree, Tree> change) {
+        Tree old = tree;
+        Tree next = closed ? old : change.apply(old);
+        if (!next.equals(old)) {
+            next.hold();
+            tree = next;
+            old.unhold();
+        }
+    }
+
+    public boolean isCopied() {
+        return copy == null;
+    }
+
+    public long missingBytes() {
+        return isCopied()
+                ? 0
+                : tree.runs().stream()
+                        .filter(run -> !run.isLocal())
+                        .mapToLong(run -> run.info.length())
+                        .sum();
+    }
+
+    public @Nullable String damage() {
+        return damage;
+    }
+
+    /// Returns the exception to throw.
+    DamagedCheckpointException markDamaged(String reason) {
+        String message = "bin " + bin + " of lane " + lane + ": " + reason;
+        if (damage == null) {
+            damage = message;
+            LOG.warn("State is damaged in {}", message);
+            storage.jobs.wake();
+        }
+        return new DamagedCheckpointException(message, null);
+    }
+
+    boolean isClosed() {
+        return closed || storage.jobs.isClosed();
+    }
+
+    /// A checkpoint that has captured the bin still needs its tree.
+    public void closeAfterFlushes() {
+        storage.flusher.afterFlushes(this::close);
+    }
+
+    synchronized void close() {
+        Tree old = tree;
+        closed = true;
+        tree = Tree.EMPTY;
+        old.unhold();
+        storage.backups.onClosed(this);
+    }
+}

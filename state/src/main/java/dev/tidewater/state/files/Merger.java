@@ -1,0 +1,165 @@
+package dev.tidewater.state.files;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.state.DamagedCheckpointException;
+import dev.tidewater.core.wire.ByteReader;
+import dev.tidewater.state.format.CellReader;
+import dev.tidewater.state.format.RunWriter;
+import dev.tidewater.state.format.Shard;
+import dev.tidewater.state.io.Jobs;
+import dev.tidewater.state.io.Scheduler.Pool;
+import dev.tidewater.state.io.SerialJob;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/// Merges one writer's runs, a few shards at a time, and rests as long as it worked unless runs are piling up.
+public final class Merger extends SerialJob {
+    private record Merge(
+            BinFiles bin, Shard<Run> inputs, @Nullable Run output) {}
+
+    private static final int MAX_MERGES_PER_STEP = 2048;
+    private static final int MOST_SPARES = 8;
+
+    private final Storage storage;
+    private final Queue<BinFiles> queue = new ConcurrentLinkedQueue<>();
+    private final Deque<byte[]> spares = new ArrayDeque<>();
+    private boolean behind;
+
+    Merger(Storage storage) {
+        super(storage.jobs, Pool.UPKEEP);
+        this.storage = storage;
+    }
+
+    public void consider(BinFiles bin) {
+        if (!bin.queued.getAndSet(true)) {
+            queue.add(bin);
+            signal();
+        }
+    }
+
+    @Override
+    public long work() throws IOException {
+        if (queue.isEmpty()) {
+            return Jobs.DONE;
+        }
+        long startNs = storage.jobs.clock.nowNs();
+        behind = false;
+        List<Merge> merges = new ArrayList<>();
+        Set<BinFiles> merged = new LinkedHashSet<>();
+        try (RunBatch batch = new RunBatch(storage)) {
+            for (BinFiles bin;
+                    !batch.isFull() && merges.size() < MAX_MERGES_PER_STEP && (bin = queue.poll()) != null; ) {
+                bin.queued.set(false);
+                // A bin that comes round again has to wait, since its tree does not show this batch's merges yet.
+                if (merged.add(bin) && !mergeShards(bin, batch, merges)) {
+                    merged.remove(bin);
+                }
+            }
+            batch.finish();
+            for (Merge merge : merges) {
+                merge.bin().update(tree -> tree.merged(merge.inputs(), merge.output()));
+            }
+        } catch (DamagedCheckpointException | Run.ReleasedException e) {
+            // That bin is damaged or closed, and is passed over next time. The rest of the batch is done again.
+            return 0;
+        } finally {
+            merged.forEach(this::consider);
+        }
+        return behind ? 0 : storage.jobs.clock.nowNs() - startNs;
+    }
+
+    private boolean mergeShards(BinFiles bin, RunBatch batch, List<Merge> merges) throws IOException {
+        if (bin.damage() != null) {
+            return false;
+        }
+        List<Shard<Run>> shards = new ArrayList<>(bin.tree().shards());
+        shards.sort(Comparator.comparingInt(shard -> -shard.runs().size()));
+        int before = merges.size();
+        for (Shard<Run> shard : shards) {
+            if (batch.isFull()) {
+                break;
+            }
+            List<Run> local = shard.runs().stream().takeWhile(Run::isLocal).toList();
+            List<Run> runs = MergePolicy.choose(new Shard<>(shard.range(), local), run -> run.info, bin.seed);
+            if (!runs.isEmpty()) {
+                behind |= local.size() > MergePolicy.CROWDED;
+                Shard<Run> inputs = new Shard<>(shard.range(), runs);
+                boolean keepRemovals = !runs.getLast().equals(shard.runs().getLast());
+                long expectedBytes = runs.stream()
+                        .mapToLong(run -> run.info.range().share(run.info.length(), shard.range()))
+                        .max()
+                        .orElseThrow();
+                Run output =
+                        batch.write(bin, shard.range(), expectedBytes, writer -> merge(inputs, keepRemovals, writer));
+                merges.add(new Merge(bin, inputs, output));
+            }
+        }
+        return merges.size() > before;
+    }
+
+    /// Writes the newest version of each cell. Cells with one hash are in no order, so their keys are compared.
+    private void merge(Shard<Run> inputs, boolean keepRemovals, RunWriter writer) throws IOException {
+        long exhausted = Long.MAX_VALUE;
+        RunCursor[] cursors = new RunCursor[inputs.runs().size()];
+        long[] hashes = new long[cursors.length];
+        for (int i = 0; i < cursors.length; i++) {
+            cursors[i] =
+                    new RunCursor(inputs.runs().get(i), inputs.range(), spares.isEmpty() ? new byte[0] : spares.pop());
+            hashes[i] = cursors[i].next() ? cursors[i].cell.hash : exhausted;
+        }
+        SeenKeys seen = new SeenKeys();
+        while (true) {
+            long lowest = exhausted;
+            for (long hash : hashes) {
+                lowest = Math.min(lowest, hash);
+            }
+            if (lowest == exhausted) {
+                for (int i = 0; i < cursors.length && spares.size() < MOST_SPARES; i++) {
+                    spares.push(cursors[i].spare());
+                }
+                return;
+            }
+            seen.clear();
+            for (int i = 0; i < cursors.length; i++) {
+                for (CellReader cell = cursors[i].cell; hashes[i] == lowest; ) {
+                    if (seen.add(cell) && (keepRemovals || !cell.value.isNull())) {
+                        writer.add(cell);
+                    }
+                    hashes[i] = cursors[i].next() ? cell.hash : exhausted;
+                }
+            }
+        }
+    }
+
+    private static final class SeenKeys {
+        private final ByteWriter keys = new ByteWriter();
+        private final ByteReader in = new ByteReader();
+        private final Slice key = new Slice();
+
+        void clear() {
+            keys.truncate(0);
+        }
+
+        /// Returns whether the cell's key is new.
+        boolean add(CellReader cell) {
+            for (in.reset(keys.array(), 0, keys.length()); in.remaining() > 0; ) {
+                in.getSized(key);
+                if (cell.hasKey(key)) {
+                    return false;
+                }
+            }
+            ByteReader.putSized(keys, cell.key);
+            return true;
+        }
+    }
+}

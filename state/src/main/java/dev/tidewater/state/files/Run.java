@@ -1,0 +1,276 @@
+package dev.tidewater.state.files;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.state.DamagedCheckpointException;
+import dev.tidewater.state.disk.Disk;
+import dev.tidewater.state.disk.LocalCache;
+import dev.tidewater.state.format.CellReader;
+import dev.tidewater.state.format.Checksums;
+import dev.tidewater.state.format.RunIndex;
+import dev.tidewater.state.format.RunInfo;
+import dev.tidewater.state.format.StorePlace;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.function.BooleanSupplier;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/// One run of one open bin, and the places that have its bytes. Thread-safe.
+///
+/// Every read is verified. A bad local copy is dropped and fetched again; when no good copy is left the bin is
+/// marked damaged, and the read throws [DamagedCheckpointException].
+public final class Run {
+    /// The run was merged away or its bin closed while somebody who did not hold it was reading.
+    public static final class ReleasedException extends IOException {
+        public ReleasedException() {
+            super("the run is no longer in use");
+        }
+    }
+
+    private static final int COPY_BYTES = 256 << 10;
+
+    public final RunInfo info;
+    final BinFiles bin;
+    /// Set only to a place that the bin's latest checkpoint names, since nothing else keeps a file in the store.
+    public volatile @Nullable StorePlace stored;
+
+    /// Its place in the storage's list of runs, under the storage's lock.
+    int registeredAt;
+
+    private final Storage storage;
+    /// Its checkpoint may stay current after it has been merged away here, and this may be the last copy.
+    private final boolean isRestored;
+
+    private final Object indexLock = new Object();
+    private volatile LocalCache.@Nullable Extent local;
+    private volatile @Nullable RunIndex index;
+    private volatile boolean released;
+    private int holders;
+
+    Run(RunInfo info, BinFiles bin, Storage storage, @Nullable StorePlace stored) {
+        this.info = info;
+        this.bin = bin;
+        this.storage = storage;
+        this.stored = stored;
+        isRestored = stored != null;
+        storage.register(this);
+    }
+
+    public boolean isLocal() {
+        return local != null;
+    }
+
+    boolean isReleased() {
+        return released;
+    }
+
+    /// Needs no I/O, and so says yes while the index is not loaded.
+    public boolean mayContain(int hash) {
+        RunIndex loaded = index;
+        return loaded == null || loaded.mayContain(hash);
+    }
+
+    synchronized void hold() {
+        holders++;
+    }
+
+    synchronized void unhold() {
+        if (--holders == 0) {
+            release();
+        }
+    }
+
+    /// Gives up the local copy. The cache keeps for a while what a later restore or a repair might ask for.
+    synchronized void release() {
+        if (!released) {
+            released = true;
+            detach(isRestored || (stored != null && bin.isClosed()));
+            storage.unregister(this);
+        }
+    }
+
+    /// Takes over one claim on a local copy.
+    synchronized void attach(LocalCache.Extent extent) {
+        detach(false);
+        local = extent;
+        if (released) {
+            detach(true);
+        }
+    }
+
+    public void setIndex(RunIndex loaded) {
+        index = loaded;
+    }
+
+    RunIndex index() throws IOException {
+        RunIndex loaded = index;
+        if (loaded != null) {
+            return loaded;
+        }
+        synchronized (indexLock) {
+            if (index == null) {
+                byte[] bytes = new byte[info.indexLength()];
+                read(info.indexOffset(), bytes.length, bytes, () -> RunIndex.parse(bytes, info) != null);
+                setIndex(requireNonNull(RunIndex.parse(bytes, info)));
+            }
+            return requireNonNull(index);
+        }
+    }
+
+    void readBlocks(RunIndex loaded, int first, int end, byte[] into) throws IOException {
+        read(
+                loaded.start(first),
+                loaded.start(end) - loaded.start(first),
+                into,
+                () -> loaded.verifies(into, first, end));
+    }
+
+    /// The cell's value, which is a null slice if the run removes the cell, or null if the run does not mention it.
+    public @Nullable Slice find(int hash, Slice key) throws IOException {
+        RunIndex loaded = index();
+        if (!loaded.mayContain(hash)) {
+            return null;
+        }
+        int block = loaded.blockOf(hash);
+        byte[] bytes = new byte[loaded.start(block + 1) - loaded.start(block)];
+        readBlocks(loaded, block, block + 1, bytes);
+        return search(bytes, hash, key);
+    }
+
+    /// The read of the one block that may hold a hash, or null unless the run is local and its index loaded.
+    public Disk.@Nullable Read locate(int hash) {
+        RunIndex loaded = index;
+        LocalCache.Extent extent = local;
+        if (loaded == null || extent == null) {
+            return null;
+        }
+        int block = loaded.blockOf(hash);
+        return extent.toRead(loaded.start(block), loaded.start(block + 1) - loaded.start(block));
+    }
+
+    /// Whether the read that [#locate] gave has been made, and has the right checksum.
+    public boolean isIntact(Disk.Read read, int hash) {
+        RunIndex loaded = requireNonNull(index);
+        int block = loaded.blockOf(hash);
+        return read.done && loaded.verifies(read.into, block, block + 1);
+    }
+
+    /// As [#find], in one block.
+    public static @Nullable Slice search(byte[] bytes, int hash, Slice key) {
+        CellReader cell = new CellReader();
+        cell.reset(bytes, 0, bytes.length);
+        while (cell.next() && cell.hash <= hash) {
+            if (cell.hash == hash && cell.hasKey(key)) {
+                // A copy, since thousands of answers may wait for the event loop, and each would keep its block.
+                return cell.value.isNull() ? new Slice() : Slice.of(cell.value.toArray());
+            }
+        }
+        return null;
+    }
+
+    /// A buffer for copying runs, the longest of which has at most this many bytes.
+    static byte[] copyBuffer(int bytes) {
+        return new byte[Math.min(COPY_BYTES, bytes)];
+    }
+
+    /// Writes out the whole run. If that throws, what was written must be thrown away.
+    void copyTo(OutputStream out, byte[] buffer) throws IOException {
+        LocalCache.Extent extent = local;
+        if (extent != null) {
+            if (copyLocal(extent, out, buffer)) {
+                return;
+            }
+            lose(extent);
+            storedOrDamaged();
+            throw new IOException(storage.cache + " held a corrupt file, which is being fetched again");
+        }
+        byte[] bytes = new byte[info.length()];
+        read(0, bytes.length, bytes, () -> Checksums.of(bytes) == info.checksum());
+        out.write(bytes);
+    }
+
+    /// Checks a local copy that was left by an earlier owner, and drops it if it is bad.
+    boolean verifyLocal(byte[] buffer) throws IOException {
+        LocalCache.Extent extent = local;
+        if (extent != null && !copyLocal(extent, OutputStream.nullOutputStream(), buffer)) {
+            discard(extent);
+        }
+        return isLocal();
+    }
+
+    /// Marks the bin damaged because the store's copy is bad, and returns the exception to throw.
+    DamagedCheckpointException corruptInStore(StorePlace place) {
+        storage.remote.noteDamaged(bin.lane, place);
+        return bin.markDamaged(storage.remote.describeDamage(bin.lane, place));
+    }
+
+    private boolean copyLocal(LocalCache.Extent extent, OutputStream out, byte[] buffer) throws IOException {
+        CRC32C checksum = new CRC32C();
+        for (int at = 0; at < info.length(); at += buffer.length) {
+            int length = Math.min(buffer.length, info.length() - at);
+            if (!storage.cache.read(extent, at, buffer, length)) {
+                return false;
+            }
+            checksum.update(buffer, 0, length);
+            out.write(buffer, 0, length);
+        }
+        return (int) checksum.getValue() == info.checksum();
+    }
+
+    private void read(int offset, int length, byte[] into, BooleanSupplier verifies) throws IOException {
+        LocalCache.Extent extent = local;
+        if (extent != null) {
+            if (storage.cache.read(extent, offset, into, length) && verifies.getAsBoolean()) {
+                return;
+            }
+            lose(extent);
+        }
+        StorePlace place = storedOrDamaged();
+        if (!storage.remote.read(bin.lane, place.file(), place.offset() + offset, into, length)
+                || !verifies.getAsBoolean()) {
+            requireHeld();
+            throw corruptInStore(place);
+        }
+    }
+
+    private StorePlace storedOrDamaged() throws ReleasedException {
+        requireHeld();
+        StorePlace place = stored;
+        if (place == null) {
+            throw bin.markDamaged("a file on " + storage.cache + " is corrupt or gone, and no checkpoint has it yet");
+        }
+        return place;
+    }
+
+    /// Waits for a `release` under way, whose missing copy must not be taken for damage.
+    private synchronized void requireHeld() throws ReleasedException {
+        if (released) {
+            throw new ReleasedException();
+        }
+    }
+
+    private void lose(LocalCache.Extent extent) {
+        if (discard(extent) && stored != null) {
+            storage.copier.refetch(this);
+        }
+    }
+
+    private synchronized boolean discard(LocalCache.Extent extent) {
+        if (!extent.equals(local)) {
+            return false;
+        }
+        storage.cache.condemn(extent);
+        detach(false);
+        return true;
+    }
+
+    private void detach(boolean reusable) {
+        LocalCache.Extent extent = local;
+        local = null;
+        if (extent != null) {
+            storage.cache.release(extent, reusable);
+        }
+    }
+}

@@ -1,0 +1,141 @@
+package dev.tidewater.state.io;
+
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.state.files.Run;
+import dev.tidewater.state.io.Scheduler.Pool;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Runs one writer's background jobs, retries those that meet an I/O error, and carries results to the event thread.
+public final class Jobs {
+    /// What a step returns when its job is over.
+    public static final long DONE = -1;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Jobs.class);
+    private static final long FIRST_RETRY_NS = 20_000_000;
+    private static final long LAST_RETRY_NS = 1_000_000_000;
+    private static final int RESULTS_PER_SLICE = 256;
+
+    public interface Job {
+        /// Does some work, and returns the nanoseconds until the next step, or [#DONE]. A step that throws
+        /// [IOException] is repeated, and the message is the writer's trouble until then.
+        long step() throws IOException;
+
+        /// Called in place of the next step once the writer is closed.
+        default void abandon() {}
+    }
+
+    /// Ends a step that finds its writer closed.
+    public static final class ClosedException extends RuntimeException {}
+
+    private record Result(int weight, Runnable action) {}
+
+    public final Clock clock;
+
+    private final Scheduler scheduler;
+    private final Runnable wakeup;
+    private final Queue<Result> results = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean woken = new AtomicBoolean();
+    private final Map<Job, String> troubles = new LinkedHashMap<>();
+    private volatile @Nullable String trouble;
+    private volatile boolean closed;
+
+    public Jobs(Scheduler scheduler, Clock clock, Runnable wakeup) {
+        this.scheduler = scheduler;
+        this.clock = clock;
+        this.wakeup = wakeup;
+    }
+
+    public void start(Pool pool, Job job) {
+        scheduler.schedule(pool, 0, () -> run(pool, job, 0));
+    }
+
+    /// Has the event thread run `result`.
+    public void post(Runnable result) {
+        post(1, result);
+    }
+
+    /// The same for a result that is as much work as `weight` small ones.
+    public void post(int weight, Runnable result) {
+        results.add(new Result(weight, result));
+        wake();
+    }
+
+    public void wake() {
+        if (!closed && !woken.getAndSet(true)) {
+            wakeup.run();
+        }
+    }
+
+    /// Runs some posted results on the event thread, and returns whether there were any.
+    public boolean takeResults() {
+        if (woken.get()) {
+            woken.set(false);
+        }
+        int taken = 0;
+        for (Result result; taken < RESULTS_PER_SLICE && (result = results.poll()) != null; taken += result.weight()) {
+            result.action().run();
+        }
+        return taken > 0;
+    }
+
+    public @Nullable String trouble() {
+        return trouble;
+    }
+
+    public boolean isClosed() {
+        return closed;
+    }
+
+    public void close() {
+        closed = true;
+    }
+
+    private void run(Pool pool, Job job, long waitedNs) {
+        try {
+            if (closed) {
+                job.abandon();
+                return;
+            }
+            long delayNs = job.step();
+            if (waitedNs > 0) {
+                report(job, null);
+            }
+            if (delayNs != DONE) {
+                scheduler.schedule(pool, delayNs, () -> run(pool, job, 0));
+            }
+        } catch (IOException e) {
+            if (!(e instanceof Run.ReleasedException)) {
+                report(job, e.getMessage());
+            }
+            long waitNs = Math.clamp(waitedNs * 2, FIRST_RETRY_NS, LAST_RETRY_NS);
+            scheduler.schedule(pool, waitNs, () -> run(pool, job, waitNs));
+        } catch (ClosedException e) {
+            job.abandon();
+        } catch (RuntimeException | Error e) {
+            // Nothing is known about the state now, so the writer must stop.
+            post(() -> {
+                throw new IllegalStateException("background work on state failed", e);
+            });
+        }
+    }
+
+    private synchronized void report(Job job, @Nullable String message) {
+        if (message == null) {
+            troubles.remove(job);
+        } else {
+            if (troubles.isEmpty()) {
+                LOG.warn("State has to wait: {}", message);
+            }
+            troubles.put(job, message);
+        }
+        trouble = troubles.values().stream().findFirst().orElse(null);
+    }
+}

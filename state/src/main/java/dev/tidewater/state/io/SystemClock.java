@@ -1,0 +1,18 @@
+package dev.tidewater.state.io;
+
+import dev.tidewater.core.model.Clock;
+
+/// The machine's clocks. Its monotonic time starts near zero, as it does in the simulator.
+public final class SystemClock implements Clock {
+    private final long originNs = System.nanoTime();
+
+    @Override
+    public long nowNs() {
+        return System.nanoTime() - originNs;
+    }
+
+    @Override
+    public long wallMs() {
+        return System.currentTimeMillis();
+    }
+}

@@ -1,0 +1,166 @@
+package dev.tidewater.state.memory;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.Slice;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/// A cell in memory, read in place at its address.
+///
+/// ```
+/// 0 hash   4 bin   8 epoch   12 note   16 value length   20 flags and key length   24 key, then value
+/// ```
+///
+/// `epoch` is the bin's epoch when the cell was last changed, 0 if it came from a file, or negative after a [Spill].
+/// `note` is a changed cell's place in its bin's [Changes], a pending cell's ticket, or the time at which a cell was
+/// pinned.
+public final class Cell {
+    static final int ALIGNMENT = 16;
+    /// The value length of a cell that is known not to exist.
+    public static final int ABSENT = -1;
+    public static final int MAX_KEY_BYTES = (1 << 28) - 1;
+
+    /// Used since the cleaner last came by.
+    public static final int USED = 1 << 28;
+    /// Fetched for a reader that has not come back for it yet.
+    public static final int PINNED = 1 << 29;
+    /// Stands in for a read that is under way.
+    public static final int PENDING = 1 << 30;
+    /// No longer in the index.
+    public static final int DEAD = 1 << 31;
+
+    private static final int HEADER_BYTES = 24;
+    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED;
+    private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle KEY_WORD =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private Cell() {}
+
+    /// The hash that orders a bin's files, so it is part of their format. Each bin has a random seed, so that nobody
+    /// can choose keys that collide.
+    public static int hash(long seed, byte[] key, int offset, int length) {
+        long hash = mix(seed + length);
+        int last = offset + length - Long.BYTES;
+        if (length < Long.BYTES) {
+            long word = 0;
+            for (int i = 0; i < length; i++) {
+                word = word << Byte.SIZE | (key[offset + i] & 0xff);
+            }
+            return (int) mix(mix(hash ^ word));
+        }
+        for (int at = offset; at < last; at += Long.BYTES) {
+            hash = mix(hash ^ (long) KEY_WORD.get(key, at));
+        }
+        return (int) mix(mix(hash ^ (long) KEY_WORD.get(key, last)));
+    }
+
+    /// Folds the two halves of a 128-bit product together.
+    public static long mix(long value) {
+        long odd = 0x9e3779b97f4a7c15L;
+        return (value * odd) ^ Math.unsignedMultiplyHigh(value, odd);
+    }
+
+    public static int size(int keyLength, int valueLength) {
+        return (HEADER_BYTES + keyLength + Math.max(valueLength, 0) + ALIGNMENT - 1) & -ALIGNMENT;
+    }
+
+    public static int size(long cell) {
+        return size(keyLength(cell), valueLength(cell));
+    }
+
+    /// Starts an unchanged cell with no flags. The caller sets its value.
+    public static void create(long cell, int hash, int bin, Slice key) {
+        Memory.ALL.set(INT, cell, hash);
+        Memory.ALL.set(INT, cell + 4, bin);
+        setEpoch(cell, 0);
+        Memory.ALL.set(INT, cell + 20, key.length());
+        MemorySegment.copy(
+                key.array(), key.offset(), Memory.ALL, ValueLayout.JAVA_BYTE, cell + HEADER_BYTES, key.length());
+    }
+
+    public static boolean matches(long cell, int bin, byte[] key, int offset, int length) {
+        if (bin(cell) != bin || keyLength(cell) != length) {
+            return false;
+        }
+        long stored = cell + HEADER_BYTES;
+        long difference = 0;
+        if (length < Long.BYTES) {
+            for (int i = 0; i < length; i++) {
+                difference |= Memory.ALL.get(ValueLayout.JAVA_BYTE, stored + i) ^ key[offset + i];
+            }
+            return difference == 0;
+        }
+        int last = length - Long.BYTES;
+        for (int i = 0; i < last; i += Long.BYTES) {
+            difference |= Memory.ALL.get(WORD, stored + i) ^ (long) KEY_WORD.get(key, offset + i);
+        }
+        return difference == 0 && Memory.ALL.get(WORD, stored + last) == (long) KEY_WORD.get(key, offset + last);
+    }
+
+    public static int hashOf(long cell) {
+        return Memory.ALL.get(INT, cell);
+    }
+
+    public static int bin(long cell) {
+        return Memory.ALL.get(INT, cell + 4);
+    }
+
+    public static int epoch(long cell) {
+        return Memory.ALL.get(INT, cell + 8);
+    }
+
+    public static void setEpoch(long cell, int epoch) {
+        Memory.ALL.set(INT, cell + 8, epoch);
+    }
+
+    public static int note(long cell) {
+        return Memory.ALL.get(INT, cell + 12);
+    }
+
+    public static void setNote(long cell, int note) {
+        Memory.ALL.set(INT, cell + 12, note);
+    }
+
+    public static int valueLength(long cell) {
+        return Memory.ALL.get(INT, cell + 16);
+    }
+
+    public static int keyLength(long cell) {
+        return Memory.ALL.get(INT, cell + 20) & MAX_KEY_BYTES;
+    }
+
+    public static int flags(long cell) {
+        return Memory.ALL.get(INT, cell + 20) & ~MAX_KEY_BYTES;
+    }
+
+    public static void setFlags(long cell, int flags) {
+        Memory.ALL.set(INT, cell + 20, keyLength(cell) | flags);
+    }
+
+    /// A null value marks the cell absent.
+    public static void setValue(long cell, Slice value) {
+        int length = value.length();
+        Memory.ALL.set(INT, cell + 16, length);
+        if (length > 0) {
+            long at = cell + HEADER_BYTES + keyLength(cell);
+            MemorySegment.copy(value.array(), value.offset(), Memory.ALL, ValueLayout.JAVA_BYTE, at, length);
+        }
+    }
+
+    public static void copyValue(long cell, ByteWriter into) {
+        copy(cell + HEADER_BYTES + keyLength(cell), valueLength(cell), into);
+    }
+
+    public static void copyKeyAndValue(long cell, ByteWriter into) {
+        copy(cell + HEADER_BYTES, keyLength(cell) + Math.max(valueLength(cell), 0), into);
+    }
+
+    private static void copy(long from, int length, ByteWriter into) {
+        int at = into.reserve(length);
+        MemorySegment.copy(Memory.ALL, ValueLayout.JAVA_BYTE, from, into.array(), at, length);
+    }
+}

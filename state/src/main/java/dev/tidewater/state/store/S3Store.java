@@ -1,0 +1,254 @@
+package dev.tidewater.state.store;
+
+import dev.tidewater.state.format.Sizes;
+import dev.tidewater.state.io.SystemClock;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
+import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.StandardRetryStrategy;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
+import software.amazon.awssdk.retries.api.RetryStrategy;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/// A store under a prefix of an S3 bucket. Credentials come from system properties, environment variables or the
+/// profile file, in that order.
+final class S3Store implements CheckpointStore {
+    private static final int RANGE_NOT_SATISFIABLE = 416;
+    /// The most that S3 takes in one request.
+    private static final int MAX_DELETIONS = 1000;
+
+    private static final Set<Integer> BUSY = Set.of(429, 500, 503);
+    private static final int BUSY_ATTEMPTS = 6;
+    private static final long HEAP_PER_BODY = 6L * Sizes.DEFAULT.packBytes();
+
+    private interface Call<T> {
+        T run() throws IOException;
+    }
+
+    private final SdkHttpClient http;
+    private final S3Client client;
+    private final S3Ranges ranges;
+    /// What every object's address starts with. The SDK takes long to work one out.
+    private final String rootUrl;
+
+    private final String bucket;
+    private final String prefix;
+    /// A body is on the heap until the store has answered, and a slow store would have every uploader hold one.
+    private final Semaphore bodies =
+            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_BODY, 1, S3Http.MAX_CONNECTIONS));
+
+    private S3Store(String bucket, String prefix, Region region, @Nullable URI endpoint) {
+        this.bucket = bucket;
+        this.prefix = prefix;
+        AwsCredentialsProvider credentials = AwsCredentialsProviderChain.of(
+                SystemPropertyCredentialsProvider.create(),
+                EnvironmentVariableCredentialsProvider.create(),
+                ProfileCredentialsProvider.create());
+        http = new S3Http(Duration.ofSeconds(15), new SystemClock());
+        client = S3Client.builder()
+                .region(region)
+                .endpointOverride(endpoint)
+                .defaultsMode(DefaultsMode.STANDARD)
+                .credentialsProvider(credentials)
+                .httpClient(http)
+                // A body goes in one piece, with its checksum in a header.
+                .serviceConfiguration(
+                        settings -> settings.chunkedEncodingEnabled(false).pathStyleAccessEnabled(endpoint != null))
+                // Many servers demand this header of DeleteObjects, and the SDK no longer sends it unasked.
+                .addPlugin(LegacyMd5Plugin.create())
+                .overrideConfiguration(settings -> settings.retryStrategy(whileBusy()))
+                .build();
+        ranges = new S3Ranges(http, credentials, region);
+        String anyUrl = client.utilities()
+                .getUrl(request -> request.bucket(bucket).key(prefix + "any"))
+                .toString();
+        rootUrl = anyUrl.substring(0, anyUrl.lastIndexOf('/') + 1);
+    }
+
+    /// A server that says it is busy is asked again after random, growing waits, which hold the caller's thread and
+    /// so lower the load. After those, and for any other failure, callers retry for ever and report the trouble.
+    private static RetryStrategy whileBusy() {
+        BackoffStrategy waits = BackoffStrategy.exponentialDelay(Duration.ofMillis(100), Duration.ofSeconds(2));
+        return StandardRetryStrategy.builder()
+                .useClientDefaults(false)
+                .circuitBreakerEnabled(false)
+                .maxAttempts(BUSY_ATTEMPTS)
+                .backoffStrategy(waits)
+                .throttlingBackoffStrategy(waits)
+                .retryOnException(
+                        failure -> failure instanceof S3Exception answer && BUSY.contains(answer.statusCode()))
+                .build();
+    }
+
+    static CheckpointStore open(String url) {
+        URI uri = URI.create(url);
+        String bucket = uri.getAuthority();
+        if (bucket == null || bucket.contains("@") || bucket.contains(":")) {
+            throw new IllegalArgumentException(
+                    "an S3 store is written s3://bucket/prefix, with no credentials or port");
+        }
+        String region = System.getenv().getOrDefault("AWS_REGION", "us-east-1");
+        URI endpoint = null;
+        for (String parameter :
+                uri.getQuery() == null ? new String[0] : uri.getQuery().split("&", -1)) {
+            String[] pair = parameter.split("=", 2);
+            switch (pair.length == 2 ? pair[0] : "") {
+                case "endpoint" -> endpoint = endpointOf(pair[1]);
+                case "region" -> region = pair[1];
+                default ->
+                    throw new IllegalArgumentException(
+                            "an S3 store takes endpoint=URL and region=NAME, not '" + pair[0] + "'");
+            }
+        }
+        String path = uri.getPath().replaceAll("^/+|/+$", "");
+        return new S3Store(bucket, path.isEmpty() ? "" : path + "/", Region.of(region), endpoint);
+    }
+
+    private static URI endpointOf(String url) {
+        if (!url.matches("(?i)https?://.+")) {
+            throw new IllegalArgumentException("an S3 store's endpoint starts with http:// or https://");
+        }
+        return URI.create(url);
+    }
+
+    @Override
+    public void put(String folder, String name, Content content) throws IOException {
+        bodies.acquireUninterruptibly();
+        try {
+            S3Body body = new S3Body();
+            content.writeTo(body);
+            call(() -> client.putObject(
+                    request -> request.bucket(bucket).key(key(folder, name)).checksumCRC32C(body.checksum()),
+                    body.toRequestBody()));
+        } finally {
+            bodies.release();
+        }
+    }
+
+    @Override
+    public byte[] get(String folder, String name) throws IOException {
+        return call(() -> client.getObjectAsBytes(
+                        request -> request.bucket(bucket).key(key(folder, name)))
+                .asByteArrayUnsafe());
+    }
+
+    @Override
+    public void read(String folder, String name, long offset, byte[] into, int length) throws IOException {
+        if (readCheaply(folder, name, offset, into, length)) {
+            return;
+        }
+        // Asked again, the SDK tells a file that is gone or short from a store that is away.
+        String range = S3Ranges.range(offset, length);
+        try (var in = call(() -> client.getObject(
+                request -> request.bucket(bucket).key(key(folder, name)).range(range)))) {
+            Long offered = in.response().contentLength();
+            if (offered != null && offered < length) {
+                throw new EOFException(name + " ends before byte " + (offset + length));
+            }
+            // A connection that breaks says nothing about the file, so it must not look like a short one.
+            if (in.readNBytes(into, 0, length) < length) {
+                throw new IOException("the connection closed early");
+            }
+        } catch (SdkException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    boolean readCheaply(String folder, String name, long offset, byte[] into, int length) throws IOException {
+        try {
+            return ranges.read(URI.create(rootUrl + folder + "/" + name), offset, into, length);
+        } catch (IOException | SdkException e) {
+            // A connection that ends must not look like a file that does.
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public List<String> list(String folder) throws IOException {
+        String start = key(folder, "");
+        return call(() ->
+                client.listObjectsV2Paginator(request -> request.bucket(bucket).prefix(start)).contents().stream()
+                        .map(object -> object.key().substring(start.length()))
+                        .toList());
+    }
+
+    @Override
+    public void delete(String folder, String name) throws IOException {
+        call(() -> client.deleteObject(request -> request.bucket(bucket).key(key(folder, name))));
+    }
+
+    @Override
+    public void deleteAll(String folder, List<String> names) throws IOException {
+        for (int from = 0; from < names.size(); from += MAX_DELETIONS) {
+            List<ObjectIdentifier> objects = names.stream()
+                    .skip(from)
+                    .limit(MAX_DELETIONS)
+                    .map(name ->
+                            ObjectIdentifier.builder().key(key(folder, name)).build())
+                    .toList();
+            List<S3Error> errors = call(() -> client.deleteObjects(request -> request.bucket(bucket)
+                            .delete(delete -> delete.objects(objects).quiet(true))))
+                    .errors();
+            if (!errors.isEmpty()) {
+                throw new IOException("cannot delete " + errors.getFirst().key() + ": "
+                        + errors.getFirst().message());
+            }
+        }
+    }
+
+    /// Some servers read a whole block of this size for any part of it.
+    @Override
+    public int requestBytes() {
+        return 1 << 20;
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        http.close();
+    }
+
+    @Override
+    public String toString() {
+        return "s3://" + bucket + "/" + prefix;
+    }
+
+    private String key(String folder, String name) {
+        return prefix + folder + "/" + name;
+    }
+
+    private static <T> T call(Call<T> call) throws IOException {
+        try {
+            return call.run();
+        } catch (NoSuchKeyException e) {
+            throw new NoSuchFileException(e.getMessage());
+        } catch (S3Exception e) {
+            throw e.statusCode() == RANGE_NOT_SATISFIABLE
+                    ? new EOFException(e.getMessage())
+                    : new IOException(e.getMessage(), e);
+        } catch (SdkException | UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+}
