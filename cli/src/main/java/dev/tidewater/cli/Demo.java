@@ -1,6 +1,6 @@
 package dev.tidewater.cli;
 
-import dev.tidewater.core.coordinator.moves.Start;
+import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Operator;

@@ -1,6 +1,6 @@
 package dev.tidewater.cli;
 
-import dev.tidewater.core.coordinator.moves.Start;
+import dev.tidewater.core.coordinator.planning.Start;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -54,6 +54,36 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
+    /// Each part of the coordinator may use only parts that come before it. The classes at its top wire them together.
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            view       | view
+            runtime    | runtime
+            cluster    | cluster
+            retention  | view
+            membership | runtime cluster
+            frontier   | view runtime membership
+            load       | view runtime membership
+            lanes      | view runtime cluster membership
+            placement  | runtime retention membership load lanes
+            moves      | cluster membership load lanes
+            planning   | view runtime cluster membership load lanes moves
+            context    | runtime cluster retention membership frontier lanes
+            losses     | runtime cluster retention membership lanes context
+            """)
+    void aPartOfTheCoordinatorUsesOnly(String part, String others) {
+        String[] allowed = Stream.of((part + " " + others).split(" "))
+                .map(each -> packageOf("core.coordinator." + each))
+                .toArray(String[]::new);
+        noClasses()
+                .that()
+                .resideInAPackage(packageOf("core.coordinator." + part))
+                .should()
+                .dependOnClassesThat(resideInAnyPackage(packageOf("core.coordinator"))
+                        .and(DescribedPredicate.not(resideInAnyPackage(allowed))))
+                .check(CLASSES);
+    }
+
     /// The simulator can replay the core only if it has no way out but the interfaces that it is given.
     @Test
     void theCoreHasNoIoAndNoThreads() {

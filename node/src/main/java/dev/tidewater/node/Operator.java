@@ -3,7 +3,7 @@ package dev.tidewater.node;
 import static dev.tidewater.node.http.Request.get;
 import static dev.tidewater.node.http.Request.post;
 
-import dev.tidewater.core.coordinator.moves.Start;
+import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.KeyView;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.PlanView;

@@ -5,8 +5,8 @@ import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.coordinator.Coordinator;
-import dev.tidewater.core.coordinator.Needs;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
+import dev.tidewater.core.coordinator.retention.RecoveryNeeds;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.LaneId;
@@ -142,7 +142,7 @@ public final class Rewinding implements Invariant {
         cluster.leaders()
                 .forEach(node -> node.run(leader -> {
                     for (LaneId lane : layout.lanes()) {
-                        Needs.Recovery needed = leader.needs().recovery(lane);
+                        RecoveryNeeds needed = leader.needs().recovery(lane);
                         if (needed != null) {
                             var _ = world.store().sweep(lane, needed.checkpoints(), Set.of());
                         }

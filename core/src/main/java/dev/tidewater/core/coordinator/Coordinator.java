@@ -8,9 +8,9 @@ import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.frontier.ExchangeBoard;
 import dev.tidewater.core.coordinator.lanes.FenceRepeater;
 import dev.tidewater.core.coordinator.membership.Roster;
-import dev.tidewater.core.coordinator.moves.PlanViews;
-import dev.tidewater.core.coordinator.moves.Start;
-import dev.tidewater.core.coordinator.retention.Footings;
+import dev.tidewater.core.coordinator.planning.PlanViews;
+import dev.tidewater.core.coordinator.planning.Start;
+import dev.tidewater.core.coordinator.retention.LogbookCheckpoints;
 import dev.tidewater.core.coordinator.retention.StoreHealth;
 import dev.tidewater.core.coordinator.runtime.AwakeClock;
 import dev.tidewater.core.coordinator.runtime.Background;
@@ -80,7 +80,7 @@ public final class Coordinator implements AutoCloseable {
                 new FenceRepeater.Recent(),
                 new StoreHealth(readers.size(), awake),
                 logbook,
-                new Footings());
+                new LogbookCheckpoints());
         candidate = new Candidate(name, context);
         needs = new Needs(context);
     }

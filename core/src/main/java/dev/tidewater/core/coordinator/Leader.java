@@ -14,24 +14,24 @@ import dev.tidewater.core.coordinator.lanes.Fencer;
 import dev.tidewater.core.coordinator.lanes.FormatRaiser;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.lanes.Upgrader;
+import dev.tidewater.core.coordinator.load.CopySpacer;
+import dev.tidewater.core.coordinator.load.LatencyHistory;
 import dev.tidewater.core.coordinator.load.Loads;
-import dev.tidewater.core.coordinator.load.Vitals;
 import dev.tidewater.core.coordinator.losses.Losses;
-import dev.tidewater.core.coordinator.membership.Director;
+import dev.tidewater.core.coordinator.membership.DirectionSender;
 import dev.tidewater.core.coordinator.membership.FailureDetector;
 import dev.tidewater.core.coordinator.membership.Member;
-import dev.tidewater.core.coordinator.membership.RejoinDelay;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.membership.StartupGate;
-import dev.tidewater.core.coordinator.moves.AutoPlanner;
-import dev.tidewater.core.coordinator.moves.Drafts;
 import dev.tidewater.core.coordinator.moves.Mover;
-import dev.tidewater.core.coordinator.moves.PlanViews;
-import dev.tidewater.core.coordinator.moves.Plans;
-import dev.tidewater.core.coordinator.moves.Survey;
 import dev.tidewater.core.coordinator.placement.Followers;
 import dev.tidewater.core.coordinator.placement.Placer;
-import dev.tidewater.core.coordinator.placement.Turnstile;
+import dev.tidewater.core.coordinator.planning.AutoPlanner;
+import dev.tidewater.core.coordinator.planning.PlanViews;
+import dev.tidewater.core.coordinator.planning.PlanningQueue;
+import dev.tidewater.core.coordinator.planning.Plans;
+import dev.tidewater.core.coordinator.planning.RejoinDelay;
+import dev.tidewater.core.coordinator.planning.Survey;
 import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.coordinator.view.LatencySample;
 import dev.tidewater.core.coordinator.view.StatusView;
@@ -69,7 +69,7 @@ public final class Leader {
     private final long term;
     private final long startMs;
     private final SortedMap<LaneId, Lane> lanes = new TreeMap<>();
-    private final Director director;
+    private final DirectionSender director;
     private final StartupGate startupGate;
     private final FailureDetector detector;
     private final Placer placer;
@@ -77,12 +77,12 @@ public final class Leader {
     private final Fencer fencer;
     private final FenceRepeater repeater;
     private final Loads loads;
-    private final Vitals vitals;
+    private final LatencyHistory history;
     private final Pacer pacer;
-    private final Turnstile turnstile;
+    private final CopySpacer spacer;
     private final Mover mover;
     private final PlanViews planViews;
-    private final Drafts drafts;
+    private final PlanningQueue planningQueue;
     private final Plans plans;
     private final AutoPlanner autoPlanner;
     private final StatusViews statusViews;
@@ -117,7 +117,7 @@ public final class Leader {
         ClusterLedger ledger = context.ledger();
         term = ledger.state().leader().term();
         startMs = clock.nowMs();
-        director = new Director(context.outbox(), clock);
+        director = new DirectionSender(context.outbox(), clock);
         context.readers()
                 .forEach((id, reader) -> lanes.put(
                         id,
@@ -142,21 +142,21 @@ public final class Leader {
         fencer = new Fencer(layout, context.log(), clock, losses::clear);
         repeater = new FenceRepeater(fencer, context.log(), clock, context.fences());
         loads = new Loads(layout, clock);
-        vitals = new Vitals(roster, loads, clock);
+        history = new LatencyHistory(roster, loads, clock);
         pacer = new Pacer(
                 context.settings().pace(), id -> layout.stage(id.stage()).binsPerLane());
-        turnstile = new Turnstile(pacer, clock);
-        mover = new Mover(ledger, this::lane, roster, loads, pacer, turnstile, clock);
+        spacer = new CopySpacer(pacer, clock);
+        mover = new Mover(ledger, this::lane, roster, loads, pacer, spacer, clock);
         planViews = new PlanViews(layout, mover, pacer);
         Survey survey = new Survey(lanes.values(), ledger.state(), roster, loads, mover, clock);
-        drafts = new Drafts(ledger, context.background());
-        plans = new Plans(layout, ledger, roster, survey, drafts, planViews, clock);
+        planningQueue = new PlanningQueue(ledger, context.background());
+        plans = new Plans(layout, ledger, roster, survey, planningQueue, planViews, clock);
         autoPlanner = new AutoPlanner(
                 ledger,
                 roster,
                 loads,
                 survey,
-                drafts,
+                planningQueue,
                 plans,
                 new RejoinDelay(context.settings().silenceMs(), clock),
                 clock);
@@ -233,7 +233,7 @@ public final class Leader {
         }
         if (startupGate.isComplete()) {
             worked |= placeOrphans();
-            worked |= drafts.doWork();
+            worked |= planningQueue.doWork();
             worked |= runMoves(nowMs);
             worked |= adjustFollowers();
         }
@@ -272,7 +272,7 @@ public final class Leader {
     private void everySecond() {
         loads.calibrate(roster);
         int movingSteps = mover.takeStirred();
-        pacer.adjust(vitals.sample(movingSteps), turnstile.takeUsed() || movingSteps > 0);
+        pacer.adjust(history.sample(movingSteps), spacer.takeUsed() || movingSteps > 0);
         context.board().scaleTo(roster.responsive().size());
         director.forgetOld();
         mover.syncPlans();
@@ -300,7 +300,7 @@ public final class Leader {
         for (Member doomed; (doomed = roster.pollDoomed()) != null; ) {
             toPlace.addAll(doomed.holdings().keySet());
             if (!doomed.holdings().isEmpty()) {
-                vitals.onEviction();
+                history.onEviction();
             }
         }
         List<Lane> needy =
@@ -336,12 +336,7 @@ public final class Leader {
         List<Lane> settled = toFollow.takeSettled();
         for (Lane lane : settled) {
             if (Followers.adjust(
-                    lane,
-                    roster,
-                    turnstile,
-                    context.store(),
-                    context.settings().standbys(),
-                    mover.following(lane.id()))) {
+                    lane, roster, spacer, context.store(), context.settings().standbys(), mover.following(lane.id()))) {
                 toFollowLater.add(lane.id());
             }
         }
@@ -364,7 +359,7 @@ public final class Leader {
     }
 
     long idleMs() {
-        boolean isMoving = startupGate.isComplete() && (movesDue || scheduleDue || !drafts.isIdle());
+        boolean isMoving = startupGate.isComplete() && (movesDue || scheduleDue || !planningQueue.isIdle());
         return isMoving || losses.isAwaited() ? MOVES_MS : SWEEP_MS;
     }
 
@@ -399,7 +394,7 @@ public final class Leader {
     }
 
     List<LatencySample> latency() {
-        return vitals.samples();
+        return history.samples();
     }
 
     StatusView status() {
@@ -417,7 +412,7 @@ public final class Leader {
     }
 
     void close() {
-        drafts.close();
+        planningQueue.close();
         lookups.close();
         losses.close();
         roster.forgetTerm();

@@ -2,7 +2,7 @@ package dev.tidewater.core.coordinator;
 
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.lanes.Lane;
-import dev.tidewater.core.coordinator.moves.Plans;
+import dev.tidewater.core.coordinator.planning.Plans;
 import dev.tidewater.core.coordinator.runtime.Outbox;
 import dev.tidewater.core.coordinator.view.KeyView;
 import dev.tidewater.core.ledger.Tenure;

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.retention.NeededInput;
+import dev.tidewater.core.coordinator.retention.RecoveryNeeds;
 import dev.tidewater.core.coordinator.retention.StoreHealth;
 import dev.tidewater.core.ledger.LedgerReader;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.state.Retained;
 import dev.tidewater.core.state.StoreFindings;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Any prefix of a ledger is a safe guide, so an answer still holds after this coordinator is deposed.
 public final class Needs {
-    /// What one prefix of a lane's ledger needs: checkpoints, and the input from the oldest of them on.
-    public record Recovery(Retained checkpoints, long inputFrom) {}
-
     private final CoordinatorContext context;
     private final Map<LaneId, NeededInput> input = new TreeMap<>();
 
@@ -30,19 +27,20 @@ public final class Needs {
     }
 
     /// Null until the lane's ledger has been read and its page of the logbook written, and while a loss halts it.
-    public @Nullable Recovery recovery(LaneId lane) {
+    public @Nullable RecoveryNeeds recovery(LaneId lane) {
         LedgerReader reader = reader(lane);
         if (!reader.hasCaughtUp()) {
             return null;
         }
         NeededInput needed = input.computeIfAbsent(lane, _ -> new NeededInput());
         long inputFrom = needed.firstOffset(reader.ledger(), context.clock().nowMs());
-        return context.footings().widen(lane, new Recovery(reader.ledger().retained(), inputFrom));
+        return context.logbookCheckpoints()
+                .widen(lane, new RecoveryNeeds(reader.ledger().retained(), inputFrom));
     }
 
     /// Takes in what the store holds of those checkpoints, and returns the offset before which the lane may be trimmed.
     /// Unless they are whole that is 0, since the input may be all that is left to rebuild the state from.
-    public long onSwept(LaneId lane, Recovery checked, StoreFindings findings) {
+    public long onSwept(LaneId lane, RecoveryNeeds checked, StoreFindings findings) {
         context.store().onSwept(lane, findings);
         return findings.isWhole() ? checked.inputFrom() : 0;
     }

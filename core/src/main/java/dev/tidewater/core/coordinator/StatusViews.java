@@ -3,10 +3,10 @@ package dev.tidewater.core.coordinator;
 import dev.tidewater.core.coordinator.cluster.ClusterState;
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
 import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.load.LatencyHistory;
 import dev.tidewater.core.coordinator.load.Loads;
-import dev.tidewater.core.coordinator.load.Vitals;
+import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
-import dev.tidewater.core.coordinator.membership.Portion;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.moves.Mover;
 import dev.tidewater.core.coordinator.view.RejectedView;
@@ -115,21 +115,23 @@ final class StatusViews {
         return new WorkerView(
                 name,
                 !alive.isEmpty(),
-                writers.stream().mapToInt(member -> member.count(Portion::head)).sum(),
+                writers.stream()
+                        .mapToInt(member -> member.count(LaneShare::head))
+                        .sum(),
                 writers.stream()
                         .flatMap(member -> member.holdings().entrySet().stream())
                         .mapToLong(held ->
                                 loads.bytes(held.getKey(), held.getValue().head()))
                         .sum(),
-                Vitals.events(last),
+                LatencyHistory.events(last),
                 alive.size(),
                 alive.stream()
-                        .mapToInt(member -> member.count(Portion::followed))
+                        .mapToInt(member -> member.count(LaneShare::followed))
                         .sum(),
                 last.stream().mapToDouble(WorkerMessage.Load::busy).average().orElse(0),
-                Vitals.highest(last, WorkerMessage.Load::p50Us),
-                Vitals.highest(last, WorkerMessage.Load::p99Us),
-                Vitals.highest(last, WorkerMessage.Load::lagMs),
+                LatencyHistory.highest(last, WorkerMessage.Load::p50Us),
+                LatencyHistory.highest(last, WorkerMessage.Load::p99Us),
+                LatencyHistory.highest(last, WorkerMessage.Load::lagMs),
                 roster.drained().contains(name),
                 alive.stream().anyMatch(member -> member.heartbeat().leaving()),
                 mover.workerBytesPerSecond(name),
@@ -159,7 +161,7 @@ final class StatusViews {
         if (responsive.stream().map(Member::slot).distinct().count() < responsive.size()) {
             problems.add("more than one process seems to be named " + worker + "; give each its own name");
         }
-        if (alive.stream().anyMatch(member -> roster.isEmptying(member) && member.count(Portion::newest) > 0)
+        if (alive.stream().anyMatch(member -> roster.isEmptying(member) && member.count(LaneShare::newest) > 0)
                 && roster.takers().isEmpty()) {
             problems.add(worker + " cannot be emptied, because no other worker could take its bins");
         }

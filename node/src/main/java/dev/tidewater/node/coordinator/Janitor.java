@@ -1,6 +1,6 @@
 package dev.tidewater.node.coordinator;
 
-import dev.tidewater.core.coordinator.Needs;
+import dev.tidewater.core.coordinator.retention.RecoveryNeeds;
 import dev.tidewater.core.ledger.LedgerCursor;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Clock;
@@ -92,7 +92,7 @@ final class Janitor implements Runnable {
     /// Returns the first offset of the lane that its checkpoints need, or 0 unless the store holds them whole.
     private long sweep(LaneId lane, Set<String> suspects) {
         try {
-            Optional<Needs.Recovery> needed =
+            Optional<RecoveryNeeds> needed =
                     loop.view(leader -> Optional.ofNullable(leader.needs().recovery(lane)));
             if (needed.isEmpty()) {
                 return 0;

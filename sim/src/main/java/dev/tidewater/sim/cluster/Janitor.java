@@ -4,6 +4,7 @@ import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 
 import dev.tidewater.core.coordinator.Needs;
+import dev.tidewater.core.coordinator.retention.RecoveryNeeds;
 import dev.tidewater.core.ledger.LedgerCursor;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
@@ -38,7 +39,7 @@ public final class Janitor {
     private void sweep(Needs needs) {
         Map<LaneId, Set<String>> suspects = needs.store().takeUrgent();
         for (LaneId lane : world.layout().lanes()) {
-            Needs.Recovery needed = needs.recovery(lane);
+            RecoveryNeeds needed = needs.recovery(lane);
             if (needed != null) {
                 world.scheduler().after(world.network().delayNs(), () -> {
                     StoreFindings findings =

@@ -1,6 +1,6 @@
 package dev.tidewater.tools.bench;
 
-import dev.tidewater.core.coordinator.moves.Start;
+import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
 import dev.tidewater.core.ledger.History;

@@ -1,6 +1,6 @@
 package dev.tidewater.tools.chaos;
 
-import dev.tidewater.core.coordinator.moves.Start;
+import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.ledger.History.Span;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;

@@ -1,6 +1,6 @@
 package dev.tidewater.tools.chaos;
 
-import dev.tidewater.core.coordinator.moves.Start;
+import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Layout;

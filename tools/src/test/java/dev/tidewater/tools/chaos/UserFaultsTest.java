@@ -13,7 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.tidewater.core.coordinator.moves.Start;
+import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.BinSet;

@@ -4,7 +4,7 @@ import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.frontier.ExchangeBoard;
 import dev.tidewater.core.coordinator.lanes.FenceRepeater;
 import dev.tidewater.core.coordinator.membership.Roster;
-import dev.tidewater.core.coordinator.retention.Footings;
+import dev.tidewater.core.coordinator.retention.LogbookCheckpoints;
 import dev.tidewater.core.coordinator.retention.StoreHealth;
 import dev.tidewater.core.coordinator.runtime.Background;
 import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
@@ -32,4 +32,4 @@ public record CoordinatorContext(
         FenceRepeater.Recent fences,
         StoreHealth store,
         LogbookStore logbook,
-        Footings footings) {}
+        LogbookCheckpoints logbookCheckpoints) {}

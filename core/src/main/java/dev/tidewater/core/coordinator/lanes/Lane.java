@@ -1,7 +1,7 @@
 package dev.tidewater.core.coordinator.lanes;
 
+import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
-import dev.tidewater.core.coordinator.membership.Portion;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Footing;
@@ -164,7 +164,7 @@ public final class Lane {
     }
 
     private void index() {
-        SortedMap<Long, Portion> holdings = new TreeMap<>();
+        SortedMap<Long, LaneShare> holdings = new TreeMap<>();
         ownerless = BinSet.EMPTY;
         for (LaneLedger.Group group : ledger().groups()) {
             BinStatus status = group.status();
@@ -172,12 +172,13 @@ public final class Lane {
                 long writer = roster.member(tenure.writer()).id();
                 holdings.put(
                         writer,
-                        holdings.getOrDefault(writer, Portion.NONE)
+                        holdings.getOrDefault(writer, LaneShare.NONE)
                                 .withTenure(
                                         group.bins(), tenure.equals(status.head()), tenure.equals(status.newest())));
             }
             for (long writer : status.pins().keySet()) {
-                holdings.put(writer, holdings.getOrDefault(writer, Portion.NONE).withPins(group.bins()));
+                holdings.put(
+                        writer, holdings.getOrDefault(writer, LaneShare.NONE).withPins(group.bins()));
             }
             if (status.newest() == null) {
                 ownerless = ownerless.union(group.bins());
@@ -193,7 +194,7 @@ public final class Lane {
         holdings.forEach((writer, holding) -> hold(roster.member(Member.nameless(writer)), holding));
     }
 
-    private void hold(Member member, Portion holding) {
+    private void hold(Member member, LaneShare holding) {
         holders.put(member.id(), member);
         if (member.holdings().put(id, holding) == null) {
             redirect.accept(member);

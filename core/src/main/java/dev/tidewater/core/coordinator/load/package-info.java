@@ -1,4 +1,4 @@
-/// What the writers have measured.
+/// What the writers have measured, and how soon each may be given more to copy.
 @NullMarked
 package dev.tidewater.core.coordinator.load;
 

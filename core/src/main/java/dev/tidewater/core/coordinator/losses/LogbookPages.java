@@ -42,9 +42,9 @@ final class LogbookPages {
                         lane.landmark(),
                         footing,
                         lane.holders().stream().map(Member::id).toList()),
-                () -> context.footings().onDurable(id, footing));
+                () -> context.logbookCheckpoints().onDurable(id, footing));
         if (isTaken) {
-            context.footings().onWriting(id, footing);
+            context.logbookCheckpoints().onWriting(id, footing);
         }
     }
 

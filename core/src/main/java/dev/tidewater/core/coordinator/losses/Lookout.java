@@ -41,7 +41,7 @@ final class Lookout {
     private final List<Lane> lanes;
     private final Logbook logbook;
     private final Consumer<Lane> onHoldChanged;
-    private final Watches watches;
+    private final PartitionWatches watches;
     private final LogbookPages pages;
     private final Every turns;
     /// The lanes in which nothing is decided, because they are halted or have not been looked at in this term.
@@ -60,7 +60,7 @@ final class Lookout {
         this.lanes = lanes;
         this.logbook = logbook;
         this.onHoldChanged = onHoldChanged;
-        this.watches = new Watches(context.log(), lost -> onLoss(lost, logbook.acceptances()));
+        this.watches = new PartitionWatches(context.log(), lost -> onLoss(lost, logbook.acceptances()));
         this.pages = new LogbookPages(context, logbook);
         this.turns = new Every(Math.max(LEAST_TURN_MS, ROUND_MS / lanes.size()));
         this.held = new LinkedHashSet<>(lanes);
@@ -100,7 +100,7 @@ final class Lookout {
                     || lost.stream().anyMatch(new LaneLogs(layout, lane.id())::contains)) {
                 held.add(lane);
                 lane.setHold(Lane.Hold.HALTED);
-                context.footings().forget(lane.id());
+                context.logbookCheckpoints().forget(lane.id());
                 onHoldChanged.accept(lane);
             } else if (lane.hold() == Lane.Hold.HALTED) {
                 lane.setHold(Lane.Hold.UNSEEN);

@@ -45,7 +45,7 @@ public final class Losses {
         this.onAccepted = onAccepted;
         this.entries = context.logbook().read();
         this.startMs = context.clock().nowMs();
-        lanes.forEach(lane -> context.footings().forget(lane.id()));
+        lanes.forEach(lane -> context.logbookCheckpoints().forget(lane.id()));
         lanes.forEach(lane -> lane.setHold(Lane.Hold.UNSEEN));
     }
 

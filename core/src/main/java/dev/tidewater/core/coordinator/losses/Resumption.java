@@ -50,7 +50,7 @@ final class Resumption {
     private final List<Partition> sinks;
     private final List<Sighting> losses;
     private final Logbook.@Nullable LanePage page;
-    private final Map<Partition, Regrowth> regrowths = new LinkedHashMap<>();
+    private final Map<Partition, RewindSearch> regrowths = new LinkedHashMap<>();
     private Phase phase = new Emptying();
 
     Resumption(Log log, Layout layout, Lane lane, Logbook logbook) {
@@ -68,7 +68,7 @@ final class Resumption {
         for (Sighting lost : losses) {
             boolean isBridged = stage.kind() == Stage.Kind.BRIDGE && logs.isInput(lost.partition());
             if (!lost.partition().equals(ledger) && !lost.expired()) {
-                regrowths.put(lost.partition(), new Regrowth(log, lost, !isBridged));
+                regrowths.put(lost.partition(), new RewindSearch(log, lost, !isBridged));
             }
         }
     }
@@ -77,7 +77,7 @@ final class Resumption {
     ///
     /// @throws java.util.concurrent.CompletionException if a partition cannot be asked or fenced
     boolean advance() {
-        regrowths.values().forEach(Regrowth::advance);
+        regrowths.values().forEach(RewindSearch::advance);
         switch (phase) {
             case Emptying _ -> {
                 boolean isEvicting = lane.evictHolders(_ -> true);
@@ -142,7 +142,7 @@ final class Resumption {
     }
 
     private boolean isComplete(Locating found) {
-        return regrowths.values().stream().allMatch(Regrowth::isDone)
+        return regrowths.values().stream().allMatch(RewindSearch::isDone)
                 && found.sinkEnds().stream().allMatch(Fencer::isDone)
                 && found.areLost().values().stream().allMatch(CompletableFuture::isDone);
     }
@@ -155,7 +155,7 @@ final class Resumption {
                         .orElseThrow())
                 .toList();
         Footing footing = found.footing().withCheckpoints(checkpoint -> fit(checkpoint, ends, found.areLost()));
-        for (Map.Entry<Partition, Regrowth> lost : regrowths.entrySet()) {
+        for (Map.Entry<Partition, RewindSearch> lost : regrowths.entrySet()) {
             if (logs.isInput(lost.getKey())) {
                 footing = footing.rewound(lost.getKey().index(), lost.getValue().offset(), survivedMs(lost.getValue()));
             }
@@ -165,7 +165,7 @@ final class Resumption {
 
     /// Only in a source whose time is the brokers' does a stamp tell which outputs the surviving records gave.
     /// Elsewhere all output since the checkpoint is sent again.
-    private long survivedMs(Regrowth input) {
+    private long survivedMs(RewindSearch input) {
         Stage stage = logs.stage();
         Landmark last = input.lastSurvivor();
         return last != null
@@ -177,7 +177,7 @@ final class Resumption {
 
     /// A checkpoint that holds its landmark was taken before the loss began, or after the input had grown again.
     private Checkpoint fit(Checkpoint old, List<Long> sinkEnds, Map<Landmark, CompletableFuture<Boolean>> areLost) {
-        Regrowth input = regrowths.get(lostInput());
+        RewindSearch input = regrowths.get(lostInput());
         CompletableFuture<Boolean> isLost = old.landmark() == null ? null : areLost.get(old.landmark());
         return input != null && (isLost == null || isLost.join())
                 ? old.with(Math.min(old.offset(), input.offset()), scanStarts(old, sinkEnds), input.lastSurvivor())
@@ -187,10 +187,10 @@ final class Resumption {
     private List<Long> scanStarts(Checkpoint old, List<Long> sinkEnds) {
         return IntStream.range(0, sinks.size())
                 .mapToObj(sink -> {
-                    Regrowth regrowth = regrowths.get(sinks.get(sink));
+                    RewindSearch search = regrowths.get(sinks.get(sink));
                     return Math.min(
                             Math.max(old.sinkOffsets().get(sink), unexpiredFrom(sinks.get(sink))),
-                            regrowth == null ? sinkEnds.get(sink) : regrowth.offset());
+                            search == null ? sinkEnds.get(sink) : search.offset());
                 })
                 .toList();
     }

@@ -37,7 +37,7 @@ public final class Member {
     private SortedMap<LaneId, Trouble> troubles = new TreeMap<>();
 
     /// From the lanes' ledgers, and from decisions on their way there. Like all below, it is known only to a leader.
-    private final SortedMap<LaneId, Portion> holdings = new TreeMap<>();
+    private final SortedMap<LaneId, LaneShare> holdings = new TreeMap<>();
 
     private @Nullable String doom;
     private boolean evicted;
@@ -96,7 +96,7 @@ public final class Member {
     }
 
     /// How many writers it has had before it on its thread, back to one that lasted.
-    int returns() {
+    public int returns() {
         return returns;
     }
 
@@ -141,15 +141,15 @@ public final class Member {
                 .orElse(new Followed(lane, BinSet.EMPTY, 0));
     }
 
-    public SortedMap<LaneId, Portion> holdings() {
+    public SortedMap<LaneId, LaneShare> holdings() {
         return holdings;
     }
 
-    public Portion holding(LaneId lane) {
-        return holdings.getOrDefault(lane, Portion.NONE);
+    public LaneShare holding(LaneId lane) {
+        return holdings.getOrDefault(lane, LaneShare.NONE);
     }
 
-    public int count(Function<Portion, BinSet> which) {
+    public int count(Function<LaneShare, BinSet> which) {
         return holdings.values().stream().map(which).mapToInt(BinSet::size).sum();
     }
 

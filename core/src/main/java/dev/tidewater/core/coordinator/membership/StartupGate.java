@@ -54,7 +54,7 @@ public final class StartupGate {
 
     private @Nullable String lacking() {
         List<Member> owners = roster.members().stream()
-                .filter(member -> member.count(Portion::tenured) > 0)
+                .filter(member -> member.count(LaneShare::tenured) > 0)
                 .toList();
         if (owners.stream().anyMatch(roster::isResponsive)) {
             return null;

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.core.coordinator.cluster.ClusterState;
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
 import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
-import dev.tidewater.core.coordinator.membership.Portion;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.ledger.Transfer;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /// One pending step: follow, wait until the destination is ready, assign, and wait for the release.
 ///
 /// How far it has got and how it ends are read from the lane's ledger, so a new leader loses nothing.
-final class Move {
+public final class Move {
     /// How long before a planned time the bins are assigned. Until then the step can still be cancelled.
     private static final long LEAD_MS = 500;
     /// For how long a destination may report a problem with the bins before the step is rolled back.
@@ -33,7 +33,7 @@ final class Move {
 
     private static final long TROUBLED_RELEASE_MS = 5_000;
 
-    enum Phase {
+    public enum Phase {
         QUEUED,
         /// The only phase that counts against the pace's limits.
         COPYING,
@@ -68,7 +68,7 @@ final class Move {
         this.clock = clock;
     }
 
-    long planId() {
+    public long planId() {
         return planId;
     }
 
@@ -76,7 +76,7 @@ final class Move {
         return index;
     }
 
-    Step step() {
+    public Step step() {
         return step;
     }
 
@@ -84,7 +84,7 @@ final class Move {
         return lane;
     }
 
-    Phase phase() {
+    public Phase phase() {
         return phase;
     }
 
@@ -92,7 +92,7 @@ final class Move {
         return clock.nowMs() - phaseSinceMs;
     }
 
-    String waitingFor() {
+    public String waitingFor() {
         return waitingFor;
     }
 
@@ -102,7 +102,7 @@ final class Move {
     }
 
     @Nullable
-    Long startedMs() {
+    public Long startedMs() {
         return startedMs;
     }
 
@@ -115,9 +115,9 @@ final class Move {
     }
 
     /// What the destination holds in the lane, whether or not the step has started.
-    Portion destinationHolding() {
+    LaneShare destinationHolding() {
         Member member = destination == null ? roster.find(step.to()) : destination;
-        return member == null ? Portion.NONE : member.holding(lane.id());
+        return member == null ? LaneShare.NONE : member.holding(lane.id());
     }
 
     void start() {
@@ -128,7 +128,7 @@ final class Move {
 
     /// Goes on from where an earlier leader left it, if that one had committed it. Returns whether it had.
     boolean resume() {
-        Transfer.Cause cause = arrivals().cause();
+        Transfer.Cause cause = progress().cause();
         if (cause != null) {
             startedMs = cause.startedMs();
             enter(Phase.ASSIGNED, "the ledger");
@@ -136,8 +136,8 @@ final class Move {
         return cause != null;
     }
 
-    private Arrivals arrivals() {
-        return new Arrivals(lane.ledger(), cluster.plan(planId), index);
+    private StepProgress progress() {
+        return new StepProgress(lane.ledger(), cluster.plan(planId), index);
     }
 
     private void enter(Phase next, String what) {
@@ -150,21 +150,21 @@ final class Move {
     ///
     /// @param mayEvict whether an owner that does not release is itself to blame
     void advance(boolean mayEvict) {
-        Arrivals arrivals = arrivals();
-        BinSet awaited = arrivals.awaited();
-        BinSet remaining = arrivals.cause() == null ? remaining(awaited.union(arrivals.arrived())) : BinSet.EMPTY;
+        StepProgress progress = progress();
+        BinSet awaited = progress.awaited();
+        BinSet remaining = progress.cause() == null ? remaining(awaited.union(progress.arrived())) : BinSet.EMPTY;
         if (!remaining.isEmpty()) {
             prepare(remaining);
         } else if (!awaited.isEmpty()) {
             await(awaited, mayEvict);
-        } else if (!arrivals.arrived().isEmpty()) {
-            complete(arrivals);
+        } else if (!progress.arrived().isEmpty()) {
+            complete(progress);
         } else {
-            rollBack(whyLeft(step, arrivals.lost()));
+            rollBack(whyLeft(step, progress.lost()));
         }
     }
 
-    static String whyLeft(Step step, boolean destinationLost) {
+    public static String whyLeft(Step step, boolean destinationLost) {
         return destinationLost ? step.to().worker() + " was evicted" : "the bins have gone to another worker";
     }
 
@@ -235,7 +235,7 @@ final class Move {
             return;
         }
         for (Member owner : lane.holders()) {
-            Portion holding = owner.holding(lane.id());
+            LaneShare holding = owner.holding(lane.id());
             BinSet kept = holding.head().intersect(awaited).minus(holding.newest());
             if (!kept.isEmpty() && (overdueMs > RELEASE_MS || owner.trouble(lane.id(), kept) != null)) {
                 roster.doom(owner, "it does not release bins " + kept + " of lane " + lane.id());
@@ -243,18 +243,18 @@ final class Move {
         }
     }
 
-    private void complete(Arrivals arrivals) {
-        BinSet rest = step.bins().minus(arrivals.arrived());
+    private void complete(StepProgress progress) {
+        BinSet rest = step.bins().minus(progress.arrived());
         end(new StoredPlan.Outcome(
                 Step.State.COMPLETED,
-                plannedMs(arrivals.agreedMs()),
-                arrivals.cutMs(),
-                arrivals.fellBack(),
+                plannedMs(progress.agreedMs()),
+                progress.cutMs(),
+                progress.fellBack(),
                 startedMs,
                 clock.wallMs(),
-                arrivals.takenOver() ? "completed by a takeover" : "",
+                progress.takenOver() ? "completed by a takeover" : "",
                 rest.isEmpty() ? null : rest,
-                arrivals.lost()));
+                progress.lost()));
     }
 
     void rollBack(String reason) {

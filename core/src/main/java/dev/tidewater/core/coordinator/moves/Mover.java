@@ -6,11 +6,11 @@ import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
 import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.load.CopySpacer;
 import dev.tidewater.core.coordinator.load.Loads;
+import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
-import dev.tidewater.core.coordinator.membership.Portion;
 import dev.tidewater.core.coordinator.membership.Roster;
-import dev.tidewater.core.coordinator.placement.Turnstile;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
@@ -45,7 +45,7 @@ public final class Mover {
     private final Roster roster;
     private final Loads loads;
     private final Pacer pacer;
-    private final Turnstile turnstile;
+    private final CopySpacer spacer;
     private final Clock clock;
     /// By plan and step, until each one's end has been read back.
     private final SortedMap<Long, SortedMap<Integer, Move>> moves = new TreeMap<>();
@@ -63,14 +63,14 @@ public final class Mover {
             Roster roster,
             Loads loads,
             Pacer pacer,
-            Turnstile turnstile,
+            CopySpacer spacer,
             Clock clock) {
         this.ledger = ledger;
         this.lanes = lanes;
         this.roster = roster;
         this.loads = loads;
         this.pacer = pacer;
-        this.turnstile = turnstile;
+        this.spacer = spacer;
         this.clock = clock;
     }
 
@@ -135,7 +135,7 @@ public final class Mover {
                 move.waitFor("earlier steps to the same worker");
             } else if (total >= pacer.clusterSteps()) {
                 move.waitFor("room under the cluster's limit on steps");
-            } else if (!turnstile.admits(worker) && mayRest(move, plan.plan())) {
+            } else if (!spacer.admits(worker) && mayRest(move, plan.plan())) {
                 move.waitFor("a rest between steps to the same worker");
             } else {
                 start(move);
@@ -174,14 +174,14 @@ public final class Mover {
 
     /// Whether an earlier leader has begun the step, or a standby has spared it the copy.
     private static boolean isUnderWay(Move move, boolean due) {
-        Portion holding = move.destinationHolding();
+        LaneShare holding = move.destinationHolding();
         return (due ? holding.pinned() : holding.newest())
                 .containsAll(move.step().bins());
     }
 
     private void start(Move move) {
         move.start();
-        turnstile.pass(move.step().to().worker(), pacer.weightOf(move.step()));
+        spacer.pass(move.step().to().worker(), pacer.weightOf(move.step()));
         active.add(move);
         stirred++;
     }
@@ -233,14 +233,14 @@ public final class Mover {
     }
 
     /// The steps that have not ended, oldest plan first.
-    Stream<Move> pending() {
+    public Stream<Move> pending() {
         return moves.values().stream()
                 .flatMap(own -> own.values().stream())
                 .filter(move -> move.phase() != Move.Phase.ENDED);
     }
 
     @Nullable
-    Move find(long plan, int step) {
+    public Move find(long plan, int step) {
         SortedMap<Integer, Move> own = moves.get(plan);
         return own == null ? null : own.get(step);
     }

@@ -1,4 +1,4 @@
-/// Makes plans, and runs their steps.
+/// Runs the steps of plans.
 @NullMarked
 package dev.tidewater.core.coordinator.moves;
 

@@ -1,8 +1,9 @@
 package dev.tidewater.core.coordinator.placement;
 
 import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.load.CopySpacer;
+import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
-import dev.tidewater.core.coordinator.membership.Portion;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.retention.StoreHealth;
 import dev.tidewater.core.ledger.BinStatus;
@@ -19,7 +20,7 @@ import java.util.Map;
 public final class Followers {
     private final Lane lane;
     private final Roster roster;
-    private final Turnstile turnstile;
+    private final CopySpacer spacer;
     private final StoreHealth store;
     /// At index `n`, the bins that have at least `n` standbys.
     private final BinSet[] covered;
@@ -28,10 +29,10 @@ public final class Followers {
 
     private boolean isHeldBack;
 
-    private Followers(Lane lane, Roster roster, Turnstile turnstile, StoreHealth store, int standbys) {
+    private Followers(Lane lane, Roster roster, CopySpacer spacer, StoreHealth store, int standbys) {
         this.lane = lane;
         this.roster = roster;
-        this.turnstile = turnstile;
+        this.spacer = spacer;
         this.store = store;
         this.covered = new BinSet[standbys + 1];
         Arrays.fill(covered, BinSet.EMPTY);
@@ -42,8 +43,8 @@ public final class Followers {
     ///
     /// @param moving the bins that each writer follows for moves, by its id
     public static boolean adjust(
-            Lane lane, Roster roster, Turnstile turnstile, StoreHealth store, int standbys, Map<Long, BinSet> moving) {
-        Followers followers = new Followers(lane, roster, turnstile, store, standbys);
+            Lane lane, Roster roster, CopySpacer spacer, StoreHealth store, int standbys, Map<Long, BinSet> moving) {
+        Followers followers = new Followers(lane, roster, spacer, store, standbys);
         List<Member> holders =
                 lane.holders().stream().filter(holder -> !holder.isDoomed()).toList();
         for (Member holder : holders) {
@@ -106,7 +107,7 @@ public final class Followers {
             Member best = null;
             int bestRank = Integer.MAX_VALUE;
             for (Member taker : takers) {
-                int rank = taker.count(Portion::pinned) + (taker.holdings().containsKey(lane.id()) ? 0 : size / 2);
+                int rank = taker.count(LaneShare::pinned) + (taker.holdings().containsKey(lane.id()) ? 0 : size / 2);
                 if (rank < bestRank && !useful(bins, taker).isEmpty()) {
                     best = taker;
                     bestRank = rank;
@@ -115,11 +116,11 @@ public final class Followers {
             if (best == null) {
                 return;
             }
-            if (!turnstile.admits(best.worker())) {
+            if (!spacer.admits(best.worker())) {
                 isHeldBack = true;
                 return;
             }
-            turnstile.pass(best.worker(), Pacer.SMALL_STEP);
+            spacer.pass(best.worker(), Pacer.SMALL_STEP);
             BinSet added = useful(bins, best);
             lane.follow(added, best);
             count(added, best);

@@ -1,8 +1,8 @@
 package dev.tidewater.core.coordinator.placement;
 
 import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
-import dev.tidewater.core.coordinator.membership.Portion;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.membership.StartupGate;
 import dev.tidewater.core.model.BinSet;
@@ -130,7 +130,7 @@ public final class Placer {
                 if (!rest.isEmpty()
                         && roster.isResponsive(holder)
                         && !holder.heartbeat().leaving()) {
-                    Portion holding = holder.holding(lane.id());
+                    LaneShare holding = holder.holding(lane.id());
                     BinSet warm = holder.followed(lane.id()).ready().union(holding.head());
                     BinSet held = onlyReady ? holding.pinned().intersect(warm) : holding.pinned();
                     rest = give(lane, rest, rest.intersect(held), holder);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.Rig;
+import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.ledger.LedgerRecord.Assign;

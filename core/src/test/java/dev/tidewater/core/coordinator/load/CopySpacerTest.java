@@ -1,4 +1,4 @@
-package dev.tidewater.core.coordinator.placement;
+package dev.tidewater.core.coordinator.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,10 +9,10 @@ import dev.tidewater.core.plan.Pacer;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-class TurnstileTest {
+class CopySpacerTest {
     private final Fixtures.HandClock clock = new Fixtures.HandClock();
     private final Pacer pacer = new Pacer(PaceLimits.DEFAULT, _ -> 256);
-    private final Turnstile turnstile = new Turnstile(pacer, clock);
+    private final CopySpacer spacer = new CopySpacer(pacer, clock);
 
     @Test
     void smallStepsBeginFurtherApartWhileTheyShow() {
@@ -22,7 +22,7 @@ class TurnstileTest {
             pacer.adjust(Map.of("a", new Pacer.Reading(30_000, 0)), true);
         }
         assertThat(passedIn(10_000)).isBetween(atFirst / 4, atFirst / 3);
-        assertThat(turnstile.admits("b")).isTrue();
+        assertThat(spacer.admits("b")).isTrue();
     }
 
     @Test
@@ -37,20 +37,20 @@ class TurnstileTest {
     @Test
     void stepsThatCouldNotWaitHoldOthersBackOnlyForAWhile() {
         for (int step = 0; step < 1_000; step++) {
-            turnstile.pass("a", 1);
+            spacer.pass("a", 1);
         }
-        assertThat(turnstile.takeUsed()).isTrue();
-        assertThat(turnstile.admits("a")).isFalse();
+        assertThat(spacer.takeUsed()).isTrue();
+        assertThat(spacer.admits("a")).isFalse();
         clock.elapsedMs += 3_000;
-        assertThat(turnstile.admits("a")).isTrue();
-        assertThat(turnstile.takeUsed()).isFalse();
+        assertThat(spacer.admits("a")).isTrue();
+        assertThat(spacer.takeUsed()).isFalse();
     }
 
     private int passedIn(long durationMs) {
         int passed = 0;
         for (long endMs = clock.elapsedMs + durationMs; clock.elapsedMs < endMs; clock.elapsedMs += Leader.SWEEP_MS) {
-            for (; turnstile.admits("a") && passed < 1_000; passed++) {
-                turnstile.pass("a", Pacer.SMALL_STEP);
+            for (; spacer.admits("a") && passed < 1_000; passed++) {
+                spacer.pass("a", Pacer.SMALL_STEP);
             }
         }
         return passed;

@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 
 /// Sums up the writers' reports each second, for the pacer and for the latency chart.
-public final class Vitals {
+public final class LatencyHistory {
     private static final int KEPT_SECONDS = 600;
 
     private final Roster roster;
@@ -24,7 +24,7 @@ public final class Vitals {
     private final Deque<LatencySample> samples = new ArrayDeque<>();
     private int evictions;
 
-    public Vitals(Roster roster, Loads loads, Clock clock) {
+    public LatencyHistory(Roster roster, Loads loads, Clock clock) {
         this.roster = roster;
         this.loads = loads;
         this.clock = clock;

@@ -1,4 +1,4 @@
-package dev.tidewater.core.coordinator.moves;
+package dev.tidewater.core.coordinator.planning;
 
 import dev.tidewater.core.plan.Plan;
 

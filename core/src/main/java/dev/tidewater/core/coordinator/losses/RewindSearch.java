@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /// and what has been appended since has a later stamp or a later leader epoch.
 ///
 /// A bridged topic's times may be its producers' own, in any order. They are used only if the epochs tell nothing.
-final class Regrowth {
+final class RewindSearch {
     private final Log log;
     private final Sighting lost;
     private final CompletableFuture<Long> end;
@@ -25,7 +25,7 @@ final class Regrowth {
     private @Nullable Landmark lastSurvivor;
 
     /// @param isStamped whether the partition's times are the brokers'
-    Regrowth(Log log, Sighting lost, boolean isStamped) {
+    RewindSearch(Log log, Sighting lost, boolean isStamped) {
         this.log = log;
         this.lost = lost;
         this.goesByTime = isStamped;

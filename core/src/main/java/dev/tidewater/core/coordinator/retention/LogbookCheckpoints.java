@@ -1,6 +1,5 @@
 package dev.tidewater.core.coordinator.retention;
 
-import dev.tidewater.core.coordinator.Needs;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.model.BinSet;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /// The checkpoints that the logbook's pages name. A ledger may go back to before all that it needs now, so these are
 /// kept too, with their input.
-public final class Footings {
+public final class LogbookCheckpoints {
     private final Map<LaneId, Footing> durable = new HashMap<>();
     private final Map<LaneId, Footing> writing = new HashMap<>();
 
@@ -39,7 +38,7 @@ public final class Footings {
     }
 
     /// Adds what the lane's page needs to what its ledger does, or returns null if that is not known.
-    public Needs.@Nullable Recovery widen(LaneId lane, Needs.Recovery needed) {
+    public @Nullable RecoveryNeeds widen(LaneId lane, RecoveryNeeds needed) {
         if (!knows(lane)) {
             return null;
         }
@@ -53,7 +52,7 @@ public final class Footings {
             }
         }
         live.remove(CheckpointId.ORIGIN);
-        return new Needs.Recovery(new Retained(live, retained.published(), retained.evicted()), inputFrom);
+        return new RecoveryNeeds(new Retained(live, retained.published(), retained.evicted()), inputFrom);
     }
 
     private List<Footing.Start> starts(LaneId lane) {

@@ -8,15 +8,15 @@ import dev.tidewater.core.model.BinSet;
 /// @param tenured those in which it has a tenure that has not ended
 /// @param head those in which its tenure is the oldest, so that it alone may send
 /// @param newest those that will end up with it
-public record Portion(BinSet pinned, BinSet tenured, BinSet head, BinSet newest) {
-    public static final Portion NONE = new Portion(BinSet.EMPTY, BinSet.EMPTY, BinSet.EMPTY, BinSet.EMPTY);
+public record LaneShare(BinSet pinned, BinSet tenured, BinSet head, BinSet newest) {
+    public static final LaneShare NONE = new LaneShare(BinSet.EMPTY, BinSet.EMPTY, BinSet.EMPTY, BinSet.EMPTY);
 
-    public Portion withPins(BinSet bins) {
-        return new Portion(pinned.union(bins), tenured, head, newest);
+    public LaneShare withPins(BinSet bins) {
+        return new LaneShare(pinned.union(bins), tenured, head, newest);
     }
 
-    public Portion withTenure(BinSet bins, boolean isHead, boolean isNewest) {
-        return new Portion(
+    public LaneShare withTenure(BinSet bins, boolean isHead, boolean isNewest) {
+        return new LaneShare(
                 pinned, tenured.union(bins), isHead ? head.union(bins) : head, isNewest ? newest.union(bins) : newest);
     }
 

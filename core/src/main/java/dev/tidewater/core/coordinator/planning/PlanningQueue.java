@@ -1,4 +1,4 @@
-package dev.tidewater.core.coordinator.moves;
+package dev.tidewater.core.coordinator.planning;
 
 import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.ClusterRecord;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// They go one at a time, and each is surveyed only when the one before has been read back, so that it counts on that
 /// one's steps.
-public final class Drafts {
+public final class PlanningQueue {
     private static final int MOST_WAITING = 64;
 
     /// Its `survey` and `finish` run on the leader's thread, and may refuse.
@@ -43,7 +43,7 @@ public final class Drafts {
     private final Background background;
     private final Deque<Draft<?, ?>> queue = new ArrayDeque<>();
 
-    public Drafts(ClusterLedger ledger, Background background) {
+    public PlanningQueue(ClusterLedger ledger, Background background) {
         this.ledger = ledger;
         this.background = background;
     }

@@ -11,7 +11,7 @@ import java.util.function.Function;
 
 /// Tells each writer which ledgers to read and how fast to copy: at once when its lanes change, and otherwise in
 /// answer to a heartbeat.
-public final class Director {
+public final class DirectionSender {
     private static final long REPEAT_MS = 1_000;
 
     private record Sent(Directions directions, long timeMs) {}
@@ -21,7 +21,7 @@ public final class Director {
     private final Map<Long, Sent> sent = new HashMap<>();
     private final SortedMap<Long, Member> due = new TreeMap<>();
 
-    public Director(Outbox outbox, Clock clock) {
+    public DirectionSender(Outbox outbox, Clock clock) {
         this.outbox = outbox;
         this.clock = clock;
     }

@@ -1,10 +1,9 @@
-package dev.tidewater.core.coordinator.moves;
+package dev.tidewater.core.coordinator.planning;
 
 import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.load.Loads;
+import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
-import dev.tidewater.core.coordinator.membership.Portion;
-import dev.tidewater.core.coordinator.membership.RejoinDelay;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.model.BinSet;
@@ -41,7 +40,7 @@ public final class AutoPlanner {
     private final Roster roster;
     private final Loads loads;
     private final Survey survey;
-    private final Drafts drafts;
+    private final PlanningQueue planningQueue;
     private final Plans plans;
     private final RejoinDelay rejoinDelay;
     private final Clock clock;
@@ -56,7 +55,7 @@ public final class AutoPlanner {
             Roster roster,
             Loads loads,
             Survey survey,
-            Drafts drafts,
+            PlanningQueue planningQueue,
             Plans plans,
             RejoinDelay rejoinDelay,
             Clock clock) {
@@ -64,7 +63,7 @@ public final class AutoPlanner {
         this.roster = roster;
         this.loads = loads;
         this.survey = survey;
-        this.drafts = drafts;
+        this.planningQueue = planningQueue;
         this.plans = plans;
         this.rejoinDelay = rejoinDelay;
         this.clock = clock;
@@ -73,7 +72,7 @@ public final class AutoPlanner {
 
     /// Makes at most one plan, since each must see the one before.
     public void review() {
-        if (drafts.isIdle()
+        if (planningQueue.isIdle()
                 && !emptyWorkers()
                 && !relieveStuckBins()
                 && autopilotChecks.isDue(clock.nowMs())
@@ -89,7 +88,7 @@ public final class AutoPlanner {
                 .filter(member -> roster.isEmptying(member)
                         && roster.isAlive(member)
                         && !emptiedMs.containsKey(member.worker())
-                        && member.count(Portion::newest) > 0)
+                        && member.count(LaneShare::newest) > 0)
                 .toList();
         if (emptying.isEmpty()) {
             return false;
@@ -219,13 +218,13 @@ public final class AutoPlanner {
         }
         nextSurveyMs = nowMs
                 + takers.stream()
-                                .mapToInt(taker -> taker.count(Portion::newest))
+                                .mapToInt(taker -> taker.count(LaneShare::newest))
                                 .sum()
                         / SURVEY_BINS_PER_MS;
         Supplier<ClusterSnapshot> surveyed = () -> survey.take(takers, Survey.Evacuees.NONE, true);
         boolean urgent =
                 lagging || takers.stream().anyMatch(taker -> taker.holdings().isEmpty());
-        drafts.start(surveyed, picture -> picture.planner().imbalance(), imbalance -> {
+        planningQueue.start(surveyed, picture -> picture.planner().imbalance(), imbalance -> {
             if (autopilot.observe(imbalance, urgent, nowMs)) {
                 plans.start(
                         Plan.Kind.AUTOPILOT,

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// A bin that the step has assigned goes by its [Transfer]. Any other counts if another step or a takeover has given it
 /// to the same destination.
-final class Arrivals {
+final class StepProgress {
     private final LaneLedger ledger;
     private final long plannedMs;
     private final BitSet awaited = new BitSet();
@@ -26,7 +26,7 @@ final class Arrivals {
     private boolean takenOver;
     private boolean lost;
 
-    Arrivals(LaneLedger ledger, StoredPlan plan, int index) {
+    StepProgress(LaneLedger ledger, StoredPlan plan, int index) {
         this.ledger = ledger;
         this.plannedMs = plan.plan().plannedMs();
         Step step = plan.plan().steps().get(index);

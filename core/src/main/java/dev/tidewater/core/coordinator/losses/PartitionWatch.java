@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 
 /// Follows one partition's end in rounds. Each takes a new landmark, and then looks for the old ones. In that order,
 /// a landmark that it gives up was still there when its successor had been seen, so no loss falls between the two.
-final class Watch {
+final class PartitionWatch {
     private sealed interface Phase {}
 
     private record Idle() implements Phase {}
@@ -32,7 +32,7 @@ final class Watch {
     private long wantedRounds;
     private long endedRounds;
 
-    Watch(Log log, Partition partition, Consumer<Sighting> onLoss) {
+    PartitionWatch(Log log, Partition partition, Consumer<Sighting> onLoss) {
         this.log = log;
         this.partition = partition;
         this.onLoss = onLoss;

@@ -1,5 +1,6 @@
-package dev.tidewater.core.coordinator.membership;
+package dev.tidewater.core.coordinator.planning;
 
+import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.model.Clock;
 import java.util.HashSet;
 import java.util.List;

@@ -1,6 +1,8 @@
-package dev.tidewater.core.coordinator.moves;
+package dev.tidewater.core.coordinator.planning;
 
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
+import dev.tidewater.core.coordinator.moves.Move;
+import dev.tidewater.core.coordinator.moves.Mover;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.ledger.Tenure;

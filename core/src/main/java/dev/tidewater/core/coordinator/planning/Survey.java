@@ -1,4 +1,4 @@
-package dev.tidewater.core.coordinator.moves;
+package dev.tidewater.core.coordinator.planning;
 
 import dev.tidewater.core.coordinator.cluster.ClusterState;
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
@@ -6,6 +6,8 @@ import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.load.Loads;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
+import dev.tidewater.core.coordinator.moves.Move;
+import dev.tidewater.core.coordinator.moves.Mover;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;

@@ -1,4 +1,4 @@
-package dev.tidewater.core.coordinator.placement;
+package dev.tidewater.core.coordinator.load;
 
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.plan.Pacer;
@@ -7,7 +7,7 @@ import java.util.Map;
 
 /// Spaces out the steps and new standbys that each worker begins. Small ones end so soon that limits on bytes and on
 /// steps at a time never hold them back, yet each costs a restore and a replay.
-public final class Turnstile {
+public final class CopySpacer {
     /// A worker that has rested may begin a few together, which then share a replay.
     private static final long CREDIT_MS = 200;
     /// Steps that cannot wait are owed for, but hold back the others for no longer than this.
@@ -18,7 +18,7 @@ public final class Turnstile {
     private final Map<String, Long> opensMs = new HashMap<>();
     private boolean wasUsed;
 
-    public Turnstile(Pacer pacer, Clock clock) {
+    public CopySpacer(Pacer pacer, Clock clock) {
         this.pacer = pacer;
         this.clock = clock;
     }

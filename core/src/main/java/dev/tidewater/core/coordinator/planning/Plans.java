@@ -1,4 +1,4 @@
-package dev.tidewater.core.coordinator.moves;
+package dev.tidewater.core.coordinator.planning;
 
 import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.ClusterRecord;
@@ -32,7 +32,7 @@ public final class Plans {
     private final ClusterLedger ledger;
     private final Roster roster;
     private final Survey survey;
-    private final Drafts drafts;
+    private final PlanningQueue planningQueue;
     private final PlanViews views;
     private final Clock clock;
     private long lastId;
@@ -42,21 +42,21 @@ public final class Plans {
             ClusterLedger ledger,
             Roster roster,
             Survey survey,
-            Drafts drafts,
+            PlanningQueue planningQueue,
             PlanViews views,
             Clock clock) {
         this.layout = layout;
         this.ledger = ledger;
         this.roster = roster;
         this.survey = survey;
-        this.drafts = drafts;
+        this.planningQueue = planningQueue;
         this.views = views;
         this.clock = clock;
         this.lastId = ledger.state().lastPlan();
     }
 
     public CompletableFuture<PlanView> rebalance(Start start) {
-        return drafts.add(
+        return planningQueue.add(
                 () -> survey.take(takers(""), Survey.Evacuees.NONE, true),
                 picture -> picture.planner().rebalance(),
                 result -> submit(plan(Plan.Kind.REBALANCE, "", Tenure.AT_ONCE, result), start));
@@ -78,7 +78,7 @@ public final class Plans {
                 ? BinSet.EMPTY
                 : BinSet.of(owner.holding(lane.id()).newest().stream()
                         .filter(bin -> bins.contains(stage.binNumber(lane.id().index(), bin))));
-        return drafts.add(
+        return planningQueue.add(
                 () -> survey.take(takersOn(worker), named, false),
                 picture -> picture.planner().moveTo(picture.takersOn(worker)),
                 result -> submit(plan(Plan.Kind.MOVE, worker, plannedMs, checkRoom(result)), start));
@@ -136,7 +136,7 @@ public final class Plans {
     private CompletableFuture<PlanView> planDrain(String worker, Function<Plan, CompletableFuture<PlanView>> then) {
         checkKnown(worker);
         var _ = takers(worker);
-        return drafts.add(
+        return planningQueue.add(
                 () -> survey.take(takers(worker), Survey.Evacuees.allOn(worker), true),
                 picture -> picture.planner().evacuate(),
                 result -> then.apply(plan(Plan.Kind.DRAIN, worker, Tenure.AT_ONCE, checkRoom(result))));
@@ -205,7 +205,7 @@ public final class Plans {
             String subject,
             Supplier<ClusterSnapshot> surveyed,
             Function<ClusterSnapshot, Planner.Result> planning) {
-        drafts.start(surveyed, planning, result -> {
+        planningQueue.start(surveyed, planning, result -> {
             if (!result.steps().isEmpty() && isStillWanted(kind, subject)) {
                 Plan plan = plan(kind, subject, Tenure.AT_ONCE, result);
                 ledger.decide(new ClusterRecord.Planned(++lastId, plan, Plan.State.RUNNING, 0));

@@ -12,32 +12,32 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/// A [Watch] for each of the job's partitions.
-final class Watches {
+/// A [PartitionWatch] for each of the job's partitions.
+final class PartitionWatches {
     private final Log log;
     private final Consumer<Sighting> onLoss;
-    private final Map<Partition, Watch> all = new HashMap<>();
-    private final Set<Watch> busy = new LinkedHashSet<>();
+    private final Map<Partition, PartitionWatch> all = new HashMap<>();
+    private final Set<PartitionWatch> busy = new LinkedHashSet<>();
 
-    Watches(Log log, Consumer<Sighting> onLoss) {
+    PartitionWatches(Log log, Consumer<Sighting> onLoss) {
         this.log = log;
         this.onLoss = onLoss;
     }
 
-    Watch of(Partition partition) {
-        return all.computeIfAbsent(partition, _ -> new Watch(log, partition, onLoss));
+    PartitionWatch of(Partition partition) {
+        return all.computeIfAbsent(partition, _ -> new PartitionWatch(log, partition, onLoss));
     }
 
     /// Asks for a round on each partition that begins from now on. The result tells whether all have ended.
     BooleanSupplier ask(Collection<Partition> partitions) {
-        List<Watch> asked = partitions.stream().map(this::of).toList();
-        List<BooleanSupplier> rounds = asked.stream().map(Watch::ask).toList();
+        List<PartitionWatch> asked = partitions.stream().map(this::of).toList();
+        List<BooleanSupplier> rounds = asked.stream().map(PartitionWatch::ask).toList();
         busy.addAll(asked);
         return () -> rounds.stream().allMatch(BooleanSupplier::getAsBoolean);
     }
 
     boolean haveLooked(Collection<Partition> partitions) {
-        return partitions.stream().map(this::of).allMatch(Watch::hasLooked);
+        return partitions.stream().map(this::of).allMatch(PartitionWatch::hasLooked);
     }
 
     List<Sighting> held(Collection<Partition> partitions) {
