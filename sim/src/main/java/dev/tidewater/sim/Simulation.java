@@ -21,6 +21,7 @@ import dev.tidewater.sim.invariant.FirstStageWaitsForNobody;
 import dev.tidewater.sim.invariant.ForwardsHaveNoGap;
 import dev.tidewater.sim.invariant.FrontiersStopAtHandoffs;
 import dev.tidewater.sim.invariant.Invariant;
+import dev.tidewater.sim.invariant.KeysAreDecidedInOrder;
 import dev.tidewater.sim.invariant.Ledgers;
 import dev.tidewater.sim.invariant.LossesAreTrue;
 import dev.tidewater.sim.invariant.OneSender;
@@ -128,6 +129,7 @@ public final class Simulation {
         ledgers.watch(new TenuresTile());
         ledgers.watch(new CutsAreTrue(layout, ledgers));
         ledgers.watch(new OneSender());
+        ledgers.watch(new KeysAreDecidedInOrder());
         ledgers.watch(new SummariesAreTrue(layout));
         ledgers.watch(new OutputHasNoGapOrRepeat());
         ledgers.watch(outputs);

@@ -14,7 +14,9 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// An input that has failed here, and might not elsewhere. Its bin waits until it is rejected by a decision that all
 /// share, or succeeds when it is tried again.
@@ -25,32 +27,32 @@ public final class Suspect {
 
     public final int bin;
     public final InputId id;
+    /// See [dev.tidewater.core.ledger.Rejection#keyId].
+    public final long keyId;
+
     private final int stage;
     private final byte[] cause;
     private final byte[] key;
 
     Failure failure;
-    /// The cells of the copy that met it last.
+    /// The cells of the copy that met it last, once all that comes before it for its key had run.
+    @Nullable
     BinState metBy;
 
     boolean isRetryDue;
 
-    Suspect(int stage, int bin, InputId id, byte[] cause, byte[] key, Failure failure, BinState metBy) {
+    Suspect(int stage, int bin, InputId id, byte[] cause, byte[] key, Failure failure) {
         this.stage = stage;
         this.bin = bin;
         this.id = id;
         this.cause = cause;
         this.key = key;
         this.failure = failure;
-        this.metBy = metBy;
+        this.keyId = UUID.nameUUIDFromBytes(key).getMostSignificantBits();
     }
 
     public Failure failure() {
         return failure;
-    }
-
-    boolean hasKey(byte[] other) {
-        return Arrays.equals(key, other);
     }
 
     /// Whether this copy of the bin has come to it, and so has not applied it.

@@ -4,9 +4,12 @@ import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.guard.Failure;
 import dev.tidewater.api.guard.InputId;
 import dev.tidewater.api.guard.LimitExceeded;
+import dev.tidewater.core.ledger.Rejection;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.state.BinState;
+import java.lang.ref.WeakReference;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,7 +29,17 @@ public final class Suspects {
 
     private static final int MOST_REJECTED = 16_000;
 
-    private record Decision(int bin, String reason) {}
+    private static final class Decision {
+        final int bin;
+        final String reason;
+        /// The cells of the copy that came to its input last.
+        WeakReference<@Nullable BinState> metBy = new WeakReference<>(null);
+
+        Decision(Rejection rejection) {
+            this.bin = rejection.bin();
+            this.reason = rejection.reason();
+        }
+    }
 
     private final Stage stage;
     private final int lane;
@@ -62,7 +75,8 @@ public final class Suspects {
         InputId id = idOfStep();
         Decision decision = rejected.get(id);
         if (decision != null) {
-            return decision.reason();
+            decision.metBy = new WeakReference<>(step.cells.bin());
+            return decision.reason;
         }
         Suspect suspect = waiting.get(id);
         if (suspect == null) {
@@ -76,9 +90,6 @@ public final class Suspects {
             suspect.isRetryDue = false;
             if (failure == null || failure.blame() == Failure.Blame.CERTAIN) {
                 waiting.remove(id);
-            }
-            if (failure == null) {
-                forgetLaterSuspectsOfKey();
             }
         }
         return conclude(failure);
@@ -118,33 +129,18 @@ public final class Suspects {
         hasNew = true;
         wasCheap = failure.blame() == Failure.Blame.LIKELY
                 && !(failure.thrown() instanceof LimitExceeded || failure.thrown() instanceof VirtualMachineError);
-        InputId failed = idOfStep();
-        if (!waiting.containsKey(failed)) {
-            forgetLaterSuspectsOfKey();
-        }
         Suspect suspect = waiting.computeIfAbsent(
-                failed,
-                id -> new Suspect(
-                        stage.index(),
-                        binOfStep(),
-                        id,
-                        cause.toArray(),
-                        step.keyBytes.toArray(),
-                        failure,
-                        step.cells.bin()));
+                idOfStep(),
+                id -> new Suspect(stage.index(), binOfStep(), id, cause.toArray(), step.keyBytes.toArray(), failure));
         suspect.failure = failure;
         watch(suspect.bin, step.timeMs);
         return holdUp(suspect);
     }
 
-    /// They failed after this step had ended otherwise. Their state will now differ, so they have to run again.
-    private void forgetLaterSuspectsOfKey() {
-        byte[] key = step.keyBytes.toArray();
-        waiting.values().removeIf(later -> later.id.timeMs() > step.timeMs && later.hasKey(key));
-    }
-
+    /// An event that is passing its key's timers has them run first, since they must be decided before it.
     private @Nullable String holdUp(Suspect suspect) {
-        suspect.metBy = step.cells.bin();
+        suspect.metBy = step.ignoresTimers ? null : step.cells.bin();
+        step.ignoresTimers = false;
         step.isCold = true;
         return null;
     }
@@ -167,10 +163,31 @@ public final class Suspects {
     }
 
     /// Has an input rejected from now on, without a call of the job's code. Returns its suspect, if it was waiting.
-    public @Nullable Suspect reject(int bin, InputId input, String reason) {
-        rejected.put(input, new Decision(bin, reason));
-        watch(bin, input.timeMs());
-        return waiting.remove(input);
+    ///
+    /// Its key's later suspects failed on a copy that had got through it, so they have to run again.
+    public @Nullable Suspect reject(Rejection rejection) {
+        InputId input = rejection.input();
+        rejected.put(input, new Decision(rejection));
+        watch(rejection.bin(), input.timeMs());
+        Suspect own = waiting.remove(input);
+        waiting.values()
+                .removeIf(other -> other.bin == rejection.bin()
+                        && other.id.timeMs() >= input.timeMs()
+                        && (other.keyId == rejection.keyId() || rejection.keyId() == Rejection.NO_KEY_ID));
+        return own;
+    }
+
+    /// Whether a suspect that holds up a copy comes before a rejected input of the same key.
+    public boolean isBefore(Suspect suspect, Rejection rejection, Bin copy) {
+        if (suspect.id.timeMs() != rejection.input().timeMs()) {
+            return suspect.id.timeMs() < rejection.input().timeMs();
+        }
+        if (rejection.offset() != Rejection.NO_OFFSET) {
+            return !suspect.isEvent() || suspect.offset() < rejection.offset();
+        }
+        // No checkpoint falls among the timers or an exchange's records of one time.
+        Decision decision = rejected.get(rejection.input());
+        return !suspect.isEvent() && decision != null && !decision.metBy.refersTo(copy.cells);
     }
 
     /// Whether an input has failed since the last search for more, in a way that makes another search worth its cost.
@@ -193,7 +210,7 @@ public final class Suspects {
 
     /// Forgets the decisions that pass a test of their bin and input.
     public void forgetIf(BiPredicate<Integer, InputId> isSpent) {
-        rejected.entrySet().removeIf(entry -> isSpent.test(entry.getValue().bin(), entry.getKey()));
+        rejected.entrySet().removeIf(entry -> isSpent.test(entry.getValue().bin, entry.getKey()));
     }
 
     public boolean isWaiting(Suspect suspect) {

@@ -46,6 +46,6 @@ public record Footing(
                 writers,
                 rewinds.plus(new Rewinds.Rewind(partition, offset, last, survivedMs)),
                 bridged.noFurtherThan(partition, offset),
-                rejections);
+                rejections.withoutKeyIds());
     }
 }

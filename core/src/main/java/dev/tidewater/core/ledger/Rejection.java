@@ -1,5 +1,6 @@
 package dev.tidewater.core.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.api.guard.InputId;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /// @param offset of the event in this lane, or [#NO_OFFSET] for a timer or an exchange's record
 /// @param what the input, in words for an operator
 /// @param key the start of its key, as text
+/// @param keyId a digest of the whole key, or [#NO_KEY_ID] if the decision says nothing about the key's earlier inputs
 /// @param stack where the job's code was, one frame on each line; only the latest decisions keep it
 public record Rejection(
         int bin,
@@ -15,11 +17,17 @@ public record Rejection(
         long offset,
         String what,
         String key,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long keyId,
         String reason,
         @Nullable String stack) {
     public static final long NO_OFFSET = -1;
+    public static final long NO_KEY_ID = 0;
 
     Rejection withoutStack() {
-        return new Rejection(bin, input, offset, what, key, reason, null);
+        return new Rejection(bin, input, offset, what, key, keyId, reason, null);
+    }
+
+    Rejection withoutKeyId() {
+        return new Rejection(bin, input, offset, what, key, NO_KEY_ID, reason, stack);
     }
 }

@@ -3,6 +3,7 @@ package dev.tidewater.core.ledger;
 import dev.tidewater.api.guard.InputId;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /// The decisions to reject inputs that a lane's ledger still knows: those that a replay may meet, and the latest.
 public final class Rejections {
@@ -22,17 +24,24 @@ public final class Rejections {
     ///
     /// @param total how many there have ever been
     /// @param forgottenMs for each bin that has one, the time of its latest input whose decision is no longer kept
-    public record Stored(long total, List<Rejection> kept, Map<Integer, Long> forgottenMs) {}
+    public record Stored(long total, List<Rejection> kept, Map<Integer, Long> forgottenMs) {
+        /// After a loss of input, other records may come before these than they were decided on.
+        Stored withoutKeyIds() {
+            return new Stored(total, kept.stream().map(Rejection::withoutKeyId).toList(), forgottenMs);
+        }
+    }
 
     /// Oldest first.
     private final SequencedMap<InputId, Rejection> kept = new LinkedHashMap<>();
 
+    private final Map<Long, InputId> lastByKeyId = new HashMap<>();
     private final Map<Integer, Long> forgottenMs = new TreeMap<>();
     private long total;
 
     void add(Rejection rejection) {
         if (kept.putIfAbsent(rejection.input(), rejection) == null) {
             total++;
+            lastByKeyId.put(rejection.keyId(), rejection.input());
             kept.reversed().values().stream()
                     .skip(WITH_STACK)
                     .findFirst()
@@ -50,6 +59,7 @@ public final class Rejections {
             long timeMs = rejection.input().timeMs();
             if (timeMs < replayedFromMs.applyAsLong(rejection.bin())) {
                 forgottenMs.merge(rejection.bin(), timeMs, Math::max);
+                lastByKeyId.remove(rejection.keyId(), rejection.input());
                 oldest.remove();
             }
         }
@@ -63,6 +73,12 @@ public final class Rejections {
     /// The few that still have their stacks, newest first.
     public List<Rejection> latest() {
         return kept.reversed().values().stream().limit(WITH_STACK).toList();
+    }
+
+    /// A key's inputs are decided in their order, so this one is later than all its others.
+    public @Nullable Rejection lastOfKey(long keyId) {
+        InputId last = lastByKeyId.get(keyId);
+        return last == null ? null : kept.get(last);
     }
 
     public boolean keeps(InputId input) {
@@ -87,6 +103,8 @@ public final class Rejections {
         total = stored.total();
         kept.clear();
         stored.kept().forEach(rejection -> kept.put(rejection.input(), rejection));
+        lastByKeyId.clear();
+        stored.kept().forEach(rejection -> lastByKeyId.put(rejection.keyId(), rejection.input()));
         forgottenMs.putAll(stored.forgottenMs());
     }
 }

@@ -193,14 +193,7 @@ class BinRunnerTest {
             if (random.nextInt(4) == 0) {
                 hasty.runner.rehearseDue(hasty.bin, (timeMs / 10 + 1) * 10, random.nextInt(100));
             }
-            if (hasty.bin.nextDueMs() <= timeMs && hasty.applyAhead(event) == Passing.APPLIED) {
-                passed++;
-            } else {
-                hasty.applyInTurn(event);
-            }
-            if (hasty.bin.nextDueMs() <= timeMs && random.nextInt(3) == 0) {
-                hasty.runner.applyDue(hasty.bin, 0, 1 + random.nextInt(4));
-            }
+            passed += hasty.applyHastily(event, random) ? 1 : 0;
         }
         one.workOff(timeMs + 100);
         hasty.workOff(timeMs + 100);

@@ -18,6 +18,7 @@ import dev.tidewater.core.wire.Signer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,19 @@ final class OneBin {
 
     Passing applyAhead(Event event) {
         return runner.applyAhead(bin, event, event.timestampMs(), Prefetcher.NONE);
+    }
+
+    /// Has the event pass what is due if it can, and now and then works a little of that off. Returns whether it
+    /// passed.
+    boolean applyHastily(Event event, Random random) {
+        boolean hasPassed = bin.nextDueMs() <= event.timestampMs() && applyAhead(event) == Passing.APPLIED;
+        if (!hasPassed) {
+            applyInTurn(event);
+        }
+        if (bin.nextDueMs() <= event.timestampMs() && random.nextInt(3) == 0) {
+            runner.applyDue(bin, 0, 1 + random.nextInt(4));
+        }
+        return hasPassed;
     }
 
     void workOff(long throughMs) {

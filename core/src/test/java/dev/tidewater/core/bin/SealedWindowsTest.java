@@ -48,6 +48,27 @@ class SealedWindowsTest {
         assertThat(one.outputs.get(1)).containsExactly("12 a=2", "16 a=1", "22 a=1");
     }
 
+    @Test
+    void anEventThatFailsAheadOfItsKeysTimerIsNotDecidedBeforeThat() {
+        OneBin one = new OneBin(
+                0,
+                ROOMY,
+                in -> counts(in.map(time -> time.equals("13") ? fail() : time), 10)
+                        .map(_ -> fail())
+                        .sink("out", Codecs.strings()));
+        one.applyInTurn(Event.of(1, "a", "1"));
+
+        assertThat(one.applyAhead(Event.of(13, "a", "13"))).isEqualTo(Passing.WAITS_FOR_CELL);
+        assertThat(one.runner.suspects().waiting())
+                .filteredOn(suspect -> suspect.holdsUp(one.bin))
+                .singleElement()
+                .matches(Suspect::isTimer);
+    }
+
+    private static String fail() {
+        throw new NoClassDefFoundError("Rare");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {10, 5})
     void passingChangesNoOutput(int slideMs) {
@@ -75,14 +96,7 @@ class SealedWindowsTest {
             timeMs += random.nextInt(10) == 0 ? 1 : 0;
             Event event = Event.of(timeMs, "k" + random.nextInt(40), String.valueOf(timeMs - random.nextInt(25)));
             patient.applyInTurn(event);
-            if (hasty.bin.nextDueMs() <= timeMs && hasty.applyAhead(event) == Passing.APPLIED) {
-                passed++;
-            } else {
-                hasty.applyInTurn(event);
-            }
-            if (hasty.bin.nextDueMs() <= timeMs && random.nextInt(3) == 0) {
-                hasty.runner.applyDue(hasty.bin, 0, 1 + random.nextInt(4));
-            }
+            passed += hasty.applyHastily(event, random) ? 1 : 0;
         }
         patient.workOff(timeMs + 100);
         hasty.workOff(timeMs + 100);

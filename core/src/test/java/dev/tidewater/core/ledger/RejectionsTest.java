@@ -24,7 +24,8 @@ class RejectionsTest {
     }
 
     private boolean reject(int generation, long timeMs) {
-        Rejection rejection = new Rejection(0, InputId.of(timeMs, new byte[1]), timeMs, "an event", "k", "why", "at");
+        Rejection rejection =
+                new Rejection(0, InputId.of(timeMs, new byte[1]), timeMs, "an event", "k", 7, "why", "at");
         return ledger.apply(new LedgerRecord.Rejected(generation, rejection)).valid();
     }
 
@@ -48,6 +49,19 @@ class RejectionsTest {
         ledger.apply(Script.scanned(2, 0));
         assertThat(reject(2, 5)).as("one that has").isTrue();
         assertThat(rejections.kept()).extracting(Rejection::offset).containsExactly(2L, 5L);
+    }
+
+    @Test
+    void aKeysLastDecisionOutlastsASummaryButNotALossOfInput() {
+        reject(1, 5);
+        reject(1, 6);
+        LaneLedger late = new LaneLedger(Script.LAYOUT, Script.LANE);
+        late.load(Json.read(Json.write(ledger.snapshot()), LaneLedger.Snapshot.class));
+        assertThat(late.rejections().lastOfKey(7)).extracting(Rejection::offset).isEqualTo(6L);
+
+        late.rejections().load(ledger.footing().rewound(0, 3, 3).rejections());
+        assertThat(late.rejections().lastOfKey(7)).isNull();
+        assertThat(late.rejections().kept()).hasSize(2);
     }
 
     @Test

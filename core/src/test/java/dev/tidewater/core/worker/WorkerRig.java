@@ -7,8 +7,10 @@ import dev.tidewater.api.Job;
 import dev.tidewater.core.bin.MapCells;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Rejection;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.MemoryLog;
+import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.Link;
@@ -88,6 +90,33 @@ public final class WorkerRig {
         for (int cycle = 0; cycle < 100; cycle++) {
             worker.doWork();
         }
+    }
+
+    public void pass(long ms) {
+        for (int step = 0; step < 4; step++) {
+            time.nowMs += ms / 4;
+            work();
+        }
+    }
+
+    public List<String> problems() {
+        return leader.heartbeats.getLast().problems().stream()
+                .map(WorkerMessage.Problem::text)
+                .toList();
+    }
+
+    public List<String> values(String topic) {
+        return topics.of(new Partition(topic, 0)).stream()
+                .map(record -> new String(record.value().toArray(), UTF_8))
+                .toList();
+    }
+
+    public List<Rejection> decisions() {
+        return topics.of(layout.ledger(LANE)).stream()
+                .map(record -> LedgerCodec.decode(record, LedgerRecord.class))
+                .filter(LedgerRecord.Rejected.class::isInstance)
+                .map(record -> ((LedgerRecord.Rejected) record).rejection())
+                .toList();
     }
 
     public static final class Time implements Clock {

@@ -186,7 +186,7 @@ final class FinishedRun {
                 .putInt(1)
                 .putLong(offset)
                 .array();
-        Rejection rejection = new Rejection(0, InputId.of(nowMs, cause), offset, "an event", "key", "slow", null);
+        Rejection rejection = new Rejection(0, InputId.of(nowMs, cause), offset, "an event", "key", 1, "slow", null);
         decisions.add(0, rejection.input(), rejection.reason());
         record(new LaneId(0, 1), new LedgerRecord.Rejected(rejecting, rejection));
     }

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Settles a lane's [Suspect]s. A bin's owner has the ledger reject one, unless the machine is to blame or its output
-/// has been sent. Every holder of the bin, the owner too, acts only on what it then reads in the ledger.
+/// Settles a lane's [Suspect]s. A bin's owner has the ledger reject one, unless the machine is to blame, or output
+/// or a later decision counts on it. Every holder of the bin, the owner too, acts only on what it then reads there.
 ///
 /// A suspect that is not rejected is tried again now and then, and its bin goes on a cursor of its own meanwhile.
 public final class Rejecter implements AutoCloseable {
@@ -125,7 +125,7 @@ public final class Rejecter implements AutoCloseable {
 
     /// A copy that may have got through the input is loaded again.
     private void onRejected(Rejection rejection) {
-        Suspect suspect = suspects.reject(rejection.bin(), rejection.input(), rejection.reason());
+        Suspect suspect = suspects.reject(rejection);
         Holding holding = holdings.get(rejection.bin());
         Holding.Copy copy = holding == null ? null : holding.copy;
         if (holding == null || copy == null) {
@@ -226,11 +226,25 @@ public final class Rejecter implements AutoCloseable {
                 < (ledger.rejections().kept().size() - UNPACED_DECISIONS) / DECISIONS_PER_MS_OF_WAIT) {
             return "so many inputs have been rejected since the last checkpoints that it has to wait its turn";
         }
+        if (isCountedOn(suspect, copy)) {
+            return "it has succeeded before, and a later input was rejected on that state; mend this worker or move the bin";
+        }
         return switch (sentCheck.ask(suspect, holding, copy, ownership)) {
             case NOT_SENT -> null;
             case NOT_KNOWN_YET -> "the exchanges are being searched for its output";
             case SENT -> "it has succeeded before, and its output was sent; mend this worker or move the bin";
         };
+    }
+
+    /// Whether a later input of its key is rejected, or is about to be. That one might succeed without this one.
+    private boolean isCountedOn(Suspect suspect, Holding.Copy copy) {
+        Rejection last = ledger.rejections().lastOfKey(suspect.keyId);
+        return (last != null && suspects.isBefore(suspect, last, copy.bin))
+                || cases.entrySet().stream()
+                        .anyMatch(other -> other.getKey().keyId == suspect.keyId
+                                && other.getValue().proposedIn != NO_GENERATION
+                                && suspects.isWaiting(other.getKey())
+                                && !other.getKey().equals(suspect));
     }
 
     private void propose(Suspect suspect, int generation, long nowMs) {
@@ -240,6 +254,7 @@ public final class Rejecter implements AutoCloseable {
                 suspect.isEvent() ? suspect.offset() : Rejection.NO_OFFSET,
                 suspect.describe(context.layout()),
                 suspect.keyText(),
+                suspect.keyId,
                 suspect.failure().reason(),
                 suspect.failure().stack());
         controls.record(new LedgerRecord.Rejected(generation, rejection));

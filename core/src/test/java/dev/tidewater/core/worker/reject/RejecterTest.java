@@ -1,7 +1,6 @@
 package dev.tidewater.core.worker.reject;
 
 import static dev.tidewater.core.worker.WorkerRig.BIN;
-import static dev.tidewater.core.worker.WorkerRig.LANE;
 import static dev.tidewater.core.worker.WorkerRig.OTHER;
 import static dev.tidewater.core.worker.WorkerRig.SELF;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -17,14 +16,11 @@ import dev.tidewater.api.Params;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.core.ledger.Cut;
-import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
-import dev.tidewater.core.ledger.Rejection;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
@@ -51,9 +47,9 @@ class RejecterTest {
         job.error = new NoClassDefFoundError("Rare");
         own(rig);
         send(rig, "a", bad, "b");
-        assertThat(values(rig, "words")).containsExactly("a", "ab");
-        assertThat(values(rig, "spelling.rejects")).containsExactly(bad);
-        assertThat(decisions(rig)).singleElement().satisfies(decision -> {
+        assertThat(rig.values("words")).containsExactly("a", "ab");
+        assertThat(rig.values("spelling.rejects")).containsExactly(bad);
+        assertThat(rig.decisions()).singleElement().satisfies(decision -> {
             assertThat(decision.key()).isEqualTo("key");
             assertThat(decision.what()).isEqualTo("offset 1 of in-0");
             assertThat(decision.reason()).contains(reason);
@@ -66,13 +62,13 @@ class RejecterTest {
         WorkerRig owner = ownerThatGot(new NoClassDefFoundError("Rare"));
         follow();
         send(rig, "a", "!");
-        rig.record(new LedgerRecord.Rejected(1, decisions(owner).getFirst()));
+        rig.record(new LedgerRecord.Rejected(1, owner.decisions().getFirst()));
         rig.work();
         rig.assign(2, SELF, Tenure.AT_ONCE);
         rig.record(new LedgerRecord.Released(1, BIN, 0, List.of(cut(0))));
         send(rig, "b");
-        assertThat(values(rig, "words")).containsExactly("a", "ab");
-        assertThat(values(rig, "spelling.rejects")).containsExactly("!");
+        assertThat(rig.values("words")).containsExactly("a", "ab");
+        assertThat(rig.values("spelling.rejects")).containsExactly("!");
     }
 
     @Test
@@ -90,9 +86,9 @@ class RejecterTest {
         send(rig, "a", "!", "b");
         assertWaits("its output was sent");
         job.error = null;
-        pass(60_000);
-        assertThat(values(rig, "words")).containsExactly("a!b");
-        assertThat(problems()).isEmpty();
+        rig.pass(60_000);
+        assertThat(rig.values("words")).containsExactly("a!b");
+        assertThat(rig.problems()).isEmpty();
     }
 
     @ParameterizedTest
@@ -109,7 +105,7 @@ class RejecterTest {
         takeOver(cut(0));
         send(rig, "a", "!");
         if (inExchange.equals("neither")) {
-            assertThat(decisions(rig)).hasSize(1);
+            assertThat(rig.decisions()).hasSize(1);
         } else {
             assertWaits("its output was sent");
         }
@@ -133,8 +129,8 @@ class RejecterTest {
         send(rig, "sets it");
         sendAt(30, passingKey);
         sendAt(40, "last");
-        pass(10_000);
-        assertThat(decisions(rig)).hasSize(rejects);
+        rig.pass(10_000);
+        assertThat(rig.decisions()).hasSize(rejects);
     }
 
     private void sendAt(long timeMs, String key) {
@@ -149,8 +145,8 @@ class RejecterTest {
         send(rig, "!");
         assertWaits("this worker's fault");
         job.error = null;
-        pass(60_000);
-        assertThat(values(rig, "words")).containsExactly("!");
+        rig.pass(60_000);
+        assertThat(rig.values("words")).containsExactly("!");
     }
 
     @Test
@@ -164,7 +160,7 @@ class RejecterTest {
                     .append(Slice.of(("key" + key).getBytes(UTF_8)), Slice.of("!".getBytes(UTF_8)));
         }
         rig.work();
-        assertThat(decisions(rig)).hasSize(300);
+        assertThat(rig.decisions()).hasSize(300);
     }
 
     @Test
@@ -176,7 +172,7 @@ class RejecterTest {
         assertWaits("upgrade them");
         rig.record(new LedgerRecord.FormatRaised(Formats.NEWEST));
         rig.work();
-        assertThat(values(rig, "spelling.rejects")).containsExactly("!");
+        assertThat(rig.values("spelling.rejects")).containsExactly("!");
     }
 
     @Test
@@ -186,7 +182,7 @@ class RejecterTest {
         send(rig, IntStream.range(0, 1_000).mapToObj(_ -> "!").toArray(String[]::new));
         rig.time.nowMs += 60_000;
         rig.work();
-        assertThat(decisions(rig)).hasSizeBetween(10, 999);
+        assertThat(rig.decisions()).hasSizeBetween(10, 999);
         assertThat(rig.state.checkpoints).isPositive();
     }
 
@@ -236,38 +232,11 @@ class RejecterTest {
         rig.work();
     }
 
-    private void pass(long ms) {
-        for (int step = 0; step < 4; step++) {
-            rig.time.nowMs += ms / 4;
-            rig.work();
-        }
-    }
-
     private void assertWaits(String why) {
-        pass(10_000);
-        assertThat(decisions(rig)).isEmpty();
-        assertThat(values(rig, "spelling.rejects")).isEmpty();
-        assertThat(problems()).singleElement().asString().contains("of in-0", "the key key", why);
-    }
-
-    private List<String> problems() {
-        return rig.leader.heartbeats.getLast().problems().stream()
-                .map(WorkerMessage.Problem::text)
-                .toList();
-    }
-
-    private static List<String> values(WorkerRig rig, String topic) {
-        return rig.topics.of(new Partition(topic, 0)).stream()
-                .map(record -> new String(record.value().toArray(), UTF_8))
-                .toList();
-    }
-
-    private static List<Rejection> decisions(WorkerRig rig) {
-        return rig.topics.of(rig.layout.ledger(LANE)).stream()
-                .map(record -> LedgerCodec.decode(record, LedgerRecord.class))
-                .filter(LedgerRecord.Rejected.class::isInstance)
-                .map(record -> ((LedgerRecord.Rejected) record).rejection())
-                .toList();
+        rig.pass(10_000);
+        assertThat(rig.decisions()).isEmpty();
+        assertThat(rig.values("spelling.rejects")).isEmpty();
+        assertThat(rig.problems()).singleElement().asString().contains("of in-0", "the key key", why);
     }
 
     /// Echoes each event. The first sets a timer, which fails on this worker.
