@@ -42,6 +42,23 @@ beyond it. Treating every such case as sent would have been simpler, but then an
 Such an input is tried again with 256 MiB of stack, sixteen times the usual, since interpreted frames are several times larger than
 compiled ones. One that overflows even that is rejected with no decision, which also covers what 37ff8eb rejected for endless recursion.
 
+## A key's inputs are decided in order
+
+A failure proves something only on the key's true state. Seed 505303 showed an event that failed after an earlier one had succeeded. A replay
+then failed on the earlier one, which was rejected, and so was the later one, which would now have succeeded. The first fix had a key's later
+suspects run again when an earlier input failed. It missed inputs of one millisecond, a follower that only reads the earlier decision, and a
+later decision that is on its way or recorded. It could even forget a suspect whose decision was on its way, and then run it.
+
+| Option, all by reasoning | Verdict |
+|---|---|
+| Take the later decision back | Its reject may have been sent, and `verify` and older nodes would have to learn a new record. |
+| Run every suspect again on each new copy of its bin | It does nothing about a recorded decision, and an endless loop would cost its seconds again at each reload. |
+| **A decision counts on its key's earlier inputs, as output does** | Chosen. They have succeeded once, so their bin waits and tries them again. |
+
+Only a decision can change what a key's earlier inputs did, so that is when its later suspects are forgotten. A decision names its key by a
+digest, since the text for operators is cut short, and two long keys taken for one would stop a bin for good. For the same reason a loss of
+input removes the digests, and an event that fails while it passes its key's timers is decided only after them.
+
 ## What we got wrong
 
 - **That a trimmed record has been applied.** In 900 poisoned seeds the simulator found one wrong result: it trims at once, and had removed

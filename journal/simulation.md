@@ -185,5 +185,5 @@ The 300 seeds of the test suite passed throughout. Longer sweeps found what they
 | | 316719 | A bridged lane's time was half a second ahead of the clock, so a planned time had passed and the handoff fell back | **Open.** The engine did as designed, but `AgreedTimeHolds` does not know of source time |
 | 40,000 seeds from 400000, at c5afae5 | 401168 | The same as 316719 | **Open** |
 | | 436113 | An accepted loss took checkpoints of different times back to one offset. Whether their cursors had merged then decided which records were repeats, so a later replay differed and its bin stopped | Fixed: such a cursor merges only once the lane has moved its time on |
-| 25,000 seeds from 500000, at 9572bf9 | 505303 | An event failed and waited. A replay then failed on an earlier event of its key, which was rejected. The first would now have succeeded, but was rejected too, without running again | Fixed: a key's later suspects run again when an earlier input newly fails, or succeeds after all. **Open** for two inputs of one millisecond, and for a decision that is already on its way |
+| 25,000 seeds from 500000, at 9572bf9 | 505303 | An event failed and waited. A replay then failed on an earlier event of its key, which was rejected. The first would now have succeeded, but was rejected too, without running again | Fixed: [a key's inputs are decided in order](bad-records.md#a-keys-inputs-are-decided-in-order) |
 | | 511819 | A bin was released, and no listed step accounts for it. The [outside check](outside-check.md#failures) met the same | **Open.** The cause is not known |
