@@ -58,7 +58,7 @@ public final class Backend implements StateBackend, AutoCloseable {
         cleaner = new Cleaner(table, jobs.clock);
         warmer = new Warmer(jobs, table, cleaner);
         headroom = new Headroom(jobs, storage.memory);
-        reads = new ColdReads(jobs, storage.cache.disk);
+        reads = new ColdReads(jobs, storage.cache.disk, table);
     }
 
     @Override
@@ -173,6 +173,11 @@ public final class Backend implements StateBackend, AutoCloseable {
         long limit = table.limit();
         return (table.memory.used() > limit && table.pages.bytes() - table.pinnedBytes > limit / 4)
                 || table.changedCells > 2L * MAX_CHANGED_CELLS;
+    }
+
+    @Override
+    public long coldReadBytes() {
+        return reads.heapBytes();
     }
 
     @Override

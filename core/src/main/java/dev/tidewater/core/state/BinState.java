@@ -24,6 +24,11 @@ public interface BinState extends AutoCloseable {
         return false;
     }
 
+    /// Whether there is room to fetch cells that no input waits for yet.
+    default boolean mayReadAhead() {
+        return true;
+    }
+
     /// Where the last [#get] found its cell, or [#NOWHERE]. It holds until the backend next does its own work.
     default int lastPlace() {
         return NOWHERE;

@@ -67,6 +67,11 @@ public interface StateBackend {
         return 0;
     }
 
+    /// The heap that fetches of cold cells take.
+    default long coldReadBytes() {
+        return 0;
+    }
+
     /// Limits paced copying.
     void setCopyRate(long bytesPerSecond);
 

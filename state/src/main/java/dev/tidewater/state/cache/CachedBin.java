@@ -95,6 +95,11 @@ public final class CachedBin implements BinState {
     }
 
     @Override
+    public boolean mayReadAhead() {
+        return reads.hasRoom();
+    }
+
+    @Override
     public int lastPlace() {
         return lastPlace;
     }

@@ -120,7 +120,12 @@ public final class CellTable {
         Cell.setFlags(cell, Cell.DEAD);
     }
 
+    /// Keeps a fetched cell until it is read. Pins cannot be evicted, so beyond a share it only counts as used.
     void pin(long cell, int nowMs) {
+        if (pinnedBytes > limit() / 2) {
+            Cell.setFlags(cell, Cell.USED);
+            return;
+        }
         Cell.setFlags(cell, Cell.PINNED);
         Cell.setNote(cell, nowMs);
         pinnedBytes += Cell.size(cell);

@@ -18,12 +18,21 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /// Fetches cells that are not in memory. Local reads gather for a duty cycle and go to the disk in batches, since
 /// waking a thread costs more than a read; a read that needs the store gets a thread to itself.
+///
+/// Half of its heap is for reads that wait, beyond which none should be started ahead of its turn. The other half is
+/// for blocks and for answers that the event thread has yet to take, beyond which the readers rest.
 public final class ColdReads {
-    private record Read(CachedBin bin, int hash, Slice key, int ticket) {}
+    private record Read(CachedBin bin, int hash, Slice key, int ticket) {
+        /// With the objects that carry it.
+        int bytes() {
+            return key.length() + 128;
+        }
+    }
 
     /// A read's way through the runs of one tree, newest first.
     private record Search(Read read, Iterator<Run> runs) {
@@ -50,9 +59,13 @@ public final class ColdReads {
     private record Answer(Read read, Slice value) {}
 
     private static final int MAX_READERS = 16;
+    private static final long REST_NS = 1_000_000;
 
     private final Jobs jobs;
     private final Disk disk;
+    private final CellTable table;
+    private final AtomicLong askedBytes = new AtomicLong();
+    private final AtomicLong fetchedBytes = new AtomicLong();
 
     private final Queue<Read> queue = new ConcurrentLinkedQueue<>();
     private final AtomicInteger waiting = new AtomicInteger();
@@ -63,14 +76,32 @@ public final class ColdReads {
     private int lastTicket;
     private boolean gathered;
 
-    public ColdReads(Jobs jobs, Disk disk) {
+    public ColdReads(Jobs jobs, Disk disk, CellTable table) {
         this.disk = disk;
         this.jobs = jobs;
+        this.table = table;
+    }
+
+    public long heapBytes() {
+        return askedBytes.get() + fetchedBytes.get();
+    }
+
+    private long halfOfLimit() {
+        return Math.clamp(table.limit() / 16, 256 << 10, 16 << 20);
+    }
+
+    boolean hasRoom() {
+        return askedBytes.get() < halfOfLimit();
+    }
+
+    private boolean mustRest() {
+        return fetchedBytes.get() > halfOfLimit();
     }
 
     /// Returns the ticket with which the answer comes to [CachedBin#onFetched].
     int start(CachedBin bin, int hash, byte[] key) {
         Read read = new Read(bin, hash, Slice.of(key), ++lastTicket);
+        askedBytes.addAndGet(read.bytes());
         Copier.Copy copy = bin.files.copy;
         if (copy != null && copy.holdsReadsBack()) {
             heldBack.computeIfAbsent(copy, _ -> new ArrayList<>()).add(read);
@@ -82,17 +113,25 @@ public final class ColdReads {
     }
 
     private void enqueue(Read read) {
+        addToQueue(read);
+        gathered = true;
+    }
+
+    private void addToQueue(Read read) {
         queue.add(read);
         waiting.incrementAndGet();
-        gathered = true;
     }
 
     private void releaseHeldBack() {
         for (Copier.Copy copy : List.copyOf(heldBack.keySet())) {
             if (!copy.holdsReadsBack()) {
-                requireNonNull(heldBack.remove(copy)).stream()
-                        .filter(read -> read.bin().awaits(read.hash(), read.key(), read.ticket()))
-                        .forEach(this::enqueue);
+                for (Read read : requireNonNull(heldBack.remove(copy))) {
+                    if (read.bin().awaits(read.hash(), read.key(), read.ticket())) {
+                        enqueue(read);
+                    } else {
+                        askedBytes.addAndGet(-read.bytes());
+                    }
+                }
             }
         }
     }
@@ -114,6 +153,9 @@ public final class ColdReads {
     }
 
     private long drain() {
+        if (mustRest()) {
+            return REST_NS;
+        }
         List<Read> batch = new ArrayList<>();
         for (Read read; batch.size() < Disk.MAX_READS && (read = queue.poll()) != null; ) {
             batch.add(read);
@@ -146,6 +188,10 @@ public final class ColdReads {
         List<Guess> guesses = new ArrayList<>(searches.size());
         for (Search search : searches) {
             Read read = search.read();
+            if (!guesses.isEmpty() && mustRest()) {
+                addToQueue(read);
+                continue;
+            }
             Run run = search.nextRun();
             Disk.Read block = run == null ? null : run.locate(read.hash());
             if (run == null) {
@@ -154,6 +200,7 @@ public final class ColdReads {
                 others.add(read);
             } else {
                 guesses.add(new Guess(search, run, block));
+                fetchedBytes.addAndGet(block.into.length);
             }
         }
         disk.readAll(guesses.stream().map(Guess::block).toList());
@@ -172,15 +219,22 @@ public final class ColdReads {
             }
         }
         post(answers);
+        guesses.forEach(guess -> fetchedBytes.addAndGet(-guess.block().into.length));
         return misled;
     }
 
     private void post(List<Answer> answers) {
         if (!answers.isEmpty()) {
+            long bytes = answers.stream()
+                    .mapToLong(answer -> Math.max(answer.value().length(), 0))
+                    .sum();
+            fetchedBytes.addAndGet(bytes);
             jobs.post(answers.size(), () -> {
+                fetchedBytes.addAndGet(-bytes);
                 int nowMs = (int) jobs.clock.nowMs();
                 for (Answer answer : answers) {
                     Read read = answer.read();
+                    askedBytes.addAndGet(-read.bytes());
                     read.bin().onFetched(read.hash(), read.key(), answer.value(), read.ticket(), nowMs);
                 }
             });
@@ -190,12 +244,12 @@ public final class ColdReads {
     private void serve(Read read) {
         boolean served;
         try {
-            served = tryRead(read, false);
+            served = !mustRest() && tryRead(read, false);
         } catch (IOException e) {
             served = false;
         }
         if (!served) {
-            jobs.start(Pool.STORE_READ, () -> tryRead(read, true) ? Jobs.DONE : 0);
+            jobs.start(Pool.STORE_READ, () -> mustRest() ? REST_NS : tryRead(read, true) ? Jobs.DONE : 0);
         }
     }
 
@@ -214,6 +268,7 @@ public final class ColdReads {
             return false;
         } catch (DamagedCheckpointException e) {
             // The bin says so, and the cell stays cold.
+            askedBytes.addAndGet(-read.bytes());
             return true;
         }
         post(List.of(new Answer(read, value == null ? new Slice() : value)));

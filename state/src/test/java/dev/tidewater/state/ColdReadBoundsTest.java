@@ -1,0 +1,62 @@
+package dev.tidewater.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.state.BinState;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/// Asks for far more cold cells than memory holds, as a writer does that rehearses a backlog.
+class ColdReadBoundsTest extends OnFakeTime {
+    private static final int CELLS = 2_000;
+    private static final int CELL_BYTES = 20_000;
+
+    @Test
+    void answersWaitOnTheDiskWhileTheEventThreadIsBusy() throws IOException {
+        Driver driver = boot(disk, 4 * MIB);
+        BinState bin = askForAll(driver);
+        driver.backend.doWork();
+        for (int i = 0; i < 1_000; i++) {
+            time.step(1_000_000);
+        }
+        assertThat(driver.backend.coldReadBytes()).isBetween(MIB / 4L, (long) MIB);
+
+        driver.await(() -> driver.backend.coldReadBytes() == 0);
+        driver.assertFilled(bin, CELLS, CELL_BYTES);
+    }
+
+    @Test
+    void cellsThatNobodyComesForDoNotOutgrowMemory() throws IOException {
+        Driver driver = boot(disk, 4 * MIB);
+        askForAll(driver);
+        driver.pass(1_000);
+        driver.host.resize(4 * MIB);
+
+        assertThat(driver.host.residentBytes()).isLessThanOrEqualTo(4 * MIB);
+    }
+
+    @Test
+    void readingAheadStopsWhileManyReadsWait() throws IOException {
+        Driver driver = boot(disk, 2 * MIB);
+        BinState bin = driver.filled(0, 10_000, 1_000);
+        int asked = 0;
+        while (asked < 10_000 && bin.mayReadAhead()) {
+            bin.get(Driver.key(asked++), new ByteWriter());
+        }
+        assertThat(asked).isBetween(1_000, 4_000);
+
+        driver.pass(1_000);
+        assertThat(bin.mayReadAhead()).isTrue();
+    }
+
+    private static BinState askForAll(Driver driver) {
+        BinState bin = driver.filled(0, CELLS, CELL_BYTES);
+        driver.checkpoint(List.of(bin));
+        for (int i = 0; i < CELLS; i++) {
+            bin.get(Driver.key(i), new ByteWriter());
+        }
+        return bin;
+    }
+}
