@@ -287,7 +287,7 @@ public final class Worker implements AutoCloseable {
 
     /// Whether it has a tenure that has not ended.
     public boolean holdsBins() {
-        return lanes.stream().anyMatch(lane -> lane.holdings().stream().anyMatch(holding -> holding.isAssigned));
+        return lanes.stream().anyMatch(lane -> lane.holdings().stream().anyMatch(holding -> holding.isAssigned()));
     }
 
     /// Why this writer is finished, or null. The driver then closes it, its log and its state, and starts another.

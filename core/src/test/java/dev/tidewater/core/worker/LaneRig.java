@@ -95,7 +95,7 @@ public final class LaneRig {
     Holding hold(int number, BinState cells, Consumer<Output> observer) {
         Holding holding = new Holding(number, outlet, context.held());
         Bin bin = new Bin(cells, layout.stage(0), 1 << 20, observer.andThen(holding));
-        holding.copy = new Holding.Copy(bin, cursor, CheckpointId.ORIGIN);
+        holding.install(new Holding.Copy(bin, cursor, CheckpointId.ORIGIN));
         cursor.add(holding);
         return holding;
     }

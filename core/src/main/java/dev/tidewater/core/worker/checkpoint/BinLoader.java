@@ -37,8 +37,7 @@ import org.slf4j.LoggerFactory;
 /// to go back to the lane's start keeps trying its checkpoints meanwhile, since they may be repaired.
 ///
 /// A bridge's topic may no longer hold what an earlier checkpoint would need. Its bin is made from the ledger's record
-/// of
-/// the current one instead.
+/// of the current one instead.
 public final class BinLoader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BinLoader.class);
     private static final int LEAST_AGENDA_BYTES = 4 << 10;
@@ -98,7 +97,7 @@ public final class BinLoader implements AutoCloseable {
 
     /// Loads a bin again if its copy reports damage, or if it is time to see whether its checkpoints are repaired.
     public void checkDamage(Holding holding) {
-        Holding.Copy copy = holding.copy;
+        Holding.Copy copy = holding.copy();
         if (copy == null) {
             return;
         }
@@ -126,7 +125,7 @@ public final class BinLoader implements AutoCloseable {
     }
 
     private static boolean gainsFrom(Holding holding, Checkpoint checkpoint) {
-        return holding.copy == null || holding.copy.cursor.position() < checkpoint.offset();
+        return holding.copy() == null || holding.copy().cursor.position() < checkpoint.offset();
     }
 
     /// Has a follower start again from the current checkpoint instead of its own. Returns false if it cannot.
@@ -139,7 +138,7 @@ public final class BinLoader implements AutoCloseable {
                 && !status.isHeadedBy(context.writer().id())) {
             fail(holding, first.id(), 2);
         }
-        return holding.copy == null;
+        return holding.copy() == null;
     }
 
     private void fail(Holding holding, CheckpointId checkpoint, int weight) {
@@ -189,8 +188,8 @@ public final class BinLoader implements AutoCloseable {
         return new Source(
                 usable.orElse(isInLedger ? status.current() : ledger.origin()),
                 usable.isPresent() && !usable.get().id().equals(CheckpointId.ORIGIN),
-                holding.isAssigned ? StateBackend.Urgency.NOW : StateBackend.Urgency.PACED,
-                holding.isApart ? holding : null);
+                holding.isAssigned() ? StateBackend.Urgency.NOW : StateBackend.Urgency.PACED,
+                holding.isApart() ? holding : null);
     }
 
     private void start(Source source, List<Holding> holdings) {
@@ -227,7 +226,7 @@ public final class BinLoader implements AutoCloseable {
                 throw new IllegalStateException(
                         "could not load lane " + lane, load.result().exceptionNow());
             }
-            if (load.holdings().getFirst().copy == null) {
+            if (load.holdings().getFirst().copy() == null) {
                 LOG.warn("Going back past checkpoint {} of lane {}: {}", checkpoint.id(), lane, damage.getMessage());
             }
             for (Holding holding : load.holdings()) {
@@ -265,15 +264,15 @@ public final class BinLoader implements AutoCloseable {
     }
 
     private void install(Holding holding, Bin bin, Cursor cursor, CheckpointId base) {
-        holding.copy = new Holding.Copy(bin, cursor, base);
+        holding.install(new Holding.Copy(bin, cursor, base));
         cursor.add(holding);
         if (failures.containsKey(holding)) {
-            cursor.needAllBefore(holding.checkpointOffset);
+            cursor.needAllBefore(holding.checkpointOffset());
         }
-        if (holding.isApart) {
+        if (holding.isApart()) {
             cursor.makePrompt();
         }
-        if (holding.isAssigned) {
+        if (holding.isAssigned()) {
             context.state().hurry(bin.cells());
         }
     }

@@ -150,7 +150,7 @@ public final class Checkpointer {
         List<Holding> unsupported = new ArrayList<>();
         publishing.copies().forEach((holding, copy) -> {
             copy.base = id;
-            if (!valid.contains(holding.number) && copy.equals(holding.copy)) {
+            if (!valid.contains(holding.number) && copy.equals(holding.copy())) {
                 unsupported.add(holding);
             }
         });
@@ -186,9 +186,10 @@ public final class Checkpointer {
     /// The cursor with the bin that has the oldest checkpoint, among bins that a new one would help.
     private @Nullable Cursor mostDue() {
         return cursors.all().stream()
-                .flatMap(cursor -> Stream.ofNullable(neediest(cursor, this::hasNews)))
-                .min(Comparator.comparingLong(holding -> holding.checkpointOffset))
-                .map(holding -> requireNonNull(holding.copy).cursor)
+                .flatMap(cursor -> Stream.ofNullable(neediest(cursor, this::hasNews))
+                        .map(holding -> Map.entry(cursor, holding.checkpointOffset())))
+                .min(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey)
                 .orElse(null);
     }
 
@@ -212,19 +213,19 @@ public final class Checkpointer {
     /// A bin's files are checked as they are copied. A checkpoint taken before that could build on a corrupt one, and
     /// push out the last checkpoint that does not.
     private static boolean canCapture(Holding holding) {
-        Holding.Copy copy = holding.copy;
+        Holding.Copy copy = holding.copy();
         return copy != null
-                && holding.ownership != null
-                && holding.ownership.isLevelWith(copy)
-                && copy.cursor.position() >= holding.checkpointOffset
+                && holding.ownership() != null
+                && holding.ownership().isLevelWith(copy)
+                && copy.cursor.position() >= holding.checkpointOffset()
                 && copy.bin.cells().missingBytes() == 0
                 && copy.bin.cells().damage() == null;
     }
 
     private boolean hasNews(Holding holding) {
-        Holding.Copy copy = requireNonNull(holding.copy);
+        Holding.Copy copy = requireNonNull(holding.copy());
         return stale.get(holding.number)
-                || copy.cursor.position() > holding.checkpointOffset
+                || copy.cursor.position() > holding.checkpointOffset()
                 || !copy.base.equals(ledger.status(holding.number).current().id());
     }
 
@@ -246,10 +247,10 @@ public final class Checkpointer {
         Map<Lineage, IntStream.Builder> lineages = new LinkedHashMap<>();
         List<StateBackend.Capture> captures = new ArrayList<>();
         for (Holding holding : holdings) {
-            Holding.Copy copy = requireNonNull(holding.copy);
+            Holding.Copy copy = requireNonNull(holding.copy());
             copies.put(holding, copy);
             stale.clear(holding.number);
-            Ownership ownership = requireNonNull(holding.ownership);
+            Ownership ownership = requireNonNull(holding.ownership());
             ownership.beforeCapture(copy);
             Lineage lineage = new Lineage(ownership.generation, copy.base);
             lineages.computeIfAbsent(lineage, _ -> IntStream.builder()).add(holding.number);
@@ -263,7 +264,7 @@ public final class Checkpointer {
                 .toList();
         CheckpointId id = new CheckpointId(context.writer().id(), ++sequence);
         Long rejects = context.layout().stage(lane.stage()).kind() == Stage.Kind.BRIDGE
-                ? requireNonNull(first.copy).bin.produced(Stage.REJECTS)
+                ? requireNonNull(first.copy()).bin.produced(Stage.REJECTS)
                 : null;
         Checkpoint checkpoint = new Checkpoint(
                 id, cursor.position(), cursor.frontierMs(), sinkEnds, cursor.versions(), cursor.landmark(), rejects);

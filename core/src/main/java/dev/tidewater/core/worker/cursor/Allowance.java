@@ -33,13 +33,13 @@ final class Allowance {
 
     /// Counts the items towards the bin's load too.
     void spend(Holding holding, int items) {
-        holding.items += items;
+        holding.countItems(items);
         skips -= items * SKIPS_PER_ITEM;
     }
 
     /// For a record that has only been put in the bin's agenda.
     void spendOnBuffering(Holding holding) {
-        holding.items++;
+        holding.countItems(1);
         skips -= SKIPS_PER_ITEM / 4;
     }
 

@@ -19,6 +19,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.holding.BinCursor;
 import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.tenure.Handoff;
 import java.util.Collection;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Millions of timers can fall due in one millisecond. While a source's cursor is level with the present, it lets
 /// events pass them and works them off in between. No channel's order changes, so this need not be deterministic.
-public final class Cursor implements AutoCloseable {
+public final class Cursor implements BinCursor, AutoCloseable {
     private static final byte[] CONTROL_HEADER = Control.HEADER.getBytes(UTF_8);
     /// Events pass timers only if they are fresher than this. In a backlog, that would be work for nothing.
     private static final long FRESH_MS = 1_000;
@@ -162,7 +163,7 @@ public final class Cursor implements AutoCloseable {
         return allowance.isUsed();
     }
 
-    /// A further reader, from the first record that its bins have not applied in full.
+    @Override
     public LogReader readAhead() {
         return open(position);
     }
@@ -251,19 +252,20 @@ public final class Cursor implements AutoCloseable {
         return true;
     }
 
-    /// Works off some of one bin's due timers before the others', and returns whether it has none left.
+    @Override
     public boolean applyDueFirst(Holding holding, int items) {
         allowance.grant(items);
         return timetable.applyDue(holding);
     }
 
     public void add(Holding holding) {
-        requireNonNull(holding.copy).cursor = this;
-        isPrompt |= holding.isAssigned;
+        requireNonNull(holding.copy()).cursor = this;
+        isPrompt |= holding.isAssigned();
         members.add(holding);
         timetable.setAlarm(holding);
     }
 
+    @Override
     public void remove(Holding holding) {
         members.remove(holding);
         timetable.clearAlarm(holding);
@@ -279,6 +281,11 @@ public final class Cursor implements AutoCloseable {
         upgrades.absorb(other.upgrades);
         other.members().forEach(this::add);
         List.copyOf(other.members()).forEach(other::remove);
+    }
+
+    @Override
+    public boolean isShared() {
+        return members().size() > 1;
     }
 
     public Collection<Holding> members() {
@@ -299,6 +306,7 @@ public final class Cursor implements AutoCloseable {
         return members.following();
     }
 
+    @Override
     public void ownershipChanged(Holding holding) {
         members.ownershipChanged(holding);
     }
@@ -316,13 +324,12 @@ public final class Cursor implements AutoCloseable {
         isLogCongested = isCongested;
     }
 
-    /// Has its next slice end after the present record. If it went straight on to wait at the next, as in a run of bad
-    /// records, no checkpoint would ever find it settled.
+    @Override
     public void settleSoon() {
         settlesSoon = true;
     }
 
-    /// Ends its pacing, since output waits for it or it has only to keep up with the lane.
+    @Override
     public void makePrompt() {
         isPrompt = true;
     }
@@ -345,12 +352,12 @@ public final class Cursor implements AutoCloseable {
         return isWarm;
     }
 
-    /// The offset of the first record that its bins have not applied in full.
+    @Override
     public long position() {
         return position;
     }
 
-    /// Whether its bins reflect exactly the records before the position, with no timer left over.
+    @Override
     public boolean isSettled() {
         return !isMidRecord && frontierMs() == timeMs() && position > dispatcher.appliedThrough();
     }
@@ -364,11 +371,12 @@ public final class Cursor implements AutoCloseable {
         return stage.kind() == Stage.Kind.EXCHANGE;
     }
 
-    /// Whether events are passing timers that are due.
+    @Override
     public boolean isDeferring() {
         return mayDefer && frontierMs() < timeMs();
     }
 
+    @Override
     public long timeMs() {
         return timetable.timeMs();
     }
@@ -382,6 +390,7 @@ public final class Cursor implements AutoCloseable {
         return timetable.frontierMs();
     }
 
+    @Override
     public long untouchedMs() {
         return timetable.untouchedMs();
     }
@@ -409,7 +418,7 @@ public final class Cursor implements AutoCloseable {
         return upgrades.from(timeMs());
     }
 
-    /// What it last found removed from a bridged topic, once.
+    @Override
     public @Nullable Skip takeSkip() {
         Skip taken = skip;
         skip = null;
@@ -422,7 +431,7 @@ public final class Cursor implements AutoCloseable {
         return gap != null ? gap : upgrades.problem();
     }
 
-    /// Why the lane cannot be read from here, or null.
+    @Override
     public @Nullable String gap() {
         return gap;
     }

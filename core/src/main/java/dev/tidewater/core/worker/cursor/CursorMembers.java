@@ -22,7 +22,7 @@ final class CursorMembers {
     }
 
     static Bin binOf(Holding member) {
-        return requireNonNull(member.copy).bin;
+        return requireNonNull(member.copy()).bin;
     }
 
     @Nullable
@@ -64,7 +64,7 @@ final class CursorMembers {
     void ownershipChanged(Holding holding) {
         boolean isMember = all.get(holding.number) != null;
         sendingBits.set(holding.number, isMember && holding.isSending());
-        followingBits.set(holding.number, isMember && holding.ownership == null);
+        followingBits.set(holding.number, isMember && holding.ownership() == null);
         sending = null;
     }
 }

@@ -113,7 +113,8 @@ public final class Cursors implements AutoCloseable {
     }
 
     private static boolean isApart(Cursor cursor) {
-        return cursor.members().size() == 1 && cursor.members().iterator().next().isApart;
+        return cursor.members().size() == 1
+                && cursor.members().iterator().next().isApart();
     }
 
     private @Nullable Cursor nearestAhead(Cursor cursor) {
@@ -165,7 +166,7 @@ public final class Cursors implements AutoCloseable {
         missingBytes = cursors.stream()
                 .filter(cursor -> !cursor.isWarm())
                 .flatMap(cursor -> cursor.members().stream())
-                .filter(holding -> holding.ownership == null)
+                .filter(holding -> holding.ownership() == null)
                 .mapToLong(holding -> CursorMembers.binOf(holding).cells().missingBytes())
                 .sum();
     }

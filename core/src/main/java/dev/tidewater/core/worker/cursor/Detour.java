@@ -46,13 +46,13 @@ final class Detour {
 
     /// Whether a bin has applied a record already, which its cursor then has to pass over.
     static boolean hasApplied(Holding holding, LogRecord record) {
-        return record.offset() <= requireNonNull(holding.copy).aheadThrough;
+        return record.offset() <= requireNonNull(holding.copy()).aheadThrough;
     }
 
     /// Has a bin try a later record at its own time, unless it has applied it. Returns false if another rehearsal
     /// could find more.
     static boolean rehearse(BinRunner runner, Holding holding, LogRecord record) {
-        Holding.Copy copy = requireNonNull(holding.copy);
+        Holding.Copy copy = requireNonNull(holding.copy());
         return hasApplied(holding, record) || runner.rehearse(copy.bin, record, copy.timeMs());
     }
 
@@ -77,7 +77,7 @@ final class Detour {
         boolean wasSurprised = runner.takeSurprise();
         if (position > seenThrough) {
             unfinished.clear();
-            requireNonNull(cold.copy).blockedAt = position;
+            requireNonNull(cold.copy()).blockedAt = position;
             timeMs = laneMs;
             lookahead.scan(records, Lookahead.MAX_RECORDS);
             records.preview(Lookahead.MAX_RECORDS, record -> pass(record, position));
@@ -128,7 +128,7 @@ final class Detour {
             return;
         }
         lookahead.reach(record.offset());
-        Holding.Copy copy = requireNonNull(holding.copy);
+        Holding.Copy copy = requireNonNull(holding.copy());
         if (copy.blockedAt != position && copy.bin.nextDueMs() > timeMs && applier.apply(holding, record, timeMs)) {
             copy.aheadThrough = record.offset();
             copy.aheadMs = timeMs;

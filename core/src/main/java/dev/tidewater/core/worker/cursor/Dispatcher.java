@@ -100,7 +100,7 @@ final class Dispatcher {
     }
 
     private void countEvent(Holding holding) {
-        holding.events++;
+        holding.countEvents(1);
         if (stage.kind() == Stage.Kind.EXCHANGE) {
             allowance.spendOnBuffering(holding);
         } else {

@@ -2,9 +2,10 @@ package dev.tidewater.core.worker.holding;
 
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.Output;
+import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.state.CheckpointId;
-import dev.tidewater.core.worker.cursor.Cursor;
 import dev.tidewater.core.worker.output.HeldOutput;
 import dev.tidewater.core.worker.output.Outlet;
 import java.util.function.Consumer;
@@ -15,7 +16,7 @@ public final class Holding implements Consumer<Output> {
     /// The bin's state, with the cursor that moves it on and the checkpoint that it builds on.
     public static final class Copy {
         public final Bin bin;
-        public Cursor cursor;
+        public BinCursor cursor;
         public CheckpointId base;
         /// The bin has applied all of its records up to this offset, although its cursor may not have reached it.
         public long aheadThrough = -1;
@@ -24,7 +25,7 @@ public final class Holding implements Consumer<Output> {
         /// Where the cursor stood when it last found that the bin has to wait for a cold cell.
         public long blockedAt = -1;
 
-        public Copy(Bin bin, Cursor cursor, CheckpointId base) {
+        public Copy(Bin bin, BinCursor cursor, CheckpointId base) {
             this.bin = bin;
             this.cursor = cursor;
             this.base = base;
@@ -36,29 +37,33 @@ public final class Holding implements Consumer<Output> {
         }
     }
 
+    /// How far this writer is with a tenure of the bin. It goes through these in order, and then starts over.
+    private sealed interface Phase {}
+
+    private enum Waiting implements Phase {
+        /// The ledger has no tenure for this writer.
+        FOLLOWING,
+        /// It has one, which waits for the earlier tenures' cut.
+        ASSIGNED
+    }
+
+    /// The cut is known, and the copy has yet to be found to agree with what was sent.
+    private record Checking(ReplayCheck check) implements Phase {}
+
+    /// The tenure has started, and the ledger does not yet show its end.
+    private record Owning(Ownership tenure) implements Phase {}
+
     public final int number;
     public final HeldOutput held;
     private final Outlet outlet;
 
-    /// Null while the bin is being loaded.
-    public @Nullable Copy copy;
-
-    public @Nullable Ownership ownership;
-    /// Set while a tenure waits to start until the copy is known to agree with what was sent.
-    private @Nullable ReplayCheck check;
-
-    /// Whether the ledger has a tenure for this writer, started or not.
-    public boolean isAssigned;
-    /// The offset of the current checkpoint. Whatever earlier records caused is acknowledged.
-    public long checkpointOffset;
-    /// The furthest that an earlier copy had come when it was dropped during a tenure.
-    public long reachedMs;
-    /// Whether it waits at a suspect, on a cursor that no other bin shares.
-    public boolean isApart;
-    /// Events, and events with timers, applied since the last census.
-    public long events;
-
-    public long items;
+    private Phase phase = Waiting.FOLLOWING;
+    private @Nullable Copy copy;
+    private long checkpointOffset;
+    private long reachedMs;
+    private boolean isApart;
+    private long events;
+    private long items;
 
     public Holding(int number, Outlet outlet, HeldOutput.Budget budget) {
         this.number = number;
@@ -66,19 +71,35 @@ public final class Holding implements Consumer<Output> {
         this.held = new HeldOutput(budget);
     }
 
+    /// Takes in what the ledger says of the bin, and forgets a tenure that has ended.
+    public void heed(BinStatus status, long writer) {
+        checkpointOffset = status.current().offset();
+        held.dropBefore(checkpointOffset);
+        Waiting waiting = status.hasTenure(writer) ? Waiting.ASSIGNED : Waiting.FOLLOWING;
+        Tenure head = status.head();
+        if (phase instanceof Waiting) {
+            phase = waiting;
+        } else if (phase instanceof Owning(Ownership tenure)
+                && (head == null || head.generation() != tenure.generation)) {
+            phase = waiting;
+            ownershipChanged();
+        }
+    }
+
     @Override
     public void accept(Output output) {
-        if (check != null) {
+        if (phase instanceof Checking(ReplayCheck check)) {
             check.see(output);
         }
         if (output.offset < checkpointOffset) {
             return;
         }
-        if (check != null && output.ordinal < check.cut.ordinals().get(output.channel)) {
+        if (phase instanceof Checking(ReplayCheck check)
+                && output.ordinal < check.cut.ordinals().get(output.channel)) {
             held.skip(output);
             return;
         }
-        Ownership own = ownership;
+        Ownership own = ownership();
         if (own == null || !own.includes(output.timeMs)) {
             held.add(output);
             return;
@@ -94,7 +115,7 @@ public final class Holding implements Consumer<Output> {
     /// Has the copy's output compared from now on, and what it holds too. Returns false if it has dropped what would
     /// tell, so that the bin has to be loaded again from the `current` checkpoint.
     public boolean submitTo(ReplayCheck next, CheckpointId current) {
-        check = next;
+        phase = new Checking(next);
         if (copy == null) {
             return true;
         }
@@ -109,8 +130,7 @@ public final class Holding implements Consumer<Output> {
     /// held, so that the bin has to be loaded again.
     public boolean start(Ownership tenure) {
         Cut cut = tenure.start();
-        check = null;
-        ownership = tenure;
+        phase = new Owning(tenure);
         ownershipChanged();
         if (copy != null && !held.covers(copy.bin, cut, checkpointOffset)) {
             return false;
@@ -127,11 +147,72 @@ public final class Holding implements Consumer<Output> {
 
     /// The one that has started, or that waits for its check.
     public @Nullable Ownership tenure() {
-        return check != null ? check.tenure : ownership;
+        return phase instanceof Checking(ReplayCheck check) ? check.tenure : ownership();
+    }
+
+    /// The tenure that has started, or null.
+    public @Nullable Ownership ownership() {
+        return phase instanceof Owning(Ownership tenure) ? tenure : null;
+    }
+
+    /// Whether the ledger has a tenure for this writer, started or not.
+    public boolean isAssigned() {
+        return phase != Waiting.FOLLOWING;
+    }
+
+    /// Null while the bin is being loaded.
+    public @Nullable Copy copy() {
+        return copy;
+    }
+
+    public void install(Copy loaded) {
+        copy = loaded;
+    }
+
+    /// The offset of the current checkpoint. Whatever earlier records caused is acknowledged.
+    public long checkpointOffset() {
+        return checkpointOffset;
+    }
+
+    /// The furthest that an earlier copy had come when it was dropped during a tenure.
+    public long reachedMs() {
+        return reachedMs;
+    }
+
+    /// Whether it waits at a suspect, on a cursor that no other bin shares.
+    public boolean isApart() {
+        return isApart;
+    }
+
+    public void setApart(boolean isApart) {
+        this.isApart = isApart;
+    }
+
+    public void countEvents(long count) {
+        events += count;
+    }
+
+    /// An item is an event or a timer.
+    public void countItems(long count) {
+        items += count;
+    }
+
+    /// The events since the last call.
+    public long takeEvents() {
+        long taken = events;
+        events = 0;
+        return taken;
+    }
+
+    /// The items since the last call.
+    public long takeItems() {
+        long taken = items;
+        items = 0;
+        return taken;
     }
 
     public boolean isSending() {
-        return ownership != null && !ownership.isStopped();
+        return phase instanceof Owning(Ownership tenure) && !tenure.isStopped();
     }
 
     /// The bin has applied everything before this time.
@@ -141,20 +222,20 @@ public final class Holding implements Consumer<Output> {
 
     /// Whether it has sent the output of events that ran ahead of timers, and maybe not yet that of the timers.
     public boolean hasPassedTimers() {
-        return ownership != null && ownership.hasSentPast(frontierMs());
+        return phase instanceof Owning(Ownership tenure) && tenure.hasSentPast(frontierMs());
     }
 
     public void unload() {
-        if (ownership != null) {
+        if (phase instanceof Owning(Ownership tenure)) {
             reachedMs = Math.max(reachedMs, frontierMs());
-            ownership.onUnload(frontierMs());
+            tenure.onUnload(frontierMs());
         }
         if (copy != null) {
             copy.cursor.remove(this);
             copy.bin.close();
             copy = null;
         }
-        if (check != null) {
+        if (phase instanceof Checking(ReplayCheck check)) {
             check.restart();
         }
         held.reset();

@@ -68,7 +68,7 @@ public final class ReplayCheck {
 
     /// A copy that [#hasMissed] a place must come from a checkpoint after it, which then stands for what was sent.
     public Verdict judge(Holding holding) {
-        Holding.Copy copy = holding.copy;
+        Holding.Copy copy = holding.copy();
         for (int i = open.size() - 1; copy != null && i >= 0; i--) {
             Cut.Witness witness = open.get(i);
             long produced = copy.bin.produced(witness.channel());

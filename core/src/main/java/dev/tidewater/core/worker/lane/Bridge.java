@@ -91,8 +91,8 @@ final class Bridge implements AutoCloseable {
                     this::onSkip);
             savedMs = nowMs;
         }
-        Skip skip = holding.copy == null ? null : holding.copy.cursor.takeSkip();
-        if (skip != null && skip.to() > holding.checkpointOffset) {
+        Skip skip = holding.copy() == null ? null : holding.copy().cursor.takeSkip();
+        if (skip != null && skip.to() > holding.checkpointOffset()) {
             onSkip(skip);
         }
         int taken = 0;
@@ -102,8 +102,8 @@ final class Bridge implements AutoCloseable {
         } catch (LogGapException e) {
             gap = e.getMessage();
         }
-        holding.events += taken;
-        holding.items += taken;
+        holding.countEvents(taken);
+        holding.countItems(taken);
         if (saving == null && nowMs - savedMs >= context.settings().checkpointMs()) {
             savedMs = nowMs;
             saving = new Saving(ferry.progress(), outlet.barrier());

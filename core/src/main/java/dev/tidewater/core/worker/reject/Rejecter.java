@@ -127,7 +127,7 @@ public final class Rejecter implements AutoCloseable {
     private void onRejected(Rejection rejection) {
         Suspect suspect = suspects.reject(rejection);
         Holding holding = holdings.get(rejection.bin());
-        Holding.Copy copy = holding == null ? null : holding.copy;
+        Holding.Copy copy = holding == null ? null : holding.copy();
         if (holding == null || copy == null) {
             return;
         }
@@ -176,7 +176,7 @@ public final class Rejecter implements AutoCloseable {
         if (holding == null) {
             return false;
         }
-        Holding.Copy copy = holding.copy;
+        Holding.Copy copy = holding.copy();
         Ownership ownership = tenureOf(holding);
         if (ownership != null && open.proposedIn == ownership.generation) {
             return true;
@@ -197,8 +197,8 @@ public final class Rejecter implements AutoCloseable {
         if (nowMs >= open.retryMs) {
             open.retryMs = Long.MAX_VALUE;
             suspect.retry();
-        } else if (nowMs - open.openedMs >= PATIENCE_MS && copy.cursor.members().size() > 1) {
-            holding.isApart = true;
+        } else if (nowMs - open.openedMs >= PATIENCE_MS && copy.cursor.isShared()) {
+            holding.setApart(true);
             loader.load(holding);
         }
         return true;
@@ -274,8 +274,8 @@ public final class Rejecter implements AutoCloseable {
         cases.remove(suspect);
         sentCheck.forget(suspect);
         Holding holding = holdings.get(suspect.bin);
-        if (holding != null && holding.isApart) {
-            holding.isApart = cases.keySet().stream().anyMatch(other -> other.bin == suspect.bin);
+        if (holding != null && holding.isApart()) {
+            holding.setApart(cases.keySet().stream().anyMatch(other -> other.bin == suspect.bin));
         }
     }
 

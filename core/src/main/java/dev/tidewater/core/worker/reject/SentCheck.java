@@ -66,8 +66,8 @@ final class SentCheck implements AutoCloseable {
         int[] channels = IntStream.range(0, stage.channels().size())
                 .filter(channel -> !isPassable || runner.isTimedAt(channel, timeMs))
                 .toArray();
-        if (copy.cursor.position() < holding.checkpointOffset
-                || timeMs < holding.reachedMs
+        if (copy.cursor.position() < holding.checkpointOffset()
+                || timeMs < holding.reachedMs()
                 || (timeMs < ledger.lastCut(suspect.bin).timeMs() && (!isPassable || hasFiredTimers(suspect.bin)))
                 || IntStream.of(channels)
                         .anyMatch(channel -> !ownership.hasReplayed(copy.bin, channel)

@@ -63,20 +63,20 @@ final class BinCensus {
     }
 
     private void count(Tally tally, Holding holding) {
-        if (holding.ownership != null) {
-            long size = holding.copy == null ? 0 : holding.copy.bin.cells().sizeBytes();
+        long events = holding.takeEvents();
+        long items = holding.takeItems();
+        if (holding.ownership() != null) {
+            long size = holding.copy() == null ? 0 : holding.copy().bin.cells().sizeBytes();
             ownedBins++;
             tally.bins.add(holding.number);
-            tally.events.add(holding.events);
-            tally.items.add(holding.items);
+            tally.events.add(events);
+            tally.items.add(items);
             tally.bytes.add(size);
             tally.timeMs = Math.max(tally.timeMs, holding.frontierMs());
             stateBytes += size;
-            sourceEvents += tally.lane.stage.kind() == Stage.Kind.SOURCE ? holding.events : 0;
+            sourceEvents += tally.lane.stage.kind() == Stage.Kind.SOURCE ? events : 0;
         }
-        allItems += holding.items;
-        holding.events = 0;
-        holding.items = 0;
+        allItems += items;
     }
 
     long sourceEvents() {

@@ -45,8 +45,9 @@ public final class KeyInspector {
         LaneWorker lane = lanes.get(new LaneId(stage.index(), stage.laneOf(hash)));
         Holding holding = lane == null ? null : lane.holding(stage.binOf(hash));
         Map<String, String> values = null;
-        if (lane != null && holding != null && holding.copy != null) {
-            values = lane.runner.describe(holding.copy.bin, key, holding.copy.cursor.timeMs());
+        if (lane != null && holding != null && holding.copy() != null) {
+            values = lane.runner.describe(
+                    holding.copy().bin, key, holding.copy().cursor.timeMs());
             if (values == null) {
                 return false;
             }

@@ -66,7 +66,8 @@ public final class Handoff {
         if (deadlineMs != Long.MAX_VALUE
                 || (nowMs < announceByMs
                         && running.stream()
-                                .anyMatch(holding -> holding.copy != null && holding.copy.cursor.isDeferring()))) {
+                                .anyMatch(holding -> holding.copy() != null
+                                        && holding.copy().cursor.isDeferring()))) {
             return null;
         }
         deadlineMs = nowMs
@@ -140,7 +141,7 @@ public final class Handoff {
     /// The successor's output waits for these bins' timers, so they do not queue behind those of the bins that stay.
     private void fireTimersFirst(boolean isLate) {
         for (Holding holding : running) {
-            Holding.Copy copy = holding.copy;
+            Holding.Copy copy = holding.copy();
             if (copy == null) {
                 continue;
             }
@@ -166,6 +167,6 @@ public final class Handoff {
     }
 
     private static Ownership ownershipOf(Holding holding) {
-        return requireNonNull(holding.ownership);
+        return requireNonNull(holding.ownership());
     }
 }

@@ -1,7 +1,6 @@
 package dev.tidewater.core.worker.tenure;
 
 import dev.tidewater.core.ledger.BinStatus;
-import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
@@ -53,18 +52,11 @@ public final class LaneHoldings implements AutoCloseable {
             all.put(holding);
             loader.load(holding);
         }
-        holding.checkpointOffset = status.current().offset();
-        holding.held.dropBefore(holding.checkpointOffset);
-        if (!holding.isAssigned && status.hasTenure(me) && holding.copy != null) {
-            context.state().hurry(holding.copy.bin.cells());
-            holding.copy.cursor.makePrompt();
+        if (!holding.isAssigned() && status.hasTenure(me) && holding.copy() != null) {
+            context.state().hurry(holding.copy().bin.cells());
+            holding.copy().cursor.makePrompt();
         }
-        holding.isAssigned = status.hasTenure(me);
-        Tenure head = status.head();
-        if (holding.ownership != null && (head == null || head.generation() != holding.ownership.generation)) {
-            holding.ownership = null;
-            holding.ownershipChanged();
-        }
+        holding.heed(status, me);
         return holding;
     }
 
@@ -80,7 +72,9 @@ public final class LaneHoldings implements AutoCloseable {
                 return;
             }
             loader.checkDamage(holding);
-            diverged.set(holding.number, holding.ownership != null && holding.ownership.hasDiverged());
+            diverged.set(
+                    holding.number,
+                    holding.ownership() != null && holding.ownership().hasDiverged());
         }
         nextToCheck = 0;
     }

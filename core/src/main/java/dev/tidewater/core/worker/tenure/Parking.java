@@ -29,7 +29,7 @@ public final class Parking {
     public Parking(Collection<Holding> holdings, Outlet outlet, ControlAppender controls) {
         this.controls = controls;
         for (Holding holding : holdings) {
-            Ownership ownership = holding.ownership;
+            Ownership ownership = holding.ownership();
             if (ownership != null) {
                 cuts.computeIfAbsent(ownership.generation, _ -> new TreeMap<>()).put(holding.number, ownership.stop(0));
             }

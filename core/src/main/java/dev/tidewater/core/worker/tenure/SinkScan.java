@@ -125,7 +125,7 @@ final class SinkScan implements AutoCloseable {
         /// Takes in what the checkpoint covers, if the copy has come so far: all that it has produced and does not
         /// hold.
         void countCheckpointed() {
-            Holding.Copy copy = holding.copy;
+            Holding.Copy copy = holding.copy();
             if (copy == null
                     || copy.cursor.position() < current.offset()
                     || !(copy.cursor.isSettled() || holding.frontierMs() > current.timeMs())) {

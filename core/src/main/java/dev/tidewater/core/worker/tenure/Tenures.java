@@ -99,11 +99,11 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
                 }
                 continue;
             }
-            if (holding.ownership == null && !tryStart(holding, generation)) {
+            if (holding.ownership() == null && !tryStart(holding, generation)) {
                 continue;
             }
             if (generation < status.newestGeneration()
-                    && requireNonNull(holding.ownership).beginHandoff()) {
+                    && requireNonNull(holding.ownership()).beginHandoff()) {
                 long plannedMs =
                         status.tenures().size() > 1 ? status.tenures().get(1).plannedMs() : Tenure.AT_ONCE;
                 toRelease
@@ -178,9 +178,10 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
         boolean mayFire = true;
         for (Map.Entry<Holding, Start> each : starts.entrySet()) {
             Holding holding = each.getKey();
-            if (mayFire && holding.copy != null && holding.copy.cursor.isDeferring()) {
-                mayFire = holding.copy.cursor.applyDueFirst(
-                        holding, context.settings().sliceItems());
+            if (mayFire && holding.copy() != null && holding.copy().cursor.isDeferring()) {
+                mayFire = holding.copy()
+                        .cursor
+                        .applyDueFirst(holding, context.settings().sliceItems());
             }
             due.set(
                     holding.number,

@@ -1,0 +1,51 @@
+package dev.tidewater.core.worker.holding;
+
+import dev.tidewater.core.bridge.Skip;
+import dev.tidewater.core.log.LogReader;
+import org.jspecify.annotations.Nullable;
+
+/// A cursor, as one of its bins sees it: how far it has come, and what may be asked of it for that bin's sake.
+public interface BinCursor {
+    /// The offset of the first record that its bins have not applied in full.
+    long position();
+
+    /// The lane's time at the position.
+    long timeMs();
+
+    /// The first time of which its bins have applied nothing.
+    long untouchedMs();
+
+    /// Whether its bins reflect exactly the records before the position, with no timer left over.
+    boolean isSettled();
+
+    /// Whether events are passing timers that are due.
+    boolean isDeferring();
+
+    /// Whether it has more than one bin.
+    boolean isShared();
+
+    /// Why the lane cannot be read from here, or null.
+    @Nullable
+    String gap();
+
+    /// What it last found removed from a bridged topic, once.
+    @Nullable
+    Skip takeSkip();
+
+    /// A further reader, from the first record that its bins have not applied in full.
+    LogReader readAhead();
+
+    /// Ends its pacing, since output waits for it or it has only to keep up with the lane.
+    void makePrompt();
+
+    /// Has its next slice end after the present record. If it went straight on to wait at the next, as in a run of bad
+    /// records, no checkpoint would ever find it settled.
+    void settleSoon();
+
+    /// Works off some of one bin's due timers before the others', and returns whether it has none left.
+    boolean applyDueFirst(Holding holding, int items);
+
+    void ownershipChanged(Holding holding);
+
+    void remove(Holding holding);
+}
