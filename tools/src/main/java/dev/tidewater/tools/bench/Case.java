@@ -30,6 +30,9 @@ final class Case {
     boolean spare;
 
     int lanes = 4;
+    /// Of each later stage, or 0 for the default.
+    int exchangeLanes;
+
     int bins = 1024;
     long workerMemory = 2 * GIB;
     /// Whether the system holds each worker to its memory, page cache included, and a peer to the sum.

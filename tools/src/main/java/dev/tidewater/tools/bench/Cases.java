@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 final class Cases {
     private static final String FLINK_FOR_LATENCY = "--state heap --changelog on --checkpoint 100ms --linger 10ms"
             + " --set state.changelog.periodic-materialize.interval=10min";
+    private static final String FLINK_FOR_THROUGHPUT = "--state heap --checkpoint 10s --linger 100ms";
     private static final String STREAMS_FOR_LATENCY =
             "--state memory --commit 200ms --linger 20ms --fleet-partitions 1";
 
@@ -139,6 +140,20 @@ final class Cases {
                     c.trimmed = true;
                     c.atMost("steady_scores_p99_ms", 50);
                     c.atMost("scores_p99_ms", 50);
+                }),
+                of("T4", "The engine's CPU under a paced 200,000 events/s", c -> {
+                    c.rate = 200_000;
+                    c.atMost("scores_p99_ms", 20);
+                    c.peers.put(Peer.Kind.FLINK, FLINK_FOR_THROUGHPUT);
+                }),
+                of("S0", "Eight of the fleet's workers, at 5,000 events/s each, for their requests and wake-ups", c -> {
+                    c.workers = 8;
+                    c.lanes = 3;
+                    c.exchangeLanes = 8;
+                    c.rate = 40_000;
+                    c.vehicles = 80_000;
+                    c.stateBytes = 320 * MIB;
+                    c.workerMemory = GIB;
                 }));
     }
 
@@ -197,7 +212,7 @@ final class Cases {
     private static void catchesUpInMemory(Case c) {
         catchesUp(c, 12 * GIB / 10);
         c.atLeast("events_per_cpu_s", 740_000);
-        c.peers.put(Peer.Kind.FLINK, "--state heap --checkpoint 10s --linger 100ms");
+        c.peers.put(Peer.Kind.FLINK, FLINK_FOR_THROUGHPUT);
         c.peers.put(Peer.Kind.STREAMS, "--state memory --commit 1s --linger 100ms");
     }
 

@@ -1,5 +1,7 @@
 package dev.tidewater.tools.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.tools.load.Cohorts;
 import dev.tidewater.tools.load.Latencies;
 import dev.tidewater.tools.load.Latencies.Phase;
@@ -73,15 +75,18 @@ final class LatencyTrial {
         return new Result(spec.name, engineName, rig.setUp(spec), figures, engine.verify(), phases, series);
     }
 
-    private void drive(Load.Run run) throws InterruptedException {
+    private void drive(Load.Run run) throws IOException, InterruptedException {
         long start =
                 Instant.now().getEpochSecond() + 1 + Math.min(WARM_UP_SECONDS, rig.seconds()) + spec.extraWarmUpSeconds;
         Rig.progress("sending " + spec.rate + " events/s");
-        continueUntil(run, start);
-        double cpuBefore = Processors.cpuSeconds(engine.pids());
         Phase steady = new Phase("steady", start, start + rig.seconds());
-        continueUntil(run, steady.to());
-        figures.put("engine_cores", (Processors.cpuSeconds(engine.pids()) - cpuBefore) / rig.seconds());
+        try (UsageMeter usage = new UsageMeter(engine, rig.brokers().pids())) {
+            continueUntil(run, start);
+            usage.start();
+            continueUntil(run, steady.to());
+            figures.putAll(usage.figures());
+        }
+        figures.put("events_per_cpu_s", spec.rate / requireNonNull(figures.get(UsageMeter.ENGINE_CORES)));
         phases.add(steady);
         if (spec.disturbance != null) {
             Rig.progress(spec.meaning);

@@ -2,10 +2,13 @@ package dev.tidewater.tools.bench;
 
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.tools.Unchecked;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /// Which processors processes may use, and what they have used. Linux only.
 final class Processors {
@@ -41,6 +44,25 @@ final class Processors {
                         .reduce(Duration.ZERO, Duration::plus)
                         .toNanos()
                 / 1e9;
+    }
+
+    /// How often the processes' living threads have gone to sleep, and so been woken.
+    static long wakeUps(List<Long> pids) throws IOException {
+        long sum = 0;
+        for (long pid : pids) {
+            try (Stream<Path> threads = Files.list(Path.of("/proc", Long.toString(pid), "task"))) {
+                sum += threads.mapToLong(Processors::wakeUps).sum();
+            }
+        }
+        return sum;
+    }
+
+    private static long wakeUps(Path thread) {
+        try {
+            return Long.parseLong(field(thread.resolve("status"), "voluntary_ctxt_switches:"));
+        } catch (UncheckedIOException threadHasEnded) {
+            return 0;
+        }
     }
 
     /// What was read from the disk itself, and not from the page cache.

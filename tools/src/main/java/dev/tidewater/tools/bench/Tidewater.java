@@ -47,6 +47,9 @@ final class Tidewater implements Engine {
                 "threads", Integer.toString(spec.threads),
                 "worker-memory", spec.workerMemory / Case.MIB + "m",
                 "durability", Values.word(spec.durability)));
+        if (spec.exchangeLanes > 0) {
+            settings.put("exchange-lanes", Integer.toString(spec.exchangeLanes));
+        }
         settings.putAll(rig.settings());
         blueprint = new Blueprint(spec.workers, null, null, rig.basePort(), settings);
         nodes = LocalCluster.attached(
