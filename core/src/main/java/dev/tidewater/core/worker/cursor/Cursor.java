@@ -21,7 +21,6 @@ import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.holding.BinCursor;
 import dev.tidewater.core.worker.holding.Holding;
-import dev.tidewater.core.worker.tenure.Handoff;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +37,10 @@ public final class Cursor implements BinCursor, AutoCloseable {
     /// Events pass timers only if they are fresher than this. In a backlog, that would be work for nothing.
     private static final long FRESH_MS = 1_000;
 
+    /// How long a crowd of timers is given to be worked off beside the events.
+    public static final long CROWD_WAIT_MS = 10_000;
     /// After this long, events wait for all timers that are due. It is the last resort of an overloaded thread.
-    private static final long LONGEST_DEFERRAL_MS = Handoff.CROWD_WAIT_MS + 5_000;
+    private static final long LONGEST_DEFERRAL_MS = CROWD_WAIT_MS + 5_000;
 
     private static final long SCOUTED_MS = 5_000;
     /// An exchange's records come from every writer, and are of no use until a frontier follows them.

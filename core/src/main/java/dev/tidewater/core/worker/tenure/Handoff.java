@@ -29,9 +29,6 @@ public final class Handoff {
     /// A planned time is never waited for longer than this, in case this worker's clock is behind.
     private static final long LONGEST_WAIT_MS = 30_000;
 
-    /// For how long a handoff that has no planned time waits for a crowd of timers to be worked off.
-    public static final long CROWD_WAIT_MS = 10_000;
-
     private final int generation;
     private final BinSet bins;
     private final Outlet outlet;
@@ -58,7 +55,7 @@ public final class Handoff {
         this.running = new ArrayList<>(holdings);
         this.context = context;
         this.plannedMs = plannedMs;
-        this.announceByMs = context.clock().nowMs() + (plannedMs == Tenure.AT_ONCE ? CROWD_WAIT_MS : 0);
+        this.announceByMs = context.clock().nowMs() + (plannedMs == Tenure.AT_ONCE ? Cursor.CROWD_WAIT_MS : 0);
     }
 
     /// Returns the record for the lane, once. It waits out a burst of timers, which the bins' events would wait for.
