@@ -7,91 +7,114 @@ import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.Prefetcher;
 import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.core.state.StoreNotice;
+import dev.tidewater.core.state.StoreUse;
 import dev.tidewater.core.state.SuspectFile;
 import dev.tidewater.state.cache.CachedBin;
-import dev.tidewater.state.cache.CellTable;
-import dev.tidewater.state.cache.Cleaner;
-import dev.tidewater.state.cache.ColdReads;
-import dev.tidewater.state.cache.Preload;
-import dev.tidewater.state.cache.Warmer;
+import dev.tidewater.state.cache.CellCache;
+import dev.tidewater.state.disk.Copies;
+import dev.tidewater.state.disk.LocalCache;
 import dev.tidewater.state.files.BinFiles;
-import dev.tidewater.state.files.Copier;
 import dev.tidewater.state.files.Flusher;
-import dev.tidewater.state.files.Restore;
-import dev.tidewater.state.files.Storage;
-import dev.tidewater.state.files.Upload;
+import dev.tidewater.state.files.Merger;
+import dev.tidewater.state.files.OpenFiles;
+import dev.tidewater.state.files.Run;
+import dev.tidewater.state.files.Tree;
+import dev.tidewater.state.format.Shard;
+import dev.tidewater.state.format.Sizes;
 import dev.tidewater.state.io.Jobs;
-import dev.tidewater.state.io.Scheduler;
-import dev.tidewater.state.io.Scheduler.Pool;
-import dev.tidewater.state.memory.Headroom;
+import dev.tidewater.state.io.StoreQueue;
+import dev.tidewater.state.memory.Memory;
+import dev.tidewater.state.store.Remote;
+import dev.tidewater.state.transfer.Backups;
+import dev.tidewater.state.transfer.Copier;
+import dev.tidewater.state.transfer.Restore;
+import dev.tidewater.state.transfer.RestoreCopy;
+import dev.tidewater.state.transfer.Upload;
 import dev.tidewater.state.upkeep.Mender;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// One writer's state. Its futures complete only inside [#doWork].
 public final class Backend implements StateBackend, AutoCloseable {
-    /// Each changed cell takes 8 bytes of heap, and as much again while it is flushed.
-    private static final int MAX_CHANGED_CELLS = 4 << 20;
-    private static final int BINS_PER_SPILL = 4096;
+    /// A takeover replays all input since the last checkpoint, so that must not get too old.
+    private static final double MOST_STRETCH = 6;
 
     private final long writer;
-    private final Scheduler scheduler;
-    private final Storage storage;
-    private final Mender mender;
     private final Jobs jobs;
-    private final CellTable table;
-    private final Cleaner cleaner;
-    private final Warmer warmer;
-    private final Headroom headroom;
-    private final ColdReads reads;
+    private final StoreQueue queue;
+    private final LocalCache disk;
+    private final Remote remote;
+    private final Mender mender;
+    private final Sizes sizes;
+    private final OpenFiles files;
+    private final Merger merger;
+    private final Flusher flusher;
+    private final Copier copier;
+    private final Backups backups;
+    private final CellCache cells;
 
-    Backend(long writer, Scheduler scheduler, Storage storage, Mender mender) {
+    Backend(
+            long writer,
+            Jobs jobs,
+            StoreQueue queue,
+            Copies copies,
+            Remote remote,
+            Mender mender,
+            Memory.Account memory,
+            Sizes sizes,
+            RandomGenerator random) {
         this.writer = writer;
-        this.scheduler = scheduler;
-        this.storage = storage;
+        this.jobs = jobs;
+        this.queue = queue;
+        this.disk = copies.cache();
+        this.remote = remote;
         this.mender = mender;
-        jobs = storage.jobs;
-        table = new CellTable(storage.memory);
-        cleaner = new Cleaner(table, jobs.clock);
-        warmer = new Warmer(jobs, table, cleaner);
-        headroom = new Headroom(jobs, storage.memory);
-        reads = new ColdReads(jobs, storage.cache.disk, table);
+        this.sizes = sizes;
+        files = new OpenFiles(jobs, disk, remote, sizes, random, this::refetch);
+        merger = new Merger(files);
+        flusher = new Flusher(files, merger);
+        copier = new Copier(jobs, queue, remote, disk);
+        backups = new Backups(copies);
+        cells = new CellCache(jobs, memory, disk.disk, flusher, bin -> {
+            bin.close();
+            backups.onClosed(bin);
+        });
     }
 
     @Override
     public BinState empty(LaneId lane, int bin) {
-        return table.open(new BinFiles(lane, bin, storage.randomLong(), storage), reads);
+        return cells.open(files.empty(lane, bin));
     }
 
     @Override
     public CompletableFuture<List<Restored>> restore(LaneId lane, CheckpointId from, BinSet bins, Urgency urgency) {
         CompletableFuture<List<Restored>> result = new CompletableFuture<>();
-        if (urgency == Urgency.NOW) {
-            storage.remote.rightOfWay.claim(() -> !result.isDone() && !jobs.isClosed());
-        }
-        jobs.start(Pool.STORE_READ, new Restore(storage, lane, from, bins, result, (files, extras) -> {
-            List<CachedBin> opened =
-                    files.stream().map(each -> table.open(each, reads)).toList();
+        Restore.Receiver receiver = (stored, extras) -> {
+            List<CachedBin> opened = stored.stream().map(cells::open).toList();
             copyAndWarm(opened.stream().filter(CachedBin::isWarming).toList(), urgency);
             List<Restored> restored = IntStream.range(0, opened.size())
-                    .mapToObj(i -> new Restored(files.get(i).bin, opened.get(i), extras.get(i)))
+                    .mapToObj(i -> new Restored(stored.get(i).bin, opened.get(i), extras.get(i)))
                     .toList();
             jobs.post(() -> {
                 if (!result.complete(restored)) {
                     opened.forEach(CachedBin::close);
                 }
             });
-        }));
+        };
+        // A paced restore cannot be hurried until it is open, so it must not wait behind copies either.
+        jobs.start(StoreUse.AWAITED, 0, new Restore(jobs, remote, files, lane, from, bins, result, receiver));
         return result;
     }
 
     /// The bins that were restored along with it share its files, and are hurried too.
     @Override
     public void hurry(BinState state) {
-        Copier.Copy copy = ((CachedBin) state).files.copy;
+        RestoreCopy copy = ((CachedBin) state).copy();
         if (copy != null) {
             copy.hurry();
         }
@@ -104,53 +127,55 @@ public final class Backend implements StateBackend, AutoCloseable {
         }
         CompletableFuture<Void> done = new CompletableFuture<>();
         List<Capture> captures = List.copyOf(bins);
-        List<Flusher.Frozen> frozen = new ArrayList<>();
-        for (Capture capture : captures) {
-            ((CachedBin) capture.state()).freezeInto(frozen);
-        }
-        flush(frozen, () -> {
-            List<Upload.Snapshot> snapshots = new ArrayList<>();
-            for (Capture capture : captures) {
-                BinFiles files = ((CachedBin) capture.state()).files;
-                snapshots.add(new Upload.Snapshot(files, files.heldTree(), capture.extra()));
-            }
-            new Upload(storage, lane, id, snapshots, done).start();
-        });
+        cells.flush(
+                captures.stream().map(capture -> (CachedBin) capture.state()).toList(), () -> {
+                    List<Upload.Snapshot> snapshots = new ArrayList<>();
+                    for (Capture capture : captures) {
+                        BinFiles bin = ((CachedBin) capture.state()).files;
+                        snapshots.add(new Upload.Snapshot(bin, bin.heldTree(), capture.extra()));
+                    }
+                    new Upload(jobs, remote, sizes, backups, lane, id, snapshots, done).start();
+                });
         return done;
     }
 
     @Override
     public double checkpointStretch() {
-        return storage.remote.congestion.stretch();
+        return Math.min(queue.overload(), MOST_STRETCH);
+    }
+
+    @Override
+    public Map<StoreUse, StoreUse.Totals> storeTotals() {
+        return queue.totals();
     }
 
     @Override
     public void heed(StoreNotice notice) {
         if (notice.whole()) {
-            storage.cache.onStoreWhole();
+            disk.onStoreWhole();
         }
         mender.ask(notice.damaged());
     }
 
     @Override
     public List<SuspectFile> suspects() {
-        return storage.remote.suspects();
+        return remote.suspects();
     }
 
     @Override
     public Prefetcher prefetcher() {
-        return table.habits;
+        return cells.prefetcher();
     }
 
     @Override
     public long diskBytes() {
-        return storage.cache.capacityBytes();
+        return disk.capacityBytes();
     }
 
     /// Zero or less lifts the limit.
     @Override
     public void setCopyRate(long bytesPerSecond) {
-        storage.copier.rate.setRate(bytesPerSecond);
+        copier.setRate(bytesPerSecond);
     }
 
     @Override
@@ -159,25 +184,17 @@ public final class Backend implements StateBackend, AutoCloseable {
             return false;
         }
         boolean worked = jobs.takeResults();
-        reads.dispatch();
-        headroom.watch();
-        worked |= spill();
-        worked |= cleaner.doWork();
-        worked |= warmer.doWork();
-        return worked;
+        return cells.doWork() || worked;
     }
 
-    /// Pinned cells do not count, since only more input releases them.
     @Override
     public boolean isFull() {
-        long limit = table.limit();
-        return (table.memory.used() > limit && table.pages.bytes() - table.pinnedBytes > limit / 4)
-                || table.changedCells > 2L * MAX_CHANGED_CELLS;
+        return cells.isFull();
     }
 
     @Override
     public long coldReadBytes() {
-        return reads.heapBytes();
+        return cells.coldReadBytes();
     }
 
     @Override
@@ -189,15 +206,12 @@ public final class Backend implements StateBackend, AutoCloseable {
     @Override
     public void close() {
         if (!jobs.isClosed()) {
-            jobs.close();
-            table.disownBins();
-            scheduler.schedule(
-                    Pool.FLUSH,
-                    0,
-                    () -> storage.flusher.whenStopped(() -> {
-                        storage.close();
-                        table.close();
-                    }));
+            Runnable freeMemory = cells.stop();
+            jobs.close(() -> flusher.whenStopped(() -> {
+                files.close();
+                backups.close();
+                freeMemory.run();
+            }));
         }
     }
 
@@ -205,55 +219,34 @@ public final class Backend implements StateBackend, AutoCloseable {
         if (bins.isEmpty()) {
             return;
         }
-        Copier.Copy copy =
-                storage.copier.plan(bins.stream().map(bin -> bin.files).toList(), urgency == Urgency.NOW, () -> {
-                    for (CachedBin bin : bins) {
-                        if (bin.damage() == null) {
-                            bin.files.copy = null;
-                            warmer.warm(bin);
-                            storage.merger.consider(bin.files);
-                        }
-                    }
-                    jobs.wake();
-                });
-        bins.forEach(bin -> bin.files.copy = copy);
-        if (copy.isUrgent() && !copy.goesFirst()) {
-            // The copy would take the disk and the network from it, and no output waits for the copy.
-            new Preload(storage, table, bins, table.limit() / 8, copy::start).start();
-        } else {
-            copy.start();
-        }
-    }
-
-    /// Writes out the cold cells that the cleaner has gathered, and whole bins' changes if their lists grow too long.
-    private boolean spill() {
-        if (table.spill.isDue(table.memory.used(), table.limit())) {
-            table.spill.submit(storage.flusher, jobs);
-        }
-        if (table.changedCells <= MAX_CHANGED_CELLS || table.flushesStarted - table.flushesDone > 1) {
-            return false;
-        }
-        List<Flusher.Frozen> frozen = new ArrayList<>();
-        for (int i = 0; i < BINS_PER_SPILL && !table.changedBins.isEmpty(); i++) {
-            CachedBin bin = table.changedBins.removeFirst();
-            if (bin.onUnlisted()) {
-                bin.freezeInto(frozen);
+        RestoreCopy.Listener listener = new RestoreCopy.Listener() {
+            @Override
+            public void onNewestCopied(int bin, List<Shard<Run>> newest) {
+                cells.warmNewest(bins.get(bin), newest);
             }
+
+            @Override
+            public void onCopied() {
+                for (CachedBin bin : bins) {
+                    if (bin.damage() == null) {
+                        bin.setCopy(null);
+                        cells.warm(bin);
+                        merger.consider(bin.files);
+                    }
+                }
+                jobs.wake();
+            }
+        };
+        List<Tree> trees = bins.stream().map(bin -> bin.files.tree()).toList();
+        RestoreCopy copy = new RestoreCopy(jobs, copier, sizes, trees, cells.urgentWarmingBytes(), listener);
+        bins.forEach(bin -> bin.setCopy(copy));
+        if (urgency == Urgency.NOW) {
+            copy.hurry();
         }
-        flush(frozen, () -> {});
-        return true;
+        copy.start();
     }
 
-    private void flush(List<Flusher.Frozen> frozen, Runnable then) {
-        table.spill.submit(storage.flusher, jobs);
-        long number = ++table.flushesStarted;
-        storage.flusher.flush(frozen, table.pages.addresses(), () -> {
-            long bytes = frozen.stream().mapToLong(each -> each.changes().bytes).sum();
-            jobs.post(() -> {
-                table.flushesDone = number;
-                table.frozenBytes -= bytes;
-            });
-            then.run();
-        });
+    private void refetch(Run run) {
+        copier.copy(List.of(run), () -> StoreUse.RECOVERY, () -> merger.consider(run.bin));
     }
 }

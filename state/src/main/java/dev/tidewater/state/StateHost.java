@@ -5,11 +5,11 @@ import dev.tidewater.state.disk.Copies;
 import dev.tidewater.state.disk.DirectoryDisk;
 import dev.tidewater.state.disk.Disk;
 import dev.tidewater.state.disk.LocalCache;
-import dev.tidewater.state.files.Storage;
 import dev.tidewater.state.format.Sizes;
 import dev.tidewater.state.io.Jobs;
 import dev.tidewater.state.io.Scheduler;
 import dev.tidewater.state.io.Scheduler.Pool;
+import dev.tidewater.state.io.StoreQueue;
 import dev.tidewater.state.io.SystemClock;
 import dev.tidewater.state.io.ThreadScheduler;
 import dev.tidewater.state.memory.Memory;
@@ -35,6 +35,7 @@ public final class StateHost implements AutoCloseable {
     private final SplittableRandom random;
     private final Memory memory;
     private final LocalCache cache;
+    private final StoreQueue queue;
     private final Remote remote;
     private final Copies copies;
     private final Mender mender;
@@ -52,6 +53,29 @@ public final class StateHost implements AutoCloseable {
             Sizes sizes,
             long seed)
             throws IOException {
+        this(
+                job,
+                disk,
+                store,
+                memoryBytes,
+                scheduler,
+                clock,
+                sizes,
+                new StoreQueue.Capacity(16, 8L * sizes.packBytes()),
+                seed);
+    }
+
+    private StateHost(
+            String job,
+            Disk disk,
+            CheckpointStore store,
+            long memoryBytes,
+            Scheduler scheduler,
+            Clock clock,
+            Sizes sizes,
+            StoreQueue.Capacity capacity,
+            long seed)
+            throws IOException {
         if (memoryBytes < MIN_MEMORY_BYTES) {
             throw new IllegalArgumentException(
                     "state needs at least " + MIN_MEMORY_BYTES + " bytes of memory, not " + memoryBytes);
@@ -62,9 +86,10 @@ public final class StateHost implements AutoCloseable {
         random = new SplittableRandom(seed);
         memory = new Memory(memoryBytes);
         cache = new LocalCache(disk, scheduler, clock, random.split());
+        queue = new StoreQueue(scheduler, clock, capacity);
         remote = new Remote(store, clock);
         copies = new Copies(cache, job);
-        mender = new Mender(remote, copies, scheduler, clock, new SplittableRandom(~seed));
+        mender = new Mender(remote, copies, queue, sizes, clock, new SplittableRandom(~seed));
         scheduler.schedule(Pool.UPKEEP, TIDY_NS, this::tidy);
     }
 
@@ -86,14 +111,14 @@ public final class StateHost implements AutoCloseable {
                 new ThreadScheduler(),
                 new SystemClock(),
                 Sizes.DEFAULT,
+                StoreQueue.Capacity.ofThisProcess(),
                 new SecureRandom().nextLong());
     }
 
     /// Starts one writer's state. `wakeup` is called from any thread when `doWork` has something to do.
     public synchronized Backend backend(long writer, Runnable wakeup) {
-        Jobs jobs = new Jobs(scheduler, clock, wakeup);
-        return new Backend(
-                writer, scheduler, new Storage(jobs, copies, remote, memory.open(), sizes, random.split()), mender);
+        Jobs jobs = new Jobs(scheduler, queue, clock, random.split(), wakeup);
+        return new Backend(writer, jobs, queue, copies, remote, mender, memory.open(), sizes, random.split());
     }
 
     /// How much of the memory budget is in use.

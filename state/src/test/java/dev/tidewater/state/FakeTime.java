@@ -2,6 +2,7 @@ package dev.tidewater.state;
 
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.state.io.Scheduler;
+import dev.tidewater.state.io.Scheduler.Pool;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Random;

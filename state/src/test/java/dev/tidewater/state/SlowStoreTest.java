@@ -10,9 +10,8 @@ import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.StateBackend.Capture;
 import dev.tidewater.core.state.StateBackend.Restored;
 import dev.tidewater.core.state.StateBackend.Urgency;
-import dev.tidewater.state.files.Run;
 import dev.tidewater.state.format.StoreFile;
-import dev.tidewater.state.io.RightOfWay;
+import dev.tidewater.state.io.ReleasedException;
 import dev.tidewater.state.store.Remote;
 import java.io.IOException;
 import java.util.List;
@@ -41,23 +40,39 @@ class SlowStoreTest extends OnFakeTime {
     }
 
     @Test
-    void checkpointsAndPacedCopiesGiveWayToATakeoverButNotForEver() throws IOException {
+    void aTakeoverThatIsStuckStopsNeitherCheckpointsNorPacedCopies() throws IOException {
         Driver a = boot(disk, 8 * MIB);
         CheckpointId lost = a.checkpoint(List.of(a.filled(0, 500, 1_000)));
         CheckpointId moving = a.checkpoint(List.of(a.filled(0, 500, 1_000)));
         Driver b = boot(otherDisk, 8 * MIB);
         BinState own = b.filled(1, 100, 1_000);
-
         stuckTakeover(b, lost, Urgency.NOW);
+
         BinState followed = b.restore(moving, 0, Urgency.PACED);
         CompletableFuture<Void> stored = b.start(b.nextId(), List.of(own));
-        b.pass(RightOfWay.LONGEST_CLAIM_MS - 1_000);
-        assertThat(stored).isNotDone();
-        assertThat(followed.missingBytes()).isEqualTo(followed.sizeBytes());
+        b.pass(1_000);
 
-        b.pass(2_000);
         assertThat(stored).isCompleted();
         assertThat(followed.isWarm()).isTrue();
+    }
+
+    @Test
+    void aLargeTakeoverFetchesItsIndexesBeforeAnyCell() throws IOException {
+        Driver a = boot(disk, 32 * MIB);
+        BinState bin = a.filled(0, 5_000, 1_000);
+        a.checkpoint(List.of(bin));
+        IntStream.range(0, 200).forEach(key -> a.put(bin, key, Driver.value(-1, 10)));
+        CheckpointId id = a.checkpoint(List.of(bin));
+        Driver b = boot(otherDisk, 8 * MIB);
+
+        BinState taken = b.restore(id, 0, Urgency.NOW);
+        assertThat(b.get(taken, 300)).isEqualTo(Driver.value(300, 1_000));
+
+        assertThat(taken.missingBytes()).isGreaterThan(MIB);
+        assertThat(IntStream.range(10_000, 11_000)
+                        .filter(key -> taken.get(Driver.key(key), new ByteWriter()) == BinState.Lookup.ABSENT))
+                .as("keys that the filters rule out")
+                .hasSizeGreaterThan(980);
     }
 
     @Test
@@ -112,9 +127,9 @@ class SlowStoreTest extends OnFakeTime {
     @Test
     void aRunThatIsGoneIsNotBlamedOnTheStore() {
         assertThatThrownBy(() -> new Remote(store, time).put(Driver.LANE, "any", _ -> {
-                    throw new Run.ReleasedException();
+                    throw new ReleasedException();
                 }))
-                .isInstanceOf(Run.ReleasedException.class);
+                .isInstanceOf(ReleasedException.class);
     }
 
     /// Output waits for the bin, and its checkpoint's runs cannot be read.

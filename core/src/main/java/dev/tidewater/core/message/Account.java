@@ -1,20 +1,24 @@
 package dev.tidewater.core.message;
 
+import dev.tidewater.core.state.StoreUse;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/// Where one second of a thread went, and what its output waited for. All figures are in microseconds.
+/// Where one second of a thread went, and what its output waited for. Times are in microseconds.
 ///
 /// @param spentUs on each activity; they add up to the second
 /// @param longestUs the longest unbroken stretch of each, which an event may have had to sit out
 /// @param heldUs for how long the events of some lane stood still for each cause
 /// @param applyP99Us from an event's log time until it has been applied: the broker, the fetch and the queue
 /// @param sendP99Us from then until its output is acknowledged
+/// @param store what its whole process has asked of the store since it started; null from older releases
 public record Account(
         Map<Activity, Long> spentUs,
         Map<Activity, Long> longestUs,
         Map<Hold, Long> heldUs,
         long applyP99Us,
-        long sendP99Us) {
+        long sendP99Us,
+        @Nullable Map<StoreUse, StoreUse.Totals> store) {
     /// What a thread does.
     public enum Activity {
         /// Applying the events of sources.

@@ -4,6 +4,7 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,11 @@ public interface StateBackend {
     /// How many times rarer than usual checkpoints should be for now, because the store is overloaded. At least 1.
     default double checkpointStretch() {
         return 1;
+    }
+
+    /// What its whole process has asked of the store.
+    default Map<StoreUse, StoreUse.Totals> storeTotals() {
+        return Map.of();
     }
 
     /// Repairs what it can of the store, from any copies on its disk. Copies of bins that have left are kept for as

@@ -1,8 +1,11 @@
 package dev.tidewater.node.coordinator;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
 import dev.tidewater.core.message.Account;
+import dev.tidewater.core.state.StoreUse;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -73,6 +76,21 @@ final class Metrics {
                 "part",
                 "The two parts of its latency.",
                 account -> new TreeMap<>(Map.of("apply", account.applyP99Us(), "send", account.sendP99Us())));
+        store(all, "store_requests_total", "Requests that it has made of the store.", StoreUse.Totals::requests);
+        store(
+                all,
+                "store_bytes_total",
+                "Their bytes, apart from single cells and manifests that were read.",
+                StoreUse.Totals::bytes);
+        store(
+                all,
+                "store_queued_seconds_total",
+                "How long they waited for their turns.",
+                totals -> totals.queuedUs() / 1e6);
+    }
+
+    private void store(List<WorkerView> workers, String name, String help, Function<StoreUse.Totals, Number> value) {
+        labelled(workers, name, "use", help, account -> requireNonNullElse(account.store(), Map.of()), value);
     }
 
     private void account(
@@ -81,18 +99,27 @@ final class Metrics {
             String label,
             String help,
             Function<Account, Map<?, Long>> microseconds) {
+        labelled(workers, name, label, help, microseconds, us -> us / 1e6);
+    }
+
+    private <T> void labelled(
+            List<WorkerView> workers,
+            String name,
+            String label,
+            String help,
+            Function<Account, Map<?, T>> figures,
+            Function<T, Number> value) {
         heading("worker_" + name, help);
         for (WorkerView worker : workers) {
             if (worker.account() != null) {
-                microseconds
-                        .apply(worker.account())
-                        .forEach((key, us) -> text.append("tidewater_worker_%s{worker=\"%s\",%s=\"%s\"} %s\n"
+                figures.apply(worker.account())
+                        .forEach((key, figure) -> text.append("tidewater_worker_%s{worker=\"%s\",%s=\"%s\"} %s\n"
                                 .formatted(
                                         name,
                                         escape(worker.name()),
                                         label,
                                         key.toString().toLowerCase(Locale.ROOT),
-                                        us / 1e6)));
+                                        value.apply(figure))));
             }
         }
     }

@@ -116,8 +116,8 @@ final class RealDrive implements Drive {
         @Override
         public void schedule(Pool pool, long delayNs, Runnable task) {
             long tookNs = switch (pool) {
-                case DISK_READ, FLUSH, UPKEEP -> dice.between(50, 1_000) * US;
-                case STORE_READ, UPLOAD, DOWNLOAD -> dice.scale(MS, habits.storeNs());
+                case DISK_READ, FLUSH, UPKEEP, TRANSFER -> dice.between(50, 1_000) * US;
+                case STORE -> dice.scale(MS, habits.storeNs());
             };
             tasks.add(task);
             ioThreads.postAfter(delayNs + tookNs, () -> {

@@ -10,6 +10,7 @@ import dev.tidewater.state.files.Flusher;
 import dev.tidewater.state.memory.Cell;
 import dev.tidewater.state.memory.CellIndex;
 import dev.tidewater.state.memory.Changes;
+import dev.tidewater.state.transfer.RestoreCopy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +24,11 @@ public final class CachedBin implements BinState {
     final int number;
     public final BinFiles files;
     long memoryBytes;
-    /// Set by the flusher's thread.
-    public volatile int flushedEpoch;
+    /// The copy that its restore started, until that is over.
+    private volatile @Nullable RestoreCopy copy;
 
     private final CellTable table;
+    private final WriteBack writeBack;
     private final ColdReads reads;
     private final long seed;
     private int epoch = 1;
@@ -35,7 +37,7 @@ public final class CachedBin implements BinState {
     private @Nullable Changes spilled;
 
     private int lastSpill;
-    private boolean listed;
+
     private boolean closed;
     private long lastFrozenBytes;
     private int lastPlace;
@@ -45,7 +47,8 @@ public final class CachedBin implements BinState {
     /// while none of the bin's cells has left memory.
     private volatile boolean warming;
 
-    CachedBin(int number, BinFiles files, CellTable table, ColdReads reads) {
+    CachedBin(int number, BinFiles files, CellTable table, WriteBack writeBack, ColdReads reads) {
+        this.writeBack = writeBack;
         this.number = number;
         this.files = files;
         this.table = table;
@@ -144,15 +147,14 @@ public final class CachedBin implements BinState {
         }
         // A flush under way may be about to add the cell to the tree. Its epoch has to be read before the tree.
         if (warming
-                || flushedEpoch != epoch - 1
+                || files.flushedEpoch() != epoch - 1
                 || lastSpill > table.spill.written()
                 || files.tree().mayContain(hash)) {
             write(hash, key, NO_VALUE, reference);
-            table.staleBytes += Cell.size(key.length(), Cell.ABSENT);
+            table.addStaleBytes(Cell.size(key.length(), Cell.ABSENT));
         } else if (reference != 0) {
             unlist(table.pages.address(reference));
-            int size = table.drop(this, reference);
-            table.staleBytes += size;
+            table.addStaleBytes(table.drop(this, reference));
         }
     }
 
@@ -160,18 +162,19 @@ public final class CachedBin implements BinState {
     @Override
     public long sizeBytes() {
         long filed = files.tree().bytes();
-        long unfiled = (flushedEpoch == epoch - 1 ? 0 : lastFrozenBytes) + (changes == null ? 0 : changes.bytes);
+        long unfiled =
+                (files.flushedEpoch() == epoch - 1 ? 0 : lastFrozenBytes) + (changes == null ? 0 : changes.bytes);
         return Math.max(filed, resident ? memoryBytes : unfiled);
     }
 
     @Override
     public long missingBytes() {
-        return files.missingBytes();
+        return copy == null ? 0 : files.missingBytes();
     }
 
     @Override
     public boolean isWarm() {
-        return !warming && files.isCopied();
+        return !warming && copy == null;
     }
 
     @Override
@@ -186,20 +189,20 @@ public final class CachedBin implements BinState {
             warming = false;
             takeChanges();
             table.forget(this);
-            files.closeAfterFlushes();
+            writeBack.onClosed(this);
         }
     }
 
     /// Ends the epoch in constant time, and adds what a flush has to write, if anything.
-    public void freezeInto(List<Flusher.Frozen> flush) {
+    void freezeInto(List<Flusher.Frozen> flush) {
         if (closed) {
             throw new IllegalStateException("bin " + files.bin + " is closed");
         }
         Changes taken = takeChanges();
         if (taken != null) {
             lastFrozenBytes = taken.bytes;
-            table.frozenBytes += taken.bytes;
-            flush.add(new Flusher.Frozen(this, taken, epoch++));
+
+            flush.add(new Flusher.Frozen(files, taken, epoch++));
         }
     }
 
@@ -208,15 +211,18 @@ public final class CachedBin implements BinState {
         closed = true;
     }
 
-    /// Notes that the bin has left the table's list of changed bins, and returns whether it has changes.
-    public boolean onUnlisted() {
-        listed = false;
-        return changes != null;
+    /// Any thread may call it.
+    public void setCopy(@Nullable RestoreCopy underWay) {
+        copy = underWay;
+    }
+
+    public @Nullable RestoreCopy copy() {
+        return copy;
     }
 
     boolean isClean(long cell) {
         int changedIn = Cell.epoch(cell);
-        return changedIn <= flushedEpoch && -changedIn <= table.spill.written();
+        return changedIn <= files.flushedEpoch() && -changedIn <= table.spill.written();
     }
 
     boolean isChanged(long cell) {
@@ -323,23 +329,20 @@ public final class CachedBin implements BinState {
     private void list(int hash, int reference, int size) {
         if (changes == null) {
             changes = new Changes();
-            if (!listed) {
-                listed = true;
-                table.changedBins.addLast(this);
-            }
+            writeBack.onFirstChange(this);
         }
         long cell = table.pages.address(reference);
         Cell.setEpoch(cell, epoch);
         Cell.setNote(cell, changes.add(CellIndex.entry(hash, reference)));
         changes.bytes += size;
-        table.changedCells++;
+        writeBack.addChangedCells(1);
     }
 
     /// A cell that is replaced leaves a batch that is gathering too, which could otherwise come to hold it twice.
     private void unlist(long cell) {
         if (Cell.epoch(cell) == epoch) {
             unlist(cell, requireNonNull(changes));
-            table.changedCells--;
+            writeBack.addChangedCells(-1);
         } else if (Cell.epoch(cell) == -table.spill.number()) {
             unlist(cell, requireNonNull(spilled));
         }
@@ -354,7 +357,7 @@ public final class CachedBin implements BinState {
     private @Nullable Changes takeChanges() {
         Changes taken = changes;
         if (taken != null) {
-            table.changedCells -= taken.count();
+            writeBack.addChangedCells(-taken.count());
             changes = null;
         }
         return taken;

@@ -1,18 +1,16 @@
 package dev.tidewater.state.cache;
 
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.state.files.BinFiles;
 import dev.tidewater.state.memory.Cell;
 import dev.tidewater.state.memory.CellIndex;
 import dev.tidewater.state.memory.Habits;
 import dev.tidewater.state.memory.Memory;
 import dev.tidewater.state.memory.Pages;
 import java.lang.foreign.MemorySegment;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /// One writer's cells in memory, and the totals that decide when to spill and evict. Event thread only.
@@ -20,28 +18,22 @@ import org.jspecify.annotations.Nullable;
 /// A cell is *changed* while its epoch is its bin's, *frozen* from the end of that epoch until a flush has put it in
 /// a file, and *clean* afterwards. A flush reads frozen cells from another thread, so their keys and values must
 /// stay as and where they are; the others are overwritten in place.
-public final class CellTable {
-    public final Memory.Account memory;
-    public final Pages pages;
+final class CellTable {
+    final Memory.Account memory;
+    final Pages pages;
     final CellIndex index;
-    public final Habits habits;
-    public final Spill spill;
+    final Habits habits;
+    final Spill spill;
 
-    /// The open bins that may have changed cells, oldest first.
-    public final SequencedSet<CachedBin> changedBins = new LinkedHashSet<>();
-    public long changedCells;
-    public long frozenBytes;
-    public long pinnedBytes;
+    private long pinnedBytes;
     /// Memory that has become useless since the cleaner's last sweep began.
-    long staleBytes;
-    public long flushesStarted;
-    public long flushesDone;
+    private long staleBytes;
 
     /// Restores add bins from other threads. Numbers are never reused, since a closed bin's cells linger.
     private final Map<Integer, CachedBin> bins = new ConcurrentHashMap<>();
     private final AtomicInteger lastNumber = new AtomicInteger();
 
-    public CellTable(Memory.Account memory) {
+    CellTable(Memory.Account memory) {
         this.memory = memory;
         pages = new Pages(memory);
         spill = new Spill(pages);
@@ -49,8 +41,8 @@ public final class CellTable {
         habits = new Habits(pages, limit());
     }
 
-    public CachedBin open(BinFiles files, ColdReads reads) {
-        CachedBin bin = new CachedBin(lastNumber.incrementAndGet(), files, this, reads);
+    CachedBin open(IntFunction<CachedBin> withNumber) {
+        CachedBin bin = withNumber.apply(lastNumber.incrementAndGet());
         bins.put(bin.number, bin);
         return bin;
     }
@@ -63,15 +55,31 @@ public final class CellTable {
 
     void forget(CachedBin bin) {
         bins.remove(bin.number);
-        changedBins.remove(bin);
+
         staleBytes += bin.memoryBytes;
     }
 
-    public void disownBins() {
+    void disownBins() {
         bins.values().forEach(CachedBin::disown);
     }
 
-    public long limit() {
+    long pinnedBytes() {
+        return pinnedBytes;
+    }
+
+    long staleBytes() {
+        return staleBytes;
+    }
+
+    void addStaleBytes(int bytes) {
+        staleBytes += bytes;
+    }
+
+    void onSweepBegun() {
+        staleBytes = 0;
+    }
+
+    long limit() {
         return Math.min(memory.limit(), Pages.MAX_BYTES);
     }
 
@@ -140,7 +148,7 @@ public final class CellTable {
     }
 
     /// Frees all memory. No flush may be running.
-    public void close() {
+    void close() {
         index.close();
         spill.close();
         pages.close();

@@ -12,7 +12,7 @@ import dev.tidewater.state.memory.Pages;
 /// Under pressure it *evicts*: clean cells that nobody has used since its last visit are dropped, and changed ones go
 /// to the [Spill]. Otherwise, when enough has gone stale, it *sweeps* all pages once, and empties only those that are
 /// largely dead.
-public final class Cleaner {
+final class Cleaner {
     /// How long a fetched cell waits for its reader, who may have been a dry run that guessed wrong.
     static final int PIN_MS = 30_000;
 
@@ -22,13 +22,15 @@ public final class Cleaner {
     private static final int SWEEP_SLICE_WORK = 256;
 
     private final CellTable table;
+    private final WriteBack writeBack;
     private final Pages pages;
     private final Clock clock;
     private int pagesToSweep;
     private long lastSweepMs;
     private int work;
 
-    public Cleaner(CellTable table, Clock clock) {
+    Cleaner(CellTable table, WriteBack writeBack, Clock clock) {
+        this.writeBack = writeBack;
         this.table = table;
         this.clock = clock;
         pages = table.pages;
@@ -39,12 +41,12 @@ public final class Cleaner {
         return pagesToSweep > 0;
     }
 
-    public boolean doWork() {
-        boolean freed = pages.freeRetired(table.flushesDone);
+    boolean doWork() {
+        boolean freed = pages.freeRetired(writeBack.flushesDone());
         long limit = table.limit();
         if (pagesToSweep == 0 && isSweepDue(limit)) {
             pagesToSweep = pages.filledCount();
-            table.staleBytes = 0;
+            table.onSweepBegun();
             lastSweepMs = clock.nowMs();
         }
         // Retired pages are not free yet, so moving more cells out of such pages would only add to the pressure.
@@ -63,13 +65,13 @@ public final class Cleaner {
     }
 
     private boolean isSweepDue(long limit) {
-        return table.staleBytes > pages.bytes() / 4 + 2L * Memory.PAGE_BYTES
-                || (table.pinnedBytes > limit / 16 && clock.nowMs() - lastSweepMs > PIN_MS);
+        return table.staleBytes() > pages.bytes() / 4 + 2L * Memory.PAGE_BYTES
+                || (table.pinnedBytes() > limit / 16 && clock.nowMs() - lastSweepMs > PIN_MS);
     }
 
     private boolean mustEvict(long limit) {
         long leaving = pages.retiredBytes() + table.spill.bytes();
-        long held = leaving + table.frozenBytes + table.pinnedBytes;
+        long held = leaving + writeBack.frozenBytes() + table.pinnedBytes();
         return table.memory.used() - leaving > limit - limit / 8
                 && pages.bytes() - held > limit / 16 + Memory.PAGE_BYTES;
     }
@@ -112,8 +114,8 @@ public final class Cleaner {
             moveCells(page);
             work += liveBytes / 256;
         }
-        if (mayBeRead && table.flushesDone < table.flushesStarted) {
-            pages.retire(page, table.flushesStarted);
+        if (mayBeRead && writeBack.flushesDone() < writeBack.flushesStarted()) {
+            pages.retire(page, writeBack.flushesStarted());
         } else {
             pages.free(page);
         }

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.state.DamagedCheckpointException;
+import dev.tidewater.core.state.StoreUse;
 import dev.tidewater.state.disk.Disk;
-import dev.tidewater.state.files.Copier;
 import dev.tidewater.state.files.Run;
 import dev.tidewater.state.io.Jobs;
+import dev.tidewater.state.io.ReleasedException;
 import dev.tidewater.state.io.Scheduler.Pool;
+import dev.tidewater.state.transfer.RestoreCopy;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Half of its heap is for reads that wait, beyond which none should be started ahead of its turn. The other half is
 /// for blocks and for answers that the event thread has yet to take, beyond which the readers rest.
-public final class ColdReads {
+final class ColdReads {
     private record Read(CachedBin bin, int hash, Slice key, int ticket) {
         /// With the objects that carry it.
         int bytes() {
@@ -70,19 +72,19 @@ public final class ColdReads {
     private final Queue<Read> queue = new ConcurrentLinkedQueue<>();
     private final AtomicInteger waiting = new AtomicInteger();
     private final AtomicInteger readers = new AtomicInteger();
-    /// Reads that a [Preload] or a small copy is about to answer.
-    private final Map<Copier.Copy, List<Read>> heldBack = new LinkedHashMap<>();
+    /// Reads that wait for the first part of a restore.
+    private final Map<RestoreCopy, List<Read>> heldBack = new LinkedHashMap<>();
 
     private int lastTicket;
     private boolean gathered;
 
-    public ColdReads(Jobs jobs, Disk disk, CellTable table) {
+    ColdReads(Jobs jobs, Disk disk, CellTable table) {
         this.disk = disk;
         this.jobs = jobs;
         this.table = table;
     }
 
-    public long heapBytes() {
+    long heapBytes() {
         return askedBytes.get() + fetchedBytes.get();
     }
 
@@ -102,7 +104,7 @@ public final class ColdReads {
     int start(CachedBin bin, int hash, byte[] key) {
         Read read = new Read(bin, hash, Slice.of(key), ++lastTicket);
         askedBytes.addAndGet(read.bytes());
-        Copier.Copy copy = bin.files.copy;
+        RestoreCopy copy = bin.copy();
         if (copy != null && copy.holdsReadsBack()) {
             heldBack.computeIfAbsent(copy, _ -> new ArrayList<>()).add(read);
         } else {
@@ -123,7 +125,7 @@ public final class ColdReads {
     }
 
     private void releaseHeldBack() {
-        for (Copier.Copy copy : List.copyOf(heldBack.keySet())) {
+        for (RestoreCopy copy : List.copyOf(heldBack.keySet())) {
             if (!copy.holdsReadsBack()) {
                 for (Read read : requireNonNull(heldBack.remove(copy))) {
                     if (read.bin().awaits(read.hash(), read.key(), read.ticket())) {
@@ -137,7 +139,7 @@ public final class ColdReads {
     }
 
     /// Starts enough readers for the reads that have gathered.
-    public void dispatch() {
+    void dispatch() {
         if (!heldBack.isEmpty()) {
             releaseHeldBack();
         }
@@ -249,7 +251,7 @@ public final class ColdReads {
             served = false;
         }
         if (!served) {
-            jobs.start(Pool.STORE_READ, () -> mustRest() ? REST_NS : tryRead(read, true) ? Jobs.DONE : 0);
+            jobs.start(StoreUse.AWAITED, 0, () -> mustRest() ? REST_NS : tryRead(read, true) ? Jobs.DONE : 0);
         }
     }
 
@@ -264,7 +266,7 @@ public final class ColdReads {
                 }
                 value = run.find(read.hash(), read.key());
             }
-        } catch (Run.ReleasedException e) {
+        } catch (ReleasedException e) {
             return false;
         } catch (DamagedCheckpointException e) {
             // The bin says so, and the cell stays cold.

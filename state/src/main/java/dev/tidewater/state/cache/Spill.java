@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /// [Cleaner] can evict them. Busy cells stay changed until a checkpoint, however short memory is. Event thread only.
 ///
 /// A spilled cell's epoch is minus its batch's number. The cleaner sees a batch's pages only once it is written.
-public final class Spill {
+final class Spill {
     private final Pages pages;
     private List<Flusher.Frozen> bins = new ArrayList<>();
     private List<Pages.Page> gathered = new ArrayList<>();
@@ -48,7 +48,7 @@ public final class Spill {
     /// Starts a bin's part of the batch.
     Changes join(CachedBin bin) {
         Changes cells = new Changes();
-        bins.add(new Flusher.Frozen(bin, cells, 0));
+        bins.add(new Flusher.Frozen(bin.files, cells, 0));
         return cells;
     }
 
@@ -72,12 +72,12 @@ public final class Spill {
     }
 
     /// Larger batches make fewer runs to merge, so a small one goes only if input is about to wait for it.
-    public boolean isDue(long used, long limit) {
+    boolean isDue(long used, long limit) {
         return gatheredBytes > limit / 16 || (gatheredBytes > 0 && writing.isEmpty() && used > limit - limit / 64);
     }
 
     /// Must come before any flush of later changes, or these older values would hide them.
-    public void submit(Flusher flusher, Jobs jobs) {
+    void submit(Flusher flusher, Jobs jobs) {
         if (!gathered.isEmpty()) {
             writing.add(gathered);
             flusher.flush(bins, pages.addresses(), () -> jobs.post(this::onWritten));

@@ -8,18 +8,21 @@ import dev.tidewater.state.files.Tree;
 import dev.tidewater.state.format.CellReader;
 import dev.tidewater.state.format.Shard;
 import dev.tidewater.state.io.Jobs;
+import dev.tidewater.state.io.ReleasedException;
 import dev.tidewater.state.io.Scheduler.Pool;
 import dev.tidewater.state.io.SerialJob;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import org.jspecify.annotations.Nullable;
 
-/// Loads restored bins into memory while there is room: every shard's newest run, then its next, and so on.
+/// Loads restored bins into memory while there is room: every shard's newest run, then its next, and so on. A cell is
+/// added only if memory lacks it, so passes over one bin may overlap, as long as each skips nothing newer.
 ///
 /// A background job reads one batch of cells, the event thread takes them in, and only then is the next one read.
-public final class Warmer extends SerialJob {
+final class Warmer extends SerialJob {
     private static final int BATCH_BYTES = 256 << 10;
     private static final int BATCH_CELLS = 1024;
     /// Events wait for a slice of a batch to be taken in. A cell counts as at least 256 bytes.
@@ -29,7 +32,10 @@ public final class Warmer extends SerialJob {
     /// How far one bin has got.
     private static final class Progress {
         final CachedBin bin;
-        final Tree tree;
+        final List<Shard<Run>> shards;
+        /// Null if it is for the newest runs only.
+        final @Nullable Tree held;
+
         final int levels;
         int level;
         int shard;
@@ -37,13 +43,11 @@ public final class Warmer extends SerialJob {
         @Nullable
         RunCursor cursor;
 
-        Progress(CachedBin bin) {
+        Progress(CachedBin bin, List<Shard<Run>> shards, @Nullable Tree held) {
             this.bin = bin;
-            tree = bin.files.heldTree();
-            levels = tree.shards().stream()
-                    .mapToInt(each -> each.runs().size())
-                    .max()
-                    .orElse(0);
+            this.shards = shards;
+            this.held = held;
+            levels = shards.stream().mapToInt(each -> each.runs().size()).max().orElse(0);
         }
     }
 
@@ -54,7 +58,7 @@ public final class Warmer extends SerialJob {
     }
 
     /// One bin's cells in the batch, which end at the offset `end`.
-    private record Section(CachedBin bin, int end, Outcome outcome) {}
+    private record Section(CachedBin bin, boolean isNewest, int end, Outcome outcome) {}
 
     private final Jobs jobs;
     private final CellTable table;
@@ -71,31 +75,40 @@ public final class Warmer extends SerialJob {
     /// Whether the batch belongs to the event thread.
     private volatile boolean ready;
 
-    public Warmer(Jobs jobs, CellTable table, Cleaner cleaner) {
+    Warmer(Jobs jobs, CellTable table, Cleaner cleaner) {
         super(jobs, Pool.DISK_READ);
         this.jobs = jobs;
         this.table = table;
         this.cleaner = cleaner;
     }
 
-    public void warm(CachedBin bin) {
+    /// Loads a bin whose files are all on the disk. Any thread may call it.
+    void warm(CachedBin bin) {
         if (bin.isWarming()) {
-            queue.addLast(new Progress(bin));
+            Tree tree = bin.files.heldTree();
+            queue.addLast(new Progress(bin, tree.shards(), tree));
             signal();
         }
     }
 
+    /// Loads the newest of the runs that a bin was restored with. Output waits for their cells, so they go first, and
+    /// may push others out. Any thread may call it.
+    void warmNewest(CachedBin bin, List<Shard<Run>> newest) {
+        queue.addFirst(new Progress(bin, newest, null));
+        signal();
+    }
+
     /// Takes in some of a batch on the event thread, and returns whether it did.
-    public boolean doWork() {
+    boolean doWork() {
         if (!ready) {
-            return false;
-        }
-        boolean room = table.memory.used() < table.limit() - table.limit() / 4;
-        if (!room && cleaner.isSweeping()) {
             return false;
         }
         for (int left = SLICE_BYTES; !sections.isEmpty(); left -= LEAST_CELL_BYTES) {
             Section section = sections.getFirst();
+            boolean room = table.memory.used() < table.limit() - (section.isNewest() ? 0 : table.limit() / 4);
+            if (!room && cleaner.isSweeping()) {
+                return false;
+            }
             if (!isMidSection) {
                 cell.reset(batch.array(), start, section.end() - start);
                 isMidSection = true;
@@ -106,7 +119,7 @@ public final class Warmer extends SerialJob {
             if (room && left <= 0) {
                 return true;
             }
-            if (!room || section.outcome() != Outcome.MORE) {
+            if (!room || (section.outcome() != Outcome.MORE && !section.isNewest())) {
                 section.bin().endWarming(room && section.outcome() == Outcome.LOADED_ALL);
             }
             start = sections.removeFirst().end();
@@ -130,13 +143,15 @@ public final class Warmer extends SerialJob {
             int level = progress.level;
             try {
                 outcome = read(progress);
-            } catch (DamagedCheckpointException | Run.ReleasedException e) {
+            } catch (DamagedCheckpointException | ReleasedException e) {
                 outcome = Outcome.GAVE_UP;
             } finally {
-                sections.add(new Section(progress.bin, batch.length(), outcome));
+                sections.add(new Section(progress.bin, progress.held == null, batch.length(), outcome));
                 if (outcome != Outcome.MORE) {
-                    progress.tree.unhold();
-                } else if (progress.level == level) {
+                    if (progress.held != null) {
+                        progress.held.unhold();
+                    }
+                } else if (progress.level == level || progress.held == null) {
                     queue.addFirst(progress);
                 } else {
                     queue.addLast(progress);
@@ -160,8 +175,8 @@ public final class Warmer extends SerialJob {
         if (!progress.bin.isWarming()) {
             return Outcome.GAVE_UP;
         }
-        for (; progress.shard < progress.tree.shards().size(); progress.shard++) {
-            Shard<Run> shard = progress.tree.shards().get(progress.shard);
+        for (; progress.shard < progress.shards.size(); progress.shard++) {
+            Shard<Run> shard = progress.shards.get(progress.shard);
             if (progress.level < shard.runs().size()) {
                 RunCursor cursor = progress.cursor;
                 if (cursor == null) {

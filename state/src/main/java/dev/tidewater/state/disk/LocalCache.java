@@ -66,6 +66,7 @@ public final class LocalCache {
         private final long id;
         private final int length;
         private volatile Place place;
+        private volatile boolean isUnverified;
         private int claims;
         /// Whether any claim has ended as reusable. The bins that share a manifest may leave at different times.
         private boolean isReusable;
@@ -76,6 +77,15 @@ public final class LocalCache {
             id = entry.id();
             length = entry.length();
             place = new Place(pack, entry.offset());
+        }
+
+        /// Whether an earlier process left it and nobody has read it since. It may never have reached the disk whole.
+        public boolean isUnverified() {
+            return isUnverified;
+        }
+
+        public void onVerified() {
+            isUnverified = false;
         }
 
         /// The read fails if the extent has moved by then.
@@ -333,7 +343,10 @@ public final class LocalCache {
         } else {
             List<Extent> extents = add(name, length, entries);
             extents.getFirst().place.pack().isInherited = true;
-            extents.forEach(extent -> release(extent, true));
+            for (Extent extent : extents) {
+                extent.isUnverified = true;
+                release(extent, true);
+            }
         }
     }
 

@@ -17,19 +17,18 @@ public final class BinFiles {
     public final long seed;
     /// Whether the merger has the bin in its queue.
     final AtomicBoolean queued = new AtomicBoolean();
-    /// The copy that a restore started, until it is over.
-    public volatile Copier.@Nullable Copy copy;
 
-    private final Storage storage;
+    private final OpenFiles owner;
     private volatile Tree tree = Tree.EMPTY;
     private volatile @Nullable String damage;
     private volatile boolean closed;
+    private volatile int flushedEpoch;
 
-    public BinFiles(LaneId lane, int bin, long seed, Storage storage) {
+    BinFiles(LaneId lane, int bin, long seed, OpenFiles owner) {
         this.lane = lane;
         this.bin = bin;
         this.seed = seed;
-        this.storage = storage;
+        this.owner = owner;
     }
 
     /// Its runs may be released at any time.
@@ -54,17 +53,20 @@ public final class BinFiles {
         }
     }
 
-    public boolean isCopied() {
-        return copy == null;
+    /// The last epoch whose changes are all in the tree.
+    public int flushedEpoch() {
+        return flushedEpoch;
+    }
+
+    void onFlushed(int epoch) {
+        flushedEpoch = Math.max(flushedEpoch, epoch);
     }
 
     public long missingBytes() {
-        return isCopied()
-                ? 0
-                : tree.runs().stream()
-                        .filter(run -> !run.isLocal())
-                        .mapToLong(run -> run.info.length())
-                        .sum();
+        return tree.runs().stream()
+                .filter(run -> !run.isLocal())
+                .mapToLong(run -> run.info.length())
+                .sum();
     }
 
     public @Nullable String damage() {
@@ -77,25 +79,19 @@ public final class BinFiles {
         if (damage == null) {
             damage = message;
             LOG.warn("State is damaged in {}", message);
-            storage.jobs.wake();
+            owner.jobs.wake();
         }
         return new DamagedCheckpointException(message, null);
     }
 
-    boolean isClosed() {
-        return closed || storage.jobs.isClosed();
+    public boolean isClosed() {
+        return closed || owner.jobs.isClosed();
     }
 
-    /// A checkpoint that has captured the bin still needs its tree.
-    public void closeAfterFlushes() {
-        storage.flusher.afterFlushes(this::close);
-    }
-
-    synchronized void close() {
+    public synchronized void close() {
         Tree old = tree;
         closed = true;
         tree = Tree.EMPTY;
         old.unhold();
-        storage.backups.onClosed(this);
     }
 }

@@ -2,7 +2,6 @@ package dev.tidewater.state.files;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.state.cache.CachedBin;
 import dev.tidewater.state.format.Shard;
 import dev.tidewater.state.io.Jobs;
 import dev.tidewater.state.io.Scheduler.Pool;
@@ -22,18 +21,20 @@ import java.util.function.IntToLongFunction;
 /// Writes frozen cells to local runs, strictly in the order in which they were frozen. It never needs the store.
 public final class Flusher extends SerialJob {
     /// One bin's changes up to the end of an epoch, or with epoch 0, some that are spilled.
-    public record Frozen(CachedBin bin, Changes changes, int epoch) {}
+    public record Frozen(BinFiles bin, Changes changes, int epoch) {}
 
     private record Flush(Deque<Frozen> left, IntToLongFunction addresses, Runnable then) {}
 
     private record Output(Frozen frozen, List<Run> runs) {}
 
-    private final Storage storage;
+    private final OpenFiles owner;
+    private final Merger merger;
     private final Queue<Flush> queue = new ConcurrentLinkedQueue<>();
 
-    Flusher(Storage storage) {
-        super(storage.jobs, Pool.FLUSH);
-        this.storage = storage;
+    public Flusher(OpenFiles owner, Merger merger) {
+        super(owner.jobs, Pool.FLUSH);
+        this.owner = owner;
+        this.merger = merger;
     }
 
     /// Runs `then` on the flusher's thread when the bins' trees hold these changes and no later ones.
@@ -42,7 +43,7 @@ public final class Flusher extends SerialJob {
         signal();
     }
 
-    void afterFlushes(Runnable action) {
+    public void afterFlushes(Runnable action) {
         flush(List.of(), _ -> 0, action);
     }
 
@@ -53,7 +54,7 @@ public final class Flusher extends SerialJob {
 
     @Override
     public synchronized long work() throws IOException {
-        for (Flush flush; !storage.jobs.isClosed() && (flush = queue.peek()) != null; ) {
+        for (Flush flush; !owner.jobs.isClosed() && (flush = queue.peek()) != null; ) {
             if (!flush.left().isEmpty()) {
                 writeBatch(flush);
                 return 0;
@@ -65,19 +66,19 @@ public final class Flusher extends SerialJob {
 
     private void writeBatch(Flush flush) throws IOException {
         List<Output> outputs = new ArrayList<>();
-        try (RunBatch batch = new RunBatch(storage)) {
+        try (RunBatch batch = new RunBatch(owner)) {
             for (Iterator<Frozen> bins = flush.left().iterator(); bins.hasNext() && !batch.isFull(); ) {
                 Frozen frozen = bins.next();
-                outputs.add(new Output(frozen, write(frozen.bin().files, frozen.changes(), flush.addresses(), batch)));
+                outputs.add(new Output(frozen, write(frozen.bin(), frozen.changes(), flush.addresses(), batch)));
             }
             batch.finish();
             for (Output output : outputs) {
-                CachedBin bin = output.frozen().bin();
+                BinFiles bin = output.frozen().bin();
                 if (!output.runs().isEmpty()) {
-                    bin.files.update(tree -> tree.with(output.runs()));
-                    storage.merger.consider(bin.files);
+                    bin.update(tree -> tree.with(output.runs()));
+                    merger.consider(bin);
                 }
-                bin.flushedEpoch = Math.max(bin.flushedEpoch, output.frozen().epoch());
+                bin.onFlushed(output.frozen().epoch());
                 flush.left().removeFirst();
             }
         }
@@ -86,7 +87,7 @@ public final class Flusher extends SerialJob {
     /// Only this job splits shards, so they are still the same when the runs are added.
     private List<Run> write(BinFiles files, Changes changes, IntToLongFunction addresses, RunBatch batch)
             throws IOException {
-        files.update(tree -> tree.splitFor(changes, storage.sizes.shardBytes()));
+        files.update(tree -> tree.splitFor(changes, owner.sizes.shardBytes()));
         long[] entries = changes.sorted();
         List<Run> runs = new ArrayList<>();
         int next = 0;

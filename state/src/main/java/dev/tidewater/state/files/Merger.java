@@ -8,6 +8,7 @@ import dev.tidewater.state.format.CellReader;
 import dev.tidewater.state.format.RunWriter;
 import dev.tidewater.state.format.Shard;
 import dev.tidewater.state.io.Jobs;
+import dev.tidewater.state.io.ReleasedException;
 import dev.tidewater.state.io.Scheduler.Pool;
 import dev.tidewater.state.io.SerialJob;
 import java.io.IOException;
@@ -30,14 +31,14 @@ public final class Merger extends SerialJob {
     private static final int MAX_MERGES_PER_STEP = 2048;
     private static final int MOST_SPARES = 8;
 
-    private final Storage storage;
+    private final OpenFiles owner;
     private final Queue<BinFiles> queue = new ConcurrentLinkedQueue<>();
     private final Deque<byte[]> spares = new ArrayDeque<>();
     private boolean behind;
 
-    Merger(Storage storage) {
-        super(storage.jobs, Pool.UPKEEP);
-        this.storage = storage;
+    public Merger(OpenFiles owner) {
+        super(owner.jobs, Pool.UPKEEP);
+        this.owner = owner;
     }
 
     public void consider(BinFiles bin) {
@@ -52,11 +53,11 @@ public final class Merger extends SerialJob {
         if (queue.isEmpty()) {
             return Jobs.DONE;
         }
-        long startNs = storage.jobs.clock.nowNs();
+        long startNs = owner.jobs.clock.nowNs();
         behind = false;
         List<Merge> merges = new ArrayList<>();
         Set<BinFiles> merged = new LinkedHashSet<>();
-        try (RunBatch batch = new RunBatch(storage)) {
+        try (RunBatch batch = new RunBatch(owner)) {
             for (BinFiles bin;
                     !batch.isFull() && merges.size() < MAX_MERGES_PER_STEP && (bin = queue.poll()) != null; ) {
                 bin.queued.set(false);
@@ -69,13 +70,13 @@ public final class Merger extends SerialJob {
             for (Merge merge : merges) {
                 merge.bin().update(tree -> tree.merged(merge.inputs(), merge.output()));
             }
-        } catch (DamagedCheckpointException | Run.ReleasedException e) {
+        } catch (DamagedCheckpointException | ReleasedException e) {
             // That bin is damaged or closed, and is passed over next time. The rest of the batch is done again.
             return 0;
         } finally {
             merged.forEach(this::consider);
         }
-        return behind ? 0 : storage.jobs.clock.nowNs() - startNs;
+        return behind ? 0 : owner.jobs.clock.nowNs() - startNs;
     }
 
     private boolean mergeShards(BinFiles bin, RunBatch batch, List<Merge> merges) throws IOException {
@@ -89,10 +90,10 @@ public final class Merger extends SerialJob {
             if (batch.isFull()) {
                 break;
             }
-            List<Run> local = shard.runs().stream().takeWhile(Run::isLocal).toList();
-            List<Run> runs = MergePolicy.choose(new Shard<>(shard.range(), local), run -> run.info, bin.seed);
+            Shard<Run> local = shard.newest(Run::isLocal);
+            List<Run> runs = MergePolicy.choose(local, run -> run.info, bin.seed);
             if (!runs.isEmpty()) {
-                behind |= local.size() > MergePolicy.CROWDED;
+                behind |= local.runs().size() > MergePolicy.CROWDED;
                 Shard<Run> inputs = new Shard<>(shard.range(), runs);
                 boolean keepRemovals = !runs.getLast().equals(shard.runs().getLast());
                 long expectedBytes = runs.stream()

@@ -11,6 +11,7 @@ import dev.tidewater.state.format.Checksums;
 import dev.tidewater.state.format.RunIndex;
 import dev.tidewater.state.format.RunInfo;
 import dev.tidewater.state.format.StorePlace;
+import dev.tidewater.state.io.ReleasedException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.function.BooleanSupplier;
@@ -22,24 +23,18 @@ import org.jspecify.annotations.Nullable;
 /// Every read is verified. A bad local copy is dropped and fetched again; when no good copy is left the bin is
 /// marked damaged, and the read throws [DamagedCheckpointException].
 public final class Run {
-    /// The run was merged away or its bin closed while somebody who did not hold it was reading.
-    public static final class ReleasedException extends IOException {
-        public ReleasedException() {
-            super("the run is no longer in use");
-        }
-    }
 
     private static final int COPY_BYTES = 256 << 10;
 
     public final RunInfo info;
-    final BinFiles bin;
+    public final BinFiles bin;
     /// Set only to a place that the bin's latest checkpoint names, since nothing else keeps a file in the store.
-    public volatile @Nullable StorePlace stored;
+    private volatile @Nullable StorePlace stored;
 
-    /// Its place in the storage's list of runs, under the storage's lock.
+    /// Its place in the owner's list of runs, under the owner's lock.
     int registeredAt;
 
-    private final Storage storage;
+    private final OpenFiles owner;
     /// Its checkpoint may stay current after it has been merged away here, and this may be the last copy.
     private final boolean isRestored;
 
@@ -49,21 +44,31 @@ public final class Run {
     private volatile boolean released;
     private int holders;
 
-    Run(RunInfo info, BinFiles bin, Storage storage, @Nullable StorePlace stored) {
+    Run(RunInfo info, BinFiles bin, OpenFiles owner, @Nullable StorePlace stored) {
         this.info = info;
         this.bin = bin;
-        this.storage = storage;
+        this.owner = owner;
         this.stored = stored;
         isRestored = stored != null;
-        storage.register(this);
+        owner.register(this);
     }
 
     public boolean isLocal() {
         return local != null;
     }
 
-    boolean isReleased() {
-        return released;
+    /// Whether its bin can still use it.
+    public boolean isNeeded() {
+        return !released && bin.damage() == null;
+    }
+
+    /// Null until a checkpoint has it.
+    public @Nullable StorePlace stored() {
+        return stored;
+    }
+
+    public void onStored(StorePlace place) {
+        stored = place;
     }
 
     /// Needs no I/O, and so says yes while the index is not loaded.
@@ -87,12 +92,12 @@ public final class Run {
         if (!released) {
             released = true;
             detach(isRestored || (stored != null && bin.isClosed()));
-            storage.unregister(this);
+            owner.unregister(this);
         }
     }
 
     /// Takes over one claim on a local copy.
-    synchronized void attach(LocalCache.Extent extent) {
+    public synchronized void attach(LocalCache.Extent extent) {
         detach(false);
         local = extent;
         if (released) {
@@ -100,11 +105,23 @@ public final class Run {
         }
     }
 
-    public void setIndex(RunIndex loaded) {
+    void setIndex(RunIndex loaded) {
         index = loaded;
     }
 
-    RunIndex index() throws IOException {
+    public boolean hasIndex() {
+        return index != null;
+    }
+
+    /// Takes the bytes as its index, if they are that.
+    public void offerIndex(byte[] bytes) {
+        RunIndex parsed = RunIndex.parse(bytes, info);
+        if (parsed != null) {
+            setIndex(parsed);
+        }
+    }
+
+    public RunIndex index() throws IOException {
         RunIndex loaded = index;
         if (loaded != null) {
             return loaded;
@@ -171,12 +188,12 @@ public final class Run {
     }
 
     /// A buffer for copying runs, the longest of which has at most this many bytes.
-    static byte[] copyBuffer(int bytes) {
+    public static byte[] copyBuffer(int bytes) {
         return new byte[Math.min(COPY_BYTES, bytes)];
     }
 
     /// Writes out the whole run. If that throws, what was written must be thrown away.
-    void copyTo(OutputStream out, byte[] buffer) throws IOException {
+    public void copyTo(OutputStream out, byte[] buffer) throws IOException {
         LocalCache.Extent extent = local;
         if (extent != null) {
             if (copyLocal(extent, out, buffer)) {
@@ -184,33 +201,37 @@ public final class Run {
             }
             lose(extent);
             storedOrDamaged();
-            throw new IOException(storage.cache + " held a corrupt file, which is being fetched again");
+            throw new IOException(owner.cache + " held a corrupt file, which is being fetched again");
         }
         byte[] bytes = new byte[info.length()];
         read(0, bytes.length, bytes, () -> Checksums.of(bytes) == info.checksum());
         out.write(bytes);
     }
 
-    /// Checks a local copy that was left by an earlier owner, and drops it if it is bad.
-    boolean verifyLocal(byte[] buffer) throws IOException {
+    /// Checks a local copy that was left by an earlier process, and drops it if it is bad.
+    public boolean verifyLocal() throws IOException {
         LocalCache.Extent extent = local;
-        if (extent != null && !copyLocal(extent, OutputStream.nullOutputStream(), buffer)) {
-            discard(extent);
+        if (extent != null && extent.isUnverified()) {
+            if (copyLocal(extent, OutputStream.nullOutputStream(), copyBuffer(info.length()))) {
+                extent.onVerified();
+            } else {
+                discard(extent);
+            }
         }
         return isLocal();
     }
 
     /// Marks the bin damaged because the store's copy is bad, and returns the exception to throw.
-    DamagedCheckpointException corruptInStore(StorePlace place) {
-        storage.remote.noteDamaged(bin.lane, place);
-        return bin.markDamaged(storage.remote.describeDamage(bin.lane, place));
+    public DamagedCheckpointException corruptInStore(StorePlace place) {
+        owner.remote.noteDamaged(bin.lane, place);
+        return bin.markDamaged(owner.remote.describeDamage(bin.lane, place));
     }
 
     private boolean copyLocal(LocalCache.Extent extent, OutputStream out, byte[] buffer) throws IOException {
         CRC32C checksum = new CRC32C();
         for (int at = 0; at < info.length(); at += buffer.length) {
             int length = Math.min(buffer.length, info.length() - at);
-            if (!storage.cache.read(extent, at, buffer, length)) {
+            if (!owner.cache.read(extent, at, buffer, length)) {
                 return false;
             }
             checksum.update(buffer, 0, length);
@@ -222,13 +243,13 @@ public final class Run {
     private void read(int offset, int length, byte[] into, BooleanSupplier verifies) throws IOException {
         LocalCache.Extent extent = local;
         if (extent != null) {
-            if (storage.cache.read(extent, offset, into, length) && verifies.getAsBoolean()) {
+            if (owner.cache.read(extent, offset, into, length) && verifies.getAsBoolean()) {
                 return;
             }
             lose(extent);
         }
         StorePlace place = storedOrDamaged();
-        if (!storage.remote.read(bin.lane, place.file(), place.offset() + offset, into, length)
+        if (!owner.remote.read(bin.lane, place.file(), place.offset() + offset, into, length)
                 || !verifies.getAsBoolean()) {
             requireHeld();
             throw corruptInStore(place);
@@ -239,7 +260,7 @@ public final class Run {
         requireHeld();
         StorePlace place = stored;
         if (place == null) {
-            throw bin.markDamaged("a file on " + storage.cache + " is corrupt or gone, and no checkpoint has it yet");
+            throw bin.markDamaged("a file on " + owner.cache + " is corrupt or gone, and no checkpoint has it yet");
         }
         return place;
     }
@@ -253,7 +274,7 @@ public final class Run {
 
     private void lose(LocalCache.Extent extent) {
         if (discard(extent) && stored != null) {
-            storage.copier.refetch(this);
+            owner.onLost(this);
         }
     }
 
@@ -261,7 +282,7 @@ public final class Run {
         if (!extent.equals(local)) {
             return false;
         }
-        storage.cache.condemn(extent);
+        owner.cache.condemn(extent);
         detach(false);
         return true;
     }
@@ -270,7 +291,7 @@ public final class Run {
         LocalCache.Extent extent = local;
         local = null;
         if (extent != null) {
-            storage.cache.release(extent, reusable);
+            owner.cache.release(extent, reusable);
         }
     }
 }

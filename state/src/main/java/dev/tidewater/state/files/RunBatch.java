@@ -16,33 +16,33 @@ final class RunBatch implements AutoCloseable {
         void writeTo(RunWriter writer) throws IOException;
     }
 
-    private final Storage storage;
+    private final OpenFiles owner;
     private final PackWriter shared;
     private final RunWriter writer = new RunWriter();
     private final List<Run> all = new ArrayList<>();
     private final List<Run> packed = new ArrayList<>();
     private long bytes;
 
-    RunBatch(Storage storage) {
-        this.storage = storage;
-        shared = storage.cache.newPack();
+    RunBatch(OpenFiles owner) {
+        this.owner = owner;
+        shared = owner.cache.newPack();
     }
 
     boolean isFull() {
-        return bytes >= storage.sizes.packBytes();
+        return bytes >= owner.sizes.packBytes();
     }
 
     /// Returns null if the source has no cells.
     @Nullable
     Run write(BinFiles bin, Range range, long expectedBytes, Source source) throws IOException {
-        if (!storage.sizes.standsAlone(expectedBytes) && shared.length() < storage.sizes.packBytes()) {
+        if (!owner.sizes.standsAlone(expectedBytes) && shared.length() < owner.sizes.packBytes()) {
             Run run = write(bin, range, source, shared);
             if (run != null) {
                 packed.add(run);
             }
             return run;
         }
-        try (PackWriter own = storage.cache.newPack()) {
+        try (PackWriter own = owner.cache.newPack()) {
             Run run = write(bin, range, source, own);
             if (run != null) {
                 run.attach(own.finish().getFirst());
@@ -67,12 +67,12 @@ final class RunBatch implements AutoCloseable {
     private @Nullable Run write(BinFiles bin, Range range, Source source, PackWriter pack) throws IOException {
         writer.start(pack);
         source.writeTo(writer);
-        RunWriter.Written written = writer.finish(storage.randomLong(), range);
+        RunWriter.Written written = writer.finish(owner.randomLong(), range);
         if (written == null) {
             return null;
         }
         pack.endRun(written.info().id());
-        Run run = new Run(written.info(), bin, storage, null);
+        Run run = new Run(written.info(), bin, owner, null);
         run.setIndex(written.index());
         run.hold();
         all.add(run);

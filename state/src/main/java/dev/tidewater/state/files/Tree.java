@@ -41,7 +41,7 @@ public final class Tree {
     }
 
     /// Each run once.
-    List<Run> runs() {
+    public List<Run> runs() {
         return runs;
     }
 
@@ -72,7 +72,7 @@ public final class Tree {
         return false;
     }
 
-    void hold() {
+    public void hold() {
         runs.forEach(Run::hold);
     }
 

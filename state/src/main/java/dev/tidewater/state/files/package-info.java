@@ -1,4 +1,4 @@
-/// A bin's runs, and the background jobs that write, merge, copy and upload them.
+/// A bin's runs, and the background jobs that write and merge them.
 @NullMarked
 package dev.tidewater.state.files;
 

@@ -27,7 +27,7 @@ public record Manifest(LaneId lane, CheckpointId id, Map<Integer, Entry> bins) {
 
     public record Inline(ByteBuffer bytes) implements Extra {}
 
-    public record Packed(StorePlace place, int length, int checksum) implements Extra {}
+    public record Packed(StorePlace place, int length, int checksum) implements Extra, Spans.Item {}
 
     public record Entry(long seed, Extra extra, List<Shard<StoredRun>> shards) {
         public Stream<Piece> pieces() {

@@ -8,17 +8,13 @@ import java.util.zip.CRC32C;
 /// A run or an extra as a part of a pack: the unit that has a checksum, and so the unit of checking and of repair.
 ///
 /// @param run its id if it is a run
-public record Piece(StorePlace place, int length, int checksum, OptionalLong run) {
+public record Piece(StorePlace place, int length, int checksum, OptionalLong run) implements Spans.Item {
     /// The most that a check reads with one request.
     static final int CHUNK_BYTES = 4 << 20;
 
     /// Reads a part of one pack, and returns false if that is gone or too short.
     public interface Source {
         boolean read(int offset, byte[] into, int length) throws IOException;
-    }
-
-    public int end() {
-        return place.offset() + length;
     }
 
     public boolean isSoundIn(byte[] pack) {

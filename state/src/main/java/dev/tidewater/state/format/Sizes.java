@@ -12,10 +12,10 @@ public record Sizes(int shardBytes, int packBytes) {
         return runBytes >= packBytes / 4;
     }
 
-    /// Whether a takeover is over sooner by copying all of its runs than by reading the cells that it needs. A store
-    /// takes about as long over a cell as over a chunk, and a replay asks for thousands of cells.
-    public boolean isQuickToCopy(long runsBytes) {
-        return runsBytes <= 4L * packBytes;
+    /// Up to this many bytes, a takeover is over sooner by copying its runs than by reading the cells that it needs. A
+    /// store takes about as long over a cell as over a chunk, and a replay asks for thousands of cells.
+    public long quickCopyBytes() {
+        return 4L * packBytes;
     }
 
     /// Whether a pack's worth of extras is so small that it goes in the manifest instead, which saves a file.

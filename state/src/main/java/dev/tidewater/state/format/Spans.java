@@ -6,56 +6,51 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.function.ToIntFunction;
-import java.util.stream.Stream;
 
-/// Groups pieces of the store's files so that neighbours are read together.
+/// Groups parts of the store's files so that neighbours are read together.
 public final class Spans {
-    /// A stretch of one file, and the pieces in it in order.
-    public record Span<T>(StoreFile file, int start, int end, List<T> items) {
-        /// Its pieces, in groups that each span at most `bytes` or are a single piece.
-        public Stream<List<T>> split(int bytes, Function<T, StorePlace> placeOf, ToIntFunction<T> endOf) {
-            List<List<T>> groups = new ArrayList<>();
-            for (T item : items) {
-                if (groups.isEmpty()
-                        || endOf.applyAsInt(item)
-                                        - placeOf.apply(groups.getLast().getFirst())
-                                                .offset()
-                                > bytes) {
-                    groups.add(new ArrayList<>());
-                }
-                groups.getLast().add(item);
-            }
-            return groups.stream();
+    /// Some bytes of a file in the store.
+    public interface Item {
+        StorePlace place();
+
+        int length();
+
+        default int end() {
+            return place().offset() + length();
         }
     }
+
+    /// A stretch of one file, and the items in it in order.
+    public record Span<T>(StoreFile file, int start, int end, List<T> items) {}
 
     private Spans() {}
 
-    /// The files come in the order of their first pieces.
-    public static <T> Collection<List<T>> byFile(Collection<T> items, Function<T, StorePlace> placeOf) {
-        Map<StoreFile, List<T>> files = new LinkedHashMap<>();
-        items.forEach(item -> files.computeIfAbsent(placeOf.apply(item).file(), _ -> new ArrayList<>())
-                .add(item));
-        return files.values();
+    public static <T extends Item> List<Span<T>> join(Collection<T> items, int maxGapBytes) {
+        return join(items, maxGapBytes, Integer.MAX_VALUE);
     }
 
-    /// The pieces must all be in one file. A gap of more than `maxGapBytes` ends a span.
-    public static <T> List<Span<T>> join(
-            List<T> items, int maxGapBytes, Function<T, StorePlace> placeOf, Function<T, Integer> lengthOf) {
+    /// A gap of more than `maxGapBytes` ends a span, and only a single item makes one longer than `maxBytes`. The
+    /// files come in the order of their first items.
+    public static <T extends Item> List<Span<T>> join(Collection<T> items, int maxGapBytes, int maxBytes) {
+        Map<StoreFile, List<T>> files = new LinkedHashMap<>();
+        items.forEach(item -> files.computeIfAbsent(item.place().file(), _ -> new ArrayList<>())
+                .add(item));
         List<Span<T>> spans = new ArrayList<>();
-        for (T item : items.stream()
-                .sorted(Comparator.comparingInt(each -> placeOf.apply(each).offset()))
-                .toList()) {
-            StorePlace place = placeOf.apply(item);
-            Span<T> span = spans.isEmpty() || place.offset() - spans.getLast().end() > maxGapBytes
-                    ? new Span<>(place.file(), place.offset(), place.offset(), new ArrayList<>())
-                    : spans.removeLast();
-            span.items().add(item);
-            int end = Math.max(span.end(), place.offset() + lengthOf.apply(item));
-            spans.add(new Span<>(span.file(), span.start(), end, span.items()));
-        }
+        files.forEach((file, inFile) -> {
+            inFile.sort(Comparator.comparingInt(item -> item.place().offset()));
+            for (int first = 0, next; first < inFile.size(); first = next) {
+                int start = inFile.get(first).place().offset();
+                int end = inFile.get(first).end();
+                for (next = first + 1;
+                        next < inFile.size()
+                                && inFile.get(next).place().offset() - end <= maxGapBytes
+                                && inFile.get(next).end() - start <= maxBytes;
+                        next++) {
+                    end = Math.max(end, inFile.get(next).end());
+                }
+                spans.add(new Span<>(file, start, end, inFile.subList(first, next)));
+            }
+        });
         return spans;
     }
 }

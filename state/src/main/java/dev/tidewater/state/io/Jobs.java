@@ -1,7 +1,7 @@
 package dev.tidewater.state.io;
 
 import dev.tidewater.core.model.Clock;
-import dev.tidewater.state.files.Run;
+import dev.tidewater.core.state.StoreUse;
 import dev.tidewater.state.io.Scheduler.Pool;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,14 +34,33 @@ public final class Jobs {
         default void abandon() {}
     }
 
+    /// A job whose steps wait for their turns in the [StoreQueue].
+    public interface StoreJob extends Job {
+        /// What [#nextBytes] returns before a step that does not need the store.
+        long LOCAL = -1;
+
+        /// It may change, and must take no lock.
+        StoreUse use();
+
+        /// About how much the next step reads or writes.
+        long nextBytes();
+    }
+
     /// Ends a step that finds its writer closed.
     public static final class ClosedException extends RuntimeException {}
+
+    /// Where a job's steps run.
+    private interface Route {
+        void send(long delayNs, Runnable step);
+    }
 
     private record Result(int weight, Runnable action) {}
 
     public final Clock clock;
 
     private final Scheduler scheduler;
+    private final StoreQueue store;
+    private final RandomGenerator random;
     private final Runnable wakeup;
     private final Queue<Result> results = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean woken = new AtomicBoolean();
@@ -47,14 +68,36 @@ public final class Jobs {
     private volatile @Nullable String trouble;
     private volatile boolean closed;
 
-    public Jobs(Scheduler scheduler, Clock clock, Runnable wakeup) {
+    public Jobs(Scheduler scheduler, StoreQueue store, Clock clock, RandomGenerator random, Runnable wakeup) {
+        this.store = store;
+        this.random = random;
         this.scheduler = scheduler;
         this.clock = clock;
         this.wakeup = wakeup;
     }
 
     public void start(Pool pool, Job job) {
-        scheduler.schedule(pool, 0, () -> run(pool, job, 0));
+        enter((delayNs, step) -> scheduler.schedule(pool, delayNs, step), job, 0, 0);
+    }
+
+    /// Starts a job whose steps are all alike to the store.
+    public void start(StoreUse use, long bytes, Job job) {
+        enter((delayNs, step) -> submit(delayNs, () -> use, bytes, step), job, 0, 0);
+    }
+
+    public void start(StoreJob job) {
+        enter(
+                (delayNs, step) -> {
+                    long bytes = job.nextBytes();
+                    if (bytes == StoreJob.LOCAL) {
+                        scheduler.schedule(Pool.TRANSFER, delayNs, step);
+                    } else {
+                        submit(delayNs, job::use, bytes, step);
+                    }
+                },
+                job,
+                0,
+                0);
     }
 
     /// Has the event thread run `result`.
@@ -94,29 +137,43 @@ public final class Jobs {
         return closed;
     }
 
-    public void close() {
+    /// Ends all jobs before their next steps, and runs `cleanUp` on a flusher's thread.
+    public void close(Runnable cleanUp) {
         closed = true;
+        scheduler.schedule(Pool.FLUSH, 0, cleanUp);
     }
 
-    private void run(Pool pool, Job job, long waitedNs) {
+    private void submit(long delayNs, Supplier<StoreUse> use, long bytes, Runnable step) {
+        if (delayNs == 0) {
+            store.submit(use, bytes, step);
+        } else {
+            scheduler.schedule(Pool.STORE, delayNs, () -> store.submit(use, bytes, step));
+        }
+    }
+
+    private void enter(Route route, Job job, long delayNs, long backOffNs) {
+        route.send(delayNs, () -> run(route, job, backOffNs));
+    }
+
+    private void run(Route route, Job job, long backOffNs) {
         try {
             if (closed) {
                 job.abandon();
                 return;
             }
             long delayNs = job.step();
-            if (waitedNs > 0) {
+            if (backOffNs > 0) {
                 report(job, null);
             }
             if (delayNs != DONE) {
-                scheduler.schedule(pool, delayNs, () -> run(pool, job, 0));
+                enter(route, job, delayNs, 0);
             }
         } catch (IOException e) {
-            if (!(e instanceof Run.ReleasedException)) {
+            if (!(e instanceof ReleasedException)) {
                 report(job, e.getMessage());
             }
-            long waitNs = Math.clamp(waitedNs * 2, FIRST_RETRY_NS, LAST_RETRY_NS);
-            scheduler.schedule(pool, waitNs, () -> run(pool, job, waitNs));
+            long nextNs = Math.clamp(backOffNs * 2, FIRST_RETRY_NS, LAST_RETRY_NS);
+            enter(route, job, jittered(nextNs), nextNs);
         } catch (ClosedException e) {
             job.abandon();
         } catch (RuntimeException | Error e) {
@@ -125,6 +182,11 @@ public final class Jobs {
                 throw new IllegalStateException("background work on state failed", e);
             });
         }
+    }
+
+    /// Jobs that failed together, in this process or in hundreds, must not all come back together.
+    private synchronized long jittered(long waitNs) {
+        return random.nextLong(waitNs / 2, waitNs);
     }
 
     private synchronized void report(Job job, @Nullable String message) {

@@ -6,14 +6,14 @@ public interface Scheduler {
     enum Pool {
         /// Short reads of the local disk, for which input is waiting.
         DISK_READ,
-        /// Short reads of the store, for which input is waiting.
-        STORE_READ,
+        /// Requests that the [StoreQueue] has let go. None waits for a thread.
+        STORE,
         /// Writing changed cells to the local disk.
         FLUSH,
         /// Merging, and tidying the local disk.
         UPKEEP,
-        UPLOAD,
-        DOWNLOAD
+        /// What checkpoints and restores do between their requests.
+        TRANSFER
     }
 
     /// Runs a task no sooner than `delayNs` from now, and never inside this call.

@@ -2,12 +2,14 @@ package dev.tidewater.state.io;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.state.io.Scheduler.Pool;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -21,32 +23,30 @@ public final class ThreadScheduler implements Scheduler {
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, daemons().name("state-timer").factory(), new ThreadPoolExecutor.DiscardPolicy());
 
-    @SuppressWarnings("ThreadPriorityCheck")
-    public // Only latency depends on it.
-    ThreadScheduler() {
+    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
+    public ThreadScheduler() {
         int cores = Runtime.getRuntime().availableProcessors();
         for (Pool pool : Pool.values()) {
             int threads = switch (pool) {
                 case DISK_READ -> Math.max(16, cores);
-                case STORE_READ -> Math.min(16 * cores, 64);
+                case STORE -> 0;
                 case FLUSH -> Math.max(2, cores / 2);
                 case UPKEEP -> Math.max(2, cores / 4);
-                case UPLOAD -> 8;
-                case DOWNLOAD -> Math.min(4 * cores, 16);
+                case TRANSFER -> Math.min(4 * cores, 16);
             };
             // Dozens of equals would leave an event loop too little of a core for its own keys.
             int priority = switch (pool) {
                 case DISK_READ -> Thread.NORM_PRIORITY;
-                case FLUSH, UPKEEP, UPLOAD -> Thread.MIN_PRIORITY + 1;
-                case STORE_READ, DOWNLOAD -> Thread.MIN_PRIORITY;
+                case FLUSH, UPKEEP -> Thread.MIN_PRIORITY + 1;
+                case STORE, TRANSFER -> Thread.MIN_PRIORITY;
             };
             String name = "state-" + pool.name().toLowerCase(Locale.ROOT).replace('_', '-') + "-";
             ThreadPoolExecutor executor = new ThreadPoolExecutor(
                     threads,
-                    threads,
+                    pool == Pool.STORE ? Integer.MAX_VALUE : threads,
                     30,
                     TimeUnit.SECONDS,
-                    new LinkedBlockingQueue<>(),
+                    pool == Pool.STORE ? new SynchronousQueue<>() : new LinkedBlockingQueue<>(),
                     daemons().name(name, 0).priority(priority).factory(),
                     new ThreadPoolExecutor.DiscardPolicy());
             executor.allowCoreThreadTimeOut(true);

@@ -5,13 +5,11 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;
 import dev.tidewater.core.state.SuspectFile;
-import dev.tidewater.state.files.Run;
 import dev.tidewater.state.format.Manifest;
 import dev.tidewater.state.format.Piece;
 import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.format.StorePlace;
-import dev.tidewater.state.io.Congestion;
-import dev.tidewater.state.io.RightOfWay;
+import dev.tidewater.state.io.ReleasedException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -19,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /// The store as a process's writers share it: errors name it, and recent manifests and damage are remembered.
@@ -38,9 +35,6 @@ public final class Remote {
 
     private record Key(LaneId lane, Object what) {}
 
-    public final RightOfWay rightOfWay;
-    public final Congestion congestion = new Congestion();
-
     private final CheckpointStore store;
     private final Clock clock;
     private final LinkedHashMap<Key, Manifest> manifests = new LinkedHashMap<>();
@@ -50,7 +44,6 @@ public final class Remote {
     public Remote(CheckpointStore store, Clock clock) {
         this.store = store;
         this.clock = clock;
-        rightOfWay = new RightOfWay(clock);
     }
 
     /// Reads a manifest, or throws [DamagedCheckpointException] if it is corrupt or gone.
@@ -131,24 +124,11 @@ public final class Remote {
     public void put(LaneId lane, String name, CheckpointStore.Content content) throws IOException {
         try {
             store.put(StoreFile.folder(lane), name, content);
-        } catch (Run.ReleasedException e) {
+        } catch (ReleasedException e) {
             throw e;
         } catch (IOException e) {
             throw failure("written", e);
         }
-    }
-
-    /// Returns its bytes.
-    public byte[] putManifest(Manifest manifest) throws IOException {
-        byte[] bytes = manifest.encode();
-        // A wait for this process's own turn to write says nothing about the store.
-        AtomicLong beganMs = new AtomicLong();
-        put(manifest.lane(), StoreFile.manifestName(manifest.id()), out -> {
-            beganMs.set(clock.nowMs());
-            out.write(bytes);
-        });
-        congestion.onSmallWrite(clock.nowMs() - beganMs.get());
-        return bytes;
     }
 
     public void noteDamaged(LaneId lane, StorePlace place) {

@@ -1,6 +1,5 @@
 package dev.tidewater.state.store;
 
-import dev.tidewater.state.format.Sizes;
 import dev.tidewater.state.io.SystemClock;
 import java.io.EOFException;
 import java.io.IOException;
@@ -10,7 +9,6 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
@@ -39,8 +37,8 @@ final class S3Store implements CheckpointStore {
     private static final int MAX_DELETIONS = 1000;
 
     private static final Set<Integer> BUSY = Set.of(429, 500, 503);
-    private static final int BUSY_ATTEMPTS = 6;
-    private static final long HEAP_PER_BODY = 6L * Sizes.DEFAULT.packBytes();
+    /// They take about as long as a silent server is waited for, so a node starts through a short spell of refusals.
+    private static final int BUSY_ATTEMPTS = 20;
 
     private interface Call<T> {
         T run() throws IOException;
@@ -54,9 +52,6 @@ final class S3Store implements CheckpointStore {
 
     private final String bucket;
     private final String prefix;
-    /// A body is on the heap until the store has answered, and a slow store would have every uploader hold one.
-    private final Semaphore bodies =
-            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_BODY, 1, S3Http.MAX_CONNECTIONS));
 
     private S3Store(String bucket, String prefix, Region region, @Nullable URI endpoint) {
         this.bucket = bucket;
@@ -86,8 +81,9 @@ final class S3Store implements CheckpointStore {
         rootUrl = anyUrl.substring(0, anyUrl.lastIndexOf('/') + 1);
     }
 
-    /// A server that says it is busy is asked again after random, growing waits, which hold the caller's thread and
-    /// so lower the load. After those, and for any other failure, callers retry for ever and report the trouble.
+    /// A server that says it is busy is asked again after random, growing waits, which hold the request's place in
+    /// the queue and so lower the load.
+    /// After those, and for any other failure, callers retry for ever and report the trouble.
     private static RetryStrategy whileBusy() {
         BackoffStrategy waits = BackoffStrategy.exponentialDelay(Duration.ofMillis(100), Duration.ofSeconds(2));
         return StandardRetryStrategy.builder()
@@ -134,16 +130,11 @@ final class S3Store implements CheckpointStore {
 
     @Override
     public void put(String folder, String name, Content content) throws IOException {
-        bodies.acquireUninterruptibly();
-        try {
-            S3Body body = new S3Body();
-            content.writeTo(body);
-            call(() -> client.putObject(
-                    request -> request.bucket(bucket).key(key(folder, name)).checksumCRC32C(body.checksum()),
-                    body.toRequestBody()));
-        } finally {
-            bodies.release();
-        }
+        S3Body body = new S3Body();
+        content.writeTo(body);
+        call(() -> client.putObject(
+                request -> request.bucket(bucket).key(key(folder, name)).checksumCRC32C(body.checksum()),
+                body.toRequestBody()));
     }
 
     @Override

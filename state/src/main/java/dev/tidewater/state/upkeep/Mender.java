@@ -5,12 +5,13 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;
 import dev.tidewater.core.state.DamagedFile;
+import dev.tidewater.core.state.StoreUse;
 import dev.tidewater.state.disk.Copies;
 import dev.tidewater.state.format.Manifest;
 import dev.tidewater.state.format.Piece;
+import dev.tidewater.state.format.Sizes;
 import dev.tidewater.state.format.StoreFile;
-import dev.tidewater.state.io.Scheduler;
-import dev.tidewater.state.io.Scheduler.Pool;
+import dev.tidewater.state.io.StoreQueue;
 import dev.tidewater.state.store.Remote;
 import java.io.IOException;
 import java.util.Arrays;
@@ -43,7 +44,8 @@ public final class Mender {
 
     private final Remote remote;
     private final Copies copies;
-    private final Scheduler scheduler;
+    private final StoreQueue queue;
+    private final Sizes sizes;
     private final Clock clock;
     private final RandomGenerator random;
 
@@ -54,10 +56,11 @@ public final class Mender {
 
     private boolean isRunning;
 
-    public Mender(Remote remote, Copies copies, Scheduler scheduler, Clock clock, RandomGenerator random) {
+    public Mender(Remote remote, Copies copies, StoreQueue queue, Sizes sizes, Clock clock, RandomGenerator random) {
+        this.sizes = sizes;
         this.remote = remote;
         this.copies = copies;
-        this.scheduler = scheduler;
+        this.queue = queue;
         this.clock = clock;
         this.random = random;
     }
@@ -84,7 +87,7 @@ public final class Mender {
         Map.Entry<Name, DamagedFile> first = wanted.pollFirstEntry();
         isRunning = first != null;
         if (first != null) {
-            scheduler.schedule(Pool.UPLOAD, 0, () -> attempt(first.getValue()));
+            queue.submit(() -> StoreUse.REPAIR, sizes.packBytes(), () -> attempt(first.getValue()));
         }
     }
 

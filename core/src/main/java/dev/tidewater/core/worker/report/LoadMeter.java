@@ -125,7 +125,11 @@ public final class LoadMeter {
                 takeP99Us(latencyMs),
                 lanes.stream().mapToLong(this::lagMs).max().orElse(0),
                 context.state().diskBytes(),
-                context.account().take(takeP99Us(applyMs), takeP99Us(sendMs)),
+                context.account()
+                        .take(
+                                takeP99Us(applyMs),
+                                takeP99Us(sendMs),
+                                context.state().storeTotals()),
                 takeDetail());
         busyNs = 0;
         reportedMs = nowMs;

@@ -4,6 +4,7 @@ import dev.tidewater.core.message.Account;
 import dev.tidewater.core.message.Account.Activity;
 import dev.tidewater.core.message.Account.Hold;
 import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.state.StoreUse;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -55,13 +56,14 @@ final class TimeAccount {
     }
 
     /// All since the last call.
-    public Account take(long applyP99Us, long sendP99Us) {
+    public Account take(long applyP99Us, long sendP99Us, Map<StoreUse, StoreUse.Totals> store) {
         return new Account(
                 take(Activity.class, spentNs),
                 take(Activity.class, longestNs),
                 take(Hold.class, heldNs),
                 applyP99Us,
-                sendP99Us);
+                sendP99Us,
+                store);
     }
 
     private static <K extends Enum<K>> Map<K, Long> take(Class<K> kind, long[] ns) {

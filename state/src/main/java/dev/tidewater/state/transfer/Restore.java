@@ -1,4 +1,4 @@
-package dev.tidewater.state.files;
+package dev.tidewater.state.transfer;
 
 import static java.util.Objects.requireNonNull;
 
@@ -6,7 +6,8 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;
-import dev.tidewater.state.disk.LocalCache;
+import dev.tidewater.state.files.BinFiles;
+import dev.tidewater.state.files.OpenFiles;
 import dev.tidewater.state.format.Checksums;
 import dev.tidewater.state.format.Manifest;
 import dev.tidewater.state.format.Piece;
@@ -14,6 +15,7 @@ import dev.tidewater.state.format.Spans;
 import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.format.StorePlace;
 import dev.tidewater.state.io.Jobs;
+import dev.tidewater.state.store.Remote;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -35,7 +37,9 @@ public final class Restore implements Jobs.Job {
         void accept(List<BinFiles> bins, List<ByteBuffer> extras);
     }
 
-    private final Storage storage;
+    private final Jobs jobs;
+    private final Remote remote;
+    private final OpenFiles files;
     private final LaneId lane;
     private final CheckpointId from;
     private final BinSet bins;
@@ -43,13 +47,17 @@ public final class Restore implements Jobs.Job {
     private final Receiver receiver;
 
     public Restore(
-            Storage storage,
+            Jobs jobs,
+            Remote remote,
+            OpenFiles files,
             LaneId lane,
             CheckpointId from,
             BinSet bins,
             CompletableFuture<?> result,
             Receiver receiver) {
-        this.storage = storage;
+        this.jobs = jobs;
+        this.remote = remote;
+        this.files = files;
         this.lane = lane;
         this.from = from;
         this.bins = bins;
@@ -68,18 +76,18 @@ public final class Restore implements Jobs.Job {
             List<ByteBuffer> extras = readExtras(entries);
             receiver.accept(
                     IntStream.range(0, numbers.length)
-                            .mapToObj(i -> open(numbers[i], entries.get(i)))
+                            .mapToObj(i -> files.open(lane, numbers[i], entries.get(i)))
                             .toList(),
                     extras);
         } catch (DamagedCheckpointException e) {
-            storage.jobs.post(() -> result.completeExceptionally(e));
+            jobs.post(() -> result.completeExceptionally(e));
         }
         return Jobs.DONE;
     }
 
     private List<Manifest.Entry> emptyEntries() {
         Manifest.Extra none = new Manifest.Inline(ByteBuffer.allocate(0));
-        return Stream.generate(() -> new Manifest.Entry(storage.randomLong(), none, List.of()))
+        return Stream.generate(() -> new Manifest.Entry(files.randomLong(), none, List.of()))
                 .limit(bins.size())
                 .toList();
     }
@@ -87,9 +95,9 @@ public final class Restore implements Jobs.Job {
     private List<Manifest.Entry> entries(int[] numbers) throws IOException {
         Manifest manifest;
         try {
-            manifest = storage.remote.manifest(lane, from);
+            manifest = remote.manifest(lane, from);
         } catch (DamagedCheckpointException e) {
-            storage.remote.suspect(lane, StoreFile.manifestName(from));
+            remote.suspect(lane, StoreFile.manifestName(from));
             throw e;
         }
         List<Manifest.Entry> entries = new ArrayList<>();
@@ -100,7 +108,7 @@ public final class Restore implements Jobs.Job {
                 throw new DamagedCheckpointException(from + " of lane " + lane + " does not hold bin " + bin, null);
             }
             for (Piece piece : entry.pieces().toList()) {
-                if (storage.remote.isStillDamaged(lane, piece)) {
+                if (remote.isStillDamaged(lane, piece)) {
                     damaged.add(piece.place());
                     break;
                 }
@@ -119,19 +127,16 @@ public final class Restore implements Jobs.Job {
                 .toList();
         Map<Manifest.Extra, ByteBuffer> read = new HashMap<>();
         Set<StorePlace> damaged = new LinkedHashSet<>();
-        for (List<Manifest.Packed> inFile : Spans.byFile(packed, Manifest.Packed::place)) {
-            for (Spans.Span<Manifest.Packed> span : Spans.join(
-                    inFile, storage.remote.requestBytes(), Manifest.Packed::place, Manifest.Packed::length)) {
-                byte[] bytes = new byte[span.end() - span.start()];
-                boolean present = storage.remote.read(lane, span.file(), span.start(), bytes, bytes.length);
-                for (Manifest.Packed extra : span.items()) {
-                    int at = extra.place().offset() - span.start();
-                    if (!present || Checksums.of(bytes, at, extra.length()) != extra.checksum()) {
-                        storage.remote.suspect(lane, span.file().name());
-                        damaged.add(extra.place());
-                    }
-                    read.put(extra, ByteBuffer.wrap(Arrays.copyOfRange(bytes, at, at + extra.length())));
+        for (Spans.Span<Manifest.Packed> span : Spans.join(packed, remote.requestBytes())) {
+            byte[] bytes = new byte[span.end() - span.start()];
+            boolean present = remote.read(lane, span.file(), span.start(), bytes, bytes.length);
+            for (Manifest.Packed extra : span.items()) {
+                int at = extra.place().offset() - span.start();
+                if (!present || Checksums.of(bytes, at, extra.length()) != extra.checksum()) {
+                    remote.suspect(lane, span.file().name());
+                    damaged.add(extra.place());
                 }
+                read.put(extra, ByteBuffer.wrap(Arrays.copyOfRange(bytes, at, at + extra.length())));
             }
         }
         refuseIfAny(damaged, entries);
@@ -144,26 +149,6 @@ public final class Restore implements Jobs.Job {
                 .toList();
     }
 
-    private BinFiles open(int bin, Manifest.Entry entry) {
-        BinFiles files = new BinFiles(lane, bin, entry.seed(), storage);
-        if (entry.shards().stream().anyMatch(shard -> !shard.runs().isEmpty())) {
-            Map<Manifest.StoredRun, Run> runs = new HashMap<>();
-            files.update(_ -> new Tree(entry.shards().stream()
-                    .map(shard -> shard.map(stored -> runs.computeIfAbsent(stored, _ -> open(files, stored))))
-                    .toList()));
-        }
-        return files;
-    }
-
-    private Run open(BinFiles files, Manifest.StoredRun stored) {
-        Run run = new Run(stored.info(), files, storage, stored.place());
-        LocalCache.Extent cached = storage.cache.claim(stored.info());
-        if (cached != null) {
-            run.attach(cached);
-        }
-        return run;
-    }
-
     /// Fails the restore, and says which of its bins could do without the damaged places.
     private void refuseIfAny(Set<StorePlace> damaged, List<Manifest.Entry> entries) {
         if (!damaged.isEmpty()) {
@@ -172,7 +157,7 @@ public final class Restore implements Jobs.Job {
                     .filter(i -> entries.get(i).pieces().map(Piece::place).noneMatch(damaged::contains))
                     .map(i -> numbers[i]));
             throw new DamagedCheckpointException(
-                    storage.remote.describeDamage(lane, damaged.iterator().next()), null, spared);
+                    remote.describeDamage(lane, damaged.iterator().next()), null, spared);
         }
     }
 }

@@ -1,63 +1,89 @@
-package dev.tidewater.state.files;
+package dev.tidewater.state.transfer;
 
 import dev.tidewater.core.state.DamagedCheckpointException;
+import dev.tidewater.core.state.StoreUse;
 import dev.tidewater.state.disk.LocalCache;
 import dev.tidewater.state.disk.PackWriter;
+import dev.tidewater.state.files.Run;
 import dev.tidewater.state.format.Spans;
-import dev.tidewater.state.format.StorePlace;
-import dev.tidewater.state.io.CopyRate;
 import dev.tidewater.state.io.Jobs;
-import dev.tidewater.state.io.RightOfWay;
+import dev.tidewater.state.store.Remote;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Queue;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /// Copies the wanted runs of one file in the store to one local file, a chunk a step. Runs that the disk already
 /// has are only verified.
-final class Download implements Jobs.Job {
-    record Wanted(Run run, StorePlace place) {
-        int end() {
-            return place.offset() + run.info.length();
-        }
-    }
+final class Download implements Jobs.StoreJob {
+    /// The most that one request reads.
+    static final int CHUNK_BYTES = 1 << 20;
 
     /// The copy that it is a part of.
     interface Owner {
-        boolean isUrgent();
+        /// See [Jobs.StoreJob#use].
+        StoreUse use();
+
+        /// The most that the next request should read.
+        int chunkBytes();
+
+        /// Returns 0 if that many bytes may be read now, or else how long to wait before asking again.
+        long pace(int bytes);
 
         void onDiskFailed();
 
         void onDownloaded();
     }
 
-    private final Storage storage;
-    private final List<Wanted> wanted;
+    private final Remote remote;
+    private final LocalCache cache;
+    /// Chunks that are not in use. A download has one only while its request is in flight.
+    private final Queue<byte[]> spareChunks;
+
+    private final List<RunPart> wanted;
     private final Owner owner;
     private final CRC32C checksum = new CRC32C();
-    private final Deque<Spans.Span<Wanted>> spans = new ArrayDeque<>();
+    private final Deque<Spans.Span<RunPart>> spans = new ArrayDeque<>();
     private final List<Run> copied = new ArrayList<>();
     private @Nullable PackWriter out;
-    private byte[] chunk = {};
+    /// The length of the next read once its pace allows it, or 0.
+    private int length;
     /// The next byte of the file to read, and the first of the current span's runs that is not complete.
     private int offset;
     private int item;
 
-    Download(Storage storage, List<Wanted> wanted, Owner owner) {
-        this.storage = storage;
+    Download(Remote remote, LocalCache cache, Queue<byte[]> spareChunks, List<RunPart> wanted, Owner owner) {
+        this.remote = remote;
+        this.cache = cache;
+        this.spareChunks = spareChunks;
         this.wanted = wanted;
         this.owner = owner;
     }
 
     @Override
+    public StoreUse use() {
+        return owner.use();
+    }
+
+    @Override
+    public long nextBytes() {
+        return length > 0 ? length : LOCAL;
+    }
+
+    @Override
     public long step() throws IOException {
-        PackWriter pack = out != null ? out : begin();
-        if (!spans.isEmpty()) {
-            return copyChunk(pack);
+        if (out == null || !spans.isEmpty()) {
+            PackWriter pack = out != null ? out : begin();
+            if (length > 0) {
+                copyChunk(pack);
+            }
+            return planChunk(pack);
         }
+        PackWriter pack = out;
         // Whether finishing works or not, a repeated step starts by looking at what is still missing.
         out = null;
         try (pack) {
@@ -69,7 +95,7 @@ final class Download implements Jobs.Job {
             owner.onDiskFailed();
             throw e;
         }
-        for (Wanted each : wanted) {
+        for (RunPart each : wanted) {
             loadIndex(each.run());
         }
         owner.onDownloaded();
@@ -81,31 +107,22 @@ final class Download implements Jobs.Job {
         if (out != null) {
             out.close();
             out = null;
+            length = 0;
         }
     }
 
     private PackWriter begin() throws IOException {
-        List<Wanted> missing = new ArrayList<>();
-        byte[] buffer = Run.copyBuffer(wanted.stream()
-                .map(Wanted::run)
-                .filter(Run::isLocal)
-                .mapToInt(run -> run.info.length())
-                .max()
-                .orElse(1));
-        for (Wanted each : wanted) {
-            if (isNeeded(each.run()) && !each.run().verifyLocal(buffer)) {
+        List<RunPart> missing = new ArrayList<>();
+        for (RunPart each : wanted) {
+            if (each.run().isNeeded() && !each.run().verifyLocal()) {
                 missing.add(each);
             }
         }
         copied.clear();
         spans.clear();
-        spans.addAll(Spans.join(
-                missing,
-                storage.remote.requestBytes(),
-                Wanted::place,
-                each -> each.run().info.length()));
+        spans.addAll(Spans.join(missing, remote.requestBytes()));
         beginSpan();
-        out = storage.cache.newPack();
+        out = cache.newPack();
         return out;
     }
 
@@ -115,34 +132,37 @@ final class Download implements Jobs.Job {
         checksum.reset();
     }
 
-    private long copyChunk(PackWriter pack) throws IOException {
-        Spans.Span<Wanted> span = spans.getFirst();
-        List<Wanted> left = span.items().subList(item, span.items().size());
-        if (left.stream().noneMatch(each -> isNeeded(each.run()))) {
+    private List<RunPart> leftOfSpan() {
+        List<RunPart> items = spans.getFirst().items();
+        return items.subList(item, items.size());
+    }
+
+    /// Returns how long to wait for the next step.
+    private long planChunk(PackWriter pack) {
+        length = 0;
+        while (!spans.isEmpty()
+                && leftOfSpan().stream().noneMatch(each -> each.run().isNeeded())) {
             pack.skipRun();
             spans.removeFirst();
             beginSpan();
+        }
+        if (spans.isEmpty()) {
             return 0;
         }
+        offset = Math.max(offset, leftOfSpan().getFirst().place().offset());
+        int next = wantedWithin(leftOfSpan(), owner.chunkBytes());
+        long waitNs = owner.pace(next);
+        length = waitNs == 0 ? next : 0;
+        return waitNs;
+    }
 
-        CopyRate rate = storage.copier.rate;
-        boolean paced = !owner.isUrgent();
-        if (paced && storage.remote.rightOfWay.isClaimed()) {
-            return RightOfWay.WAIT_NS;
-        }
-        offset = Math.max(offset, left.getFirst().place().offset());
-        int length = wantedWithin(
-                left, paced ? Math.max(rate.chunkBytes(), storage.remote.requestBytes()) : CopyRate.MAX_CHUNK_BYTES);
-        long waitNs = paced ? rate.take(length) : 0;
-        if (waitNs > 0) {
-            return waitNs;
-        }
-        if (chunk.length < length) {
-            chunk = new byte[length];
-        }
-        if (storage.remote.read(left.getFirst().run().bin.lane, span.file(), offset, chunk, length)) {
+    private void copyChunk(PackWriter pack) throws IOException {
+        List<RunPart> left = leftOfSpan();
+        byte[] spare = spareChunks.poll();
+        byte[] chunk = spare != null && spare.length >= length ? spare : new byte[length];
+        if (remote.read(left.getFirst().run().bin.lane, spans.getFirst().file(), offset, chunk, length)) {
             try {
-                write(left, length, pack);
+                write(left, chunk, pack);
             } catch (IOException e) {
                 abandon();
                 owner.onDiskFailed();
@@ -152,11 +172,11 @@ final class Download implements Jobs.Job {
         } else {
             left.forEach(Download::corrupt);
         }
-        return 0;
+        spareChunks.add(chunk);
     }
 
     /// The length of the next chunk, which does not end in a gap.
-    private int wantedWithin(List<Wanted> left, int maxBytes) {
+    private int wantedWithin(List<RunPart> left, int maxBytes) {
         return left.stream()
                 .takeWhile(each -> each.place().offset() - offset < maxBytes)
                 .mapToInt(each -> Math.min(each.end() - offset, maxBytes))
@@ -164,8 +184,8 @@ final class Download implements Jobs.Job {
                 .orElseThrow();
     }
 
-    private void write(List<Wanted> left, int length, PackWriter pack) throws IOException {
-        for (Wanted each : left) {
+    private void write(List<RunPart> left, byte[] chunk, PackWriter pack) throws IOException {
+        for (RunPart each : left) {
             int from = Math.max(each.place().offset() - offset, 0);
             int to = Math.min(each.end() - offset, length);
             if (from >= to) {
@@ -187,23 +207,19 @@ final class Download implements Jobs.Job {
         }
     }
 
-    private static void corrupt(Wanted each) {
-        if (isNeeded(each.run())) {
+    private static void corrupt(RunPart each) {
+        if (each.run().isNeeded()) {
             var _ = each.run().corruptInStore(each.place());
         }
     }
 
     private static void loadIndex(Run run) throws IOException {
         try {
-            if (isNeeded(run)) {
+            if (run.isNeeded()) {
                 run.index();
             }
         } catch (DamagedCheckpointException e) {
             // The bin says so, and there is nothing more to copy for it.
         }
-    }
-
-    private static boolean isNeeded(Run run) {
-        return !run.isReleased() && run.bin.damage() == null;
     }
 }

@@ -1,19 +1,24 @@
-package dev.tidewater.state.files;
+package dev.tidewater.state.transfer;
 
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;
+import dev.tidewater.core.state.StoreUse;
+import dev.tidewater.state.files.BinFiles;
+import dev.tidewater.state.files.Run;
+import dev.tidewater.state.files.Tree;
 import dev.tidewater.state.format.Checksums;
 import dev.tidewater.state.format.Manifest;
 import dev.tidewater.state.format.Shard;
+import dev.tidewater.state.format.Sizes;
 import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.format.StorePlace;
 import dev.tidewater.state.io.Jobs;
-import dev.tidewater.state.io.RightOfWay;
 import dev.tidewater.state.io.Scheduler.Pool;
 import dev.tidewater.state.store.CheckpointStore;
+import dev.tidewater.state.store.Remote;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -36,9 +41,13 @@ public final class Upload {
     private record Put(StoreFile file, CheckpointStore.Content content) {}
 
     private static final int INLINE_BYTES = 128;
+    /// No more than this wait in the queue, so that other lanes' checkpoints need not wait for all of a large one.
     private static final int PARALLEL_PUTS = 4;
 
-    private final Storage storage;
+    private final Jobs jobs;
+    private final Remote remote;
+    private final Sizes sizes;
+    private final Backups backups;
     private final LaneId lane;
     private final CheckpointId id;
     private final List<Snapshot> bins;
@@ -53,8 +62,19 @@ public final class Upload {
     private int files;
     private volatile @Nullable DamagedCheckpointException failure;
 
-    public Upload(Storage storage, LaneId lane, CheckpointId id, List<Snapshot> bins, CompletableFuture<Void> done) {
-        this.storage = storage;
+    public Upload(
+            Jobs jobs,
+            Remote remote,
+            Sizes sizes,
+            Backups backups,
+            LaneId lane,
+            CheckpointId id,
+            List<Snapshot> bins,
+            CompletableFuture<Void> done) {
+        this.jobs = jobs;
+        this.remote = remote;
+        this.sizes = sizes;
+        this.backups = backups;
         this.lane = lane;
         this.id = id;
         this.bins = bins;
@@ -62,14 +82,14 @@ public final class Upload {
     }
 
     public void start() {
-        storage.jobs.start(Pool.UPLOAD, () -> {
-            bins.forEach(bin -> storage.backups.onCaptured(bin.files()));
+        jobs.start(Pool.TRANSFER, () -> {
+            bins.forEach(bin -> backups.onCaptured(bin.files()));
             packRuns(runsToSend());
             packExtras();
             int count = Math.clamp(puts.size(), 1, PARALLEL_PUTS);
             senders.set(count);
             for (int i = 0; i < count; i++) {
-                storage.jobs.start(Pool.UPLOAD, new Sender());
+                sendNext();
             }
             return Jobs.DONE;
         });
@@ -81,7 +101,7 @@ public final class Upload {
         Map<StoreFile, List<Run>> byFile = new LinkedHashMap<>();
         for (Snapshot bin : bins) {
             for (Run run : bin.tree().runs()) {
-                StorePlace place = run.stored;
+                StorePlace place = run.stored();
                 if (place == null) {
                     send.add(run);
                 } else {
@@ -89,7 +109,7 @@ public final class Upload {
                 }
             }
         }
-        long allowance = storage.sizes.packBytes() + bytesOf(send) / 2;
+        long allowance = sizes.packBytes() + bytesOf(send) / 2;
         for (Map.Entry<StoreFile, List<Run>> file : byFile.entrySet()) {
             List<Run> live = file.getValue();
             if (allowance > 0
@@ -106,12 +126,12 @@ public final class Upload {
         List<Run> shared = new ArrayList<>();
         long sharedBytes = 0;
         for (Run run : runs) {
-            if (storage.sizes.standsAlone(run.info.length())) {
+            if (sizes.standsAlone(run.info.length())) {
                 addPack(List.of(run));
             } else {
                 shared.add(run);
                 sharedBytes += run.info.length();
-                if (sharedBytes >= storage.sizes.packBytes()) {
+                if (sharedBytes >= sizes.packBytes()) {
                     addPack(List.copyOf(shared));
                     shared.clear();
                     sharedBytes = 0;
@@ -146,7 +166,7 @@ public final class Upload {
             byte[] extra = bin.extra().get();
             group.add(extra);
             packedBytes += extra.length > INLINE_BYTES ? extra.length : 0;
-            if (packedBytes >= storage.sizes.packBytes()) {
+            if (packedBytes >= sizes.packBytes()) {
                 addExtras(group, packedBytes);
                 group.clear();
                 packedBytes = 0;
@@ -157,7 +177,7 @@ public final class Upload {
 
     private void addExtras(List<byte[]> group, long packedBytes) {
         StoreFile file = new StoreFile(id, files++, Math.toIntExact(packedBytes));
-        boolean allInline = storage.sizes.fitsInManifest(packedBytes);
+        boolean allInline = sizes.fitsInManifest(packedBytes);
         List<byte[]> packed = new ArrayList<>();
         int offset = 0;
         for (byte[] extra : group) {
@@ -179,7 +199,27 @@ public final class Upload {
         }
     }
 
-    private long putManifest() throws IOException {
+    /// Sends files until none is left. The last sender to finish goes on to the manifest.
+    private void sendNext() {
+        Put put = failure == null ? puts.poll() : null;
+        if (put != null) {
+            jobs.start(StoreUse.CHECKPOINT, put.file().length(), () -> {
+                try {
+                    remote.put(lane, put.file().name(), put.content());
+                } catch (DamagedCheckpointException e) {
+                    failure = e;
+                }
+                sendNext();
+                return Jobs.DONE;
+            });
+        } else if (senders.decrementAndGet() == 0) {
+            Manifest manifest = manifest();
+            byte[] encoded = manifest.encode();
+            jobs.start(StoreUse.CHECKPOINT, encoded.length, () -> putManifest(manifest, encoded));
+        }
+    }
+
+    private long putManifest(Manifest manifest, byte[] encoded) throws IOException {
         // A checkpoint that is known to name bad bytes must not displace a good one.
         for (Snapshot bin : bins) {
             String damage = bin.files().damage();
@@ -189,13 +229,12 @@ public final class Upload {
         }
         DamagedCheckpointException failed = failure;
         if (failed == null) {
-            Manifest manifest = manifest();
-            byte[] encoded = storage.remote.putManifest(manifest);
-            places.forEach((run, place) -> run.stored = place);
-            storage.backups.keep(manifest, encoded, bins, packedExtras);
+            remote.put(lane, StoreFile.manifestName(id), out -> out.write(encoded));
+            places.forEach(Run::onStored);
+            backups.keep(manifest, encoded, bins, packedExtras);
         }
         bins.forEach(bin -> bin.tree().unhold());
-        storage.jobs.post(failed == null ? () -> done.complete(null) : () -> done.completeExceptionally(failed));
+        jobs.post(failed == null ? () -> done.complete(null) : () -> done.completeExceptionally(failed));
         return Jobs.DONE;
     }
 
@@ -213,38 +252,10 @@ public final class Upload {
 
     private Manifest.StoredRun stored(Run run) {
         StorePlace place = places.get(run);
-        return new Manifest.StoredRun(run.info, place != null ? place : requireNonNull(run.stored));
+        return new Manifest.StoredRun(run.info, place != null ? place : requireNonNull(run.stored()));
     }
 
     private static long bytesOf(List<Run> runs) {
         return runs.stream().mapToLong(run -> run.info.length()).sum();
-    }
-
-    /// Sends files until none is left. The last sender to finish goes on to the manifest.
-    private final class Sender implements Jobs.Job {
-        private @Nullable Put put;
-
-        @Override
-        public long step() throws IOException {
-            if (put == null) {
-                put = puts.poll();
-            }
-            if (put == null || failure != null) {
-                if (senders.decrementAndGet() == 0) {
-                    storage.jobs.start(Pool.UPLOAD, Upload.this::putManifest);
-                }
-                return Jobs.DONE;
-            }
-            if (storage.remote.rightOfWay.isClaimed()) {
-                return RightOfWay.WAIT_NS;
-            }
-            try {
-                storage.remote.put(lane, put.file().name(), put.content());
-            } catch (DamagedCheckpointException e) {
-                failure = e;
-            }
-            put = null;
-            return 0;
-        }
     }
 }

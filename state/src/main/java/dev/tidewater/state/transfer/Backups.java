@@ -1,9 +1,11 @@
-package dev.tidewater.state.files;
+package dev.tidewater.state.transfer;
 
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.state.disk.Copies;
 import dev.tidewater.state.disk.LocalCache;
 import dev.tidewater.state.disk.PackWriter;
+import dev.tidewater.state.files.BinFiles;
+import dev.tidewater.state.files.Tree;
 import dev.tidewater.state.format.Manifest;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,11 +17,11 @@ import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Keeps all of each bin's current checkpoint on its writer's disk, so that the [Mender] can give the store back any
+/// Keeps all of each bin's current checkpoint on its writer's disk, so that the `Mender` can give the store back any
 /// part of it: the manifest, the extra, and the runs, even those that have since been merged away. Thread-safe.
 ///
 /// A checkpoint is kept until the second one after it begins. The one between has been published by then.
-final class Backups {
+public final class Backups {
     private static final Logger LOG = LoggerFactory.getLogger(Backups.class);
 
     /// One bin's part of a checkpoint. The tree is held, and the extents are claimed.
@@ -29,7 +31,7 @@ final class Backups {
     /// Oldest first.
     private final Map<BinFiles, List<Backup>> byBin = new LinkedHashMap<>();
 
-    Backups(Copies copies) {
+    public Backups(Copies copies) {
         this.copies = copies;
     }
 
@@ -61,11 +63,11 @@ final class Backups {
     }
 
     /// What a closed bin had becomes spare, since its checkpoint stays current until a successor has published.
-    synchronized void onClosed(BinFiles bin) {
+    public synchronized void onClosed(BinFiles bin) {
         Objects.requireNonNullElse(byBin.remove(bin), List.<Backup>of()).forEach(backup -> release(backup, true));
     }
 
-    synchronized void close() {
+    public synchronized void close() {
         List.copyOf(byBin.keySet()).forEach(this::onClosed);
     }
 
