@@ -72,15 +72,35 @@ class ArchitectureTest {
             losses     | runtime cluster retention membership lanes context
             """)
     void aPartOfTheCoordinatorUsesOnly(String part, String others) {
+        checkPart("core.coordinator", part, others);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            io       | io
+            memory   | io
+            format   | memory
+            disk     | io memory format
+            store    | io format disk
+            upkeep   | io format disk store
+            files    | io memory format disk store
+            transfer | io format disk store files
+            cache    | io memory format disk files transfer
+            """)
+    void aPartOfTheStateUsesOnly(String part, String others) {
+        checkPart("state", part, others);
+    }
+
+    private static void checkPart(String whole, String part, String others) {
         String[] allowed = Stream.of((part + " " + others).split(" "))
-                .map(each -> packageOf("core.coordinator." + each))
+                .map(each -> packageOf(whole + "." + each))
                 .toArray(String[]::new);
         noClasses()
                 .that()
-                .resideInAPackage(packageOf("core.coordinator." + part))
+                .resideInAPackage(packageOf(whole + "." + part))
                 .should()
-                .dependOnClassesThat(resideInAnyPackage(packageOf("core.coordinator"))
-                        .and(DescribedPredicate.not(resideInAnyPackage(allowed))))
+                .dependOnClassesThat(
+                        resideInAnyPackage(packageOf(whole)).and(DescribedPredicate.not(resideInAnyPackage(allowed))))
                 .check(CLASSES);
     }
 

@@ -11,8 +11,8 @@ import dev.tidewater.core.state.StoreUse;
 import dev.tidewater.core.state.SuspectFile;
 import dev.tidewater.state.cache.CachedBin;
 import dev.tidewater.state.cache.CellCache;
-import dev.tidewater.state.disk.Copies;
-import dev.tidewater.state.disk.LocalCache;
+import dev.tidewater.state.disk.DiskCache;
+import dev.tidewater.state.disk.LocalPieces;
 import dev.tidewater.state.files.BinFiles;
 import dev.tidewater.state.files.Flusher;
 import dev.tidewater.state.files.Merger;
@@ -24,13 +24,13 @@ import dev.tidewater.state.format.Sizes;
 import dev.tidewater.state.io.Jobs;
 import dev.tidewater.state.io.StoreQueue;
 import dev.tidewater.state.memory.Memory;
-import dev.tidewater.state.store.Remote;
-import dev.tidewater.state.transfer.Backups;
+import dev.tidewater.state.store.StoreClient;
+import dev.tidewater.state.transfer.CheckpointOpener;
 import dev.tidewater.state.transfer.Copier;
-import dev.tidewater.state.transfer.Restore;
+import dev.tidewater.state.transfer.KeptCheckpoints;
 import dev.tidewater.state.transfer.RestoreCopy;
 import dev.tidewater.state.transfer.Upload;
-import dev.tidewater.state.upkeep.Mender;
+import dev.tidewater.state.upkeep.StoreRepairer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,42 +47,42 @@ public final class Backend implements StateBackend, AutoCloseable {
     private final long writer;
     private final Jobs jobs;
     private final StoreQueue queue;
-    private final LocalCache disk;
-    private final Remote remote;
-    private final Mender mender;
+    private final DiskCache disk;
+    private final StoreClient store;
+    private final StoreRepairer repairer;
     private final Sizes sizes;
     private final OpenFiles files;
     private final Merger merger;
     private final Flusher flusher;
     private final Copier copier;
-    private final Backups backups;
+    private final KeptCheckpoints kept;
     private final CellCache cells;
 
     Backend(
             long writer,
             Jobs jobs,
             StoreQueue queue,
-            Copies copies,
-            Remote remote,
-            Mender mender,
+            LocalPieces localPieces,
+            StoreClient store,
+            StoreRepairer repairer,
             Memory.Account memory,
             Sizes sizes,
             RandomGenerator random) {
         this.writer = writer;
         this.jobs = jobs;
         this.queue = queue;
-        this.disk = copies.cache();
-        this.remote = remote;
-        this.mender = mender;
+        this.disk = localPieces.cache();
+        this.store = store;
+        this.repairer = repairer;
         this.sizes = sizes;
-        files = new OpenFiles(jobs, disk, remote, sizes, random, this::refetch);
+        files = new OpenFiles(jobs, disk, store, sizes, random, this::refetch);
         merger = new Merger(files);
         flusher = new Flusher(files, merger);
-        copier = new Copier(jobs, queue, remote, disk);
-        backups = new Backups(copies);
+        copier = new Copier(jobs, queue, store, disk);
+        kept = new KeptCheckpoints(localPieces);
         cells = new CellCache(jobs, memory, disk.disk, flusher, bin -> {
             bin.close();
-            backups.onClosed(bin);
+            kept.onClosed(bin);
         });
     }
 
@@ -94,7 +94,7 @@ public final class Backend implements StateBackend, AutoCloseable {
     @Override
     public CompletableFuture<List<Restored>> restore(LaneId lane, CheckpointId from, BinSet bins, Urgency urgency) {
         CompletableFuture<List<Restored>> result = new CompletableFuture<>();
-        Restore.Receiver receiver = (stored, extras) -> {
+        CheckpointOpener.Receiver receiver = (stored, extras) -> {
             List<CachedBin> opened = stored.stream().map(cells::open).toList();
             copyAndWarm(opened.stream().filter(CachedBin::isWarming).toList(), urgency);
             List<Restored> restored = IntStream.range(0, opened.size())
@@ -107,7 +107,7 @@ public final class Backend implements StateBackend, AutoCloseable {
             });
         };
         // A paced restore cannot be hurried until it is open, so it must not wait behind copies either.
-        jobs.start(StoreUse.AWAITED, 0, new Restore(jobs, remote, files, lane, from, bins, result, receiver));
+        jobs.start(StoreUse.AWAITED, 0, new CheckpointOpener(jobs, store, files, lane, from, bins, result, receiver));
         return result;
     }
 
@@ -134,7 +134,7 @@ public final class Backend implements StateBackend, AutoCloseable {
                         BinFiles bin = ((CachedBin) capture.state()).files;
                         snapshots.add(new Upload.Snapshot(bin, bin.heldTree(), capture.extra()));
                     }
-                    new Upload(jobs, remote, sizes, backups, lane, id, snapshots, done).start();
+                    new Upload(jobs, store, sizes, kept, lane, id, snapshots, done).start();
                 });
         return done;
     }
@@ -154,12 +154,12 @@ public final class Backend implements StateBackend, AutoCloseable {
         if (notice.whole()) {
             disk.onStoreWhole();
         }
-        mender.ask(notice.damaged());
+        repairer.ask(notice.damaged());
     }
 
     @Override
     public List<SuspectFile> suspects() {
-        return remote.suspects();
+        return store.suspects();
     }
 
     @Override
@@ -209,7 +209,7 @@ public final class Backend implements StateBackend, AutoCloseable {
             Runnable freeMemory = cells.stop();
             jobs.close(() -> flusher.whenStopped(() -> {
                 files.close();
-                backups.close();
+                kept.close();
                 freeMemory.run();
             }));
         }

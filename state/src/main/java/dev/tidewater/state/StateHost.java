@@ -1,10 +1,10 @@
 package dev.tidewater.state;
 
 import dev.tidewater.core.model.Clock;
-import dev.tidewater.state.disk.Copies;
 import dev.tidewater.state.disk.DirectoryDisk;
 import dev.tidewater.state.disk.Disk;
-import dev.tidewater.state.disk.LocalCache;
+import dev.tidewater.state.disk.DiskCache;
+import dev.tidewater.state.disk.LocalPieces;
 import dev.tidewater.state.format.Sizes;
 import dev.tidewater.state.io.Jobs;
 import dev.tidewater.state.io.Scheduler;
@@ -14,8 +14,8 @@ import dev.tidewater.state.io.SystemClock;
 import dev.tidewater.state.io.ThreadScheduler;
 import dev.tidewater.state.memory.Memory;
 import dev.tidewater.state.store.CheckpointStore;
-import dev.tidewater.state.store.Remote;
-import dev.tidewater.state.upkeep.Mender;
+import dev.tidewater.state.store.StoreClient;
+import dev.tidewater.state.upkeep.StoreRepairer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -34,11 +34,11 @@ public final class StateHost implements AutoCloseable {
     private final Sizes sizes;
     private final SplittableRandom random;
     private final Memory memory;
-    private final LocalCache cache;
+    private final DiskCache cache;
     private final StoreQueue queue;
-    private final Remote remote;
-    private final Copies copies;
-    private final Mender mender;
+    private final StoreClient client;
+    private final LocalPieces localPieces;
+    private final StoreRepairer repairer;
     private volatile boolean closed;
 
     /// Builds a host from its parts, for tests and simulations. With a scheduler that runs one task at a time, all
@@ -85,11 +85,11 @@ public final class StateHost implements AutoCloseable {
         this.sizes = sizes;
         random = new SplittableRandom(seed);
         memory = new Memory(memoryBytes);
-        cache = new LocalCache(disk, scheduler, clock, random.split());
+        cache = new DiskCache(disk, scheduler, clock, random.split());
         queue = new StoreQueue(scheduler, clock, capacity);
-        remote = new Remote(store, clock);
-        copies = new Copies(cache, job);
-        mender = new Mender(remote, copies, queue, sizes, clock, new SplittableRandom(~seed));
+        client = new StoreClient(store, clock);
+        localPieces = new LocalPieces(cache, job);
+        repairer = new StoreRepairer(client, localPieces, queue, sizes, clock, new SplittableRandom(~seed));
         scheduler.schedule(Pool.UPKEEP, TIDY_NS, this::tidy);
     }
 
@@ -118,7 +118,7 @@ public final class StateHost implements AutoCloseable {
     /// Starts one writer's state. `wakeup` is called from any thread when `doWork` has something to do.
     public synchronized Backend backend(long writer, Runnable wakeup) {
         Jobs jobs = new Jobs(scheduler, queue, clock, random.split(), wakeup);
-        return new Backend(writer, jobs, queue, copies, remote, mender, memory.open(), sizes, random.split());
+        return new Backend(writer, jobs, queue, localPieces, client, repairer, memory.open(), sizes, random.split());
     }
 
     /// How much of the memory budget is in use.

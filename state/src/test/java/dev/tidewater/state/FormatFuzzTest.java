@@ -10,7 +10,7 @@ import dev.tidewater.state.format.Checksums;
 import dev.tidewater.state.format.Manifest;
 import dev.tidewater.state.format.RunIndex;
 import dev.tidewater.state.format.RunInfo;
-import dev.tidewater.state.store.Remote;
+import dev.tidewater.state.store.StoreClient;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -29,7 +29,7 @@ class FormatFuzzTest {
         try (Driver driver = new Driver(new FakeTime(1), disk, store, 8 << 20, 1)) {
             CheckpointId id = driver.checkpoint(
                     List.of(driver.filled(0, 300, 1_000), driver.filled(1, 3, 10), driver.filled(2, 0, 0)));
-            return Remote.readManifest(store, Driver.LANE, id);
+            return StoreClient.readManifest(store, Driver.LANE, id);
         }
     }
 

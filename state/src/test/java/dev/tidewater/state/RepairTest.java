@@ -16,7 +16,7 @@ import dev.tidewater.core.state.StateBackend.Urgency;
 import dev.tidewater.core.state.StoreFindings;
 import dev.tidewater.core.state.StoreNotice;
 import dev.tidewater.core.state.SuspectFile;
-import dev.tidewater.state.disk.LocalCache;
+import dev.tidewater.state.disk.DiskCache;
 import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.upkeep.Sweeper;
 import java.io.IOException;
@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/// The leader's [Sweeper] and the workers' [Mender]s, with this test in place of the links between them.
+/// The leader's [Sweeper] and the workers' [StoreRepairer]s, with this test in place of the links between them.
 class RepairTest extends OnFakeTime {
     private static final byte[] EXTRA = Driver.value(7, 20_000);
 
@@ -73,7 +73,7 @@ class RepairTest extends OnFakeTime {
         BinState other = back.filled(1, 100, 1_000);
         back.checkpoint(List.of(other));
         other.close();
-        back.pass(2 * LocalCache.SPARE_MS);
+        back.pass(2 * DiskCache.SPARE_MS);
         assertThat(sweep(id, 1, Set.of()).isWhole()).isFalse();
         assertThat(repair(id, 1, back).isWhole()).isTrue();
 
@@ -144,9 +144,9 @@ class RepairTest extends OnFakeTime {
     @Test
     void gatheredCopiesStillExpire() throws IOException {
         Driver a = boot(disk, 8 * MIB);
-        IntStream.range(0, 20).forEach(_ -> comeAndGo(a, LocalCache.SPARE_MS / 20));
+        IntStream.range(0, 20).forEach(_ -> comeAndGo(a, DiskCache.SPARE_MS / 20));
         long early = disk.bytes();
-        IntStream.range(0, 100).forEach(_ -> comeAndGo(a, LocalCache.SPARE_MS / 20));
+        IntStream.range(0, 100).forEach(_ -> comeAndGo(a, DiskCache.SPARE_MS / 20));
         assertThat(disk.bytes()).isLessThan(2 * early);
     }
 

@@ -12,7 +12,7 @@ import dev.tidewater.core.state.StateBackend.Restored;
 import dev.tidewater.core.state.StateBackend.Urgency;
 import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.io.ReleasedException;
-import dev.tidewater.state.store.Remote;
+import dev.tidewater.state.store.StoreClient;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -126,7 +126,7 @@ class SlowStoreTest extends OnFakeTime {
 
     @Test
     void aRunThatIsGoneIsNotBlamedOnTheStore() {
-        assertThatThrownBy(() -> new Remote(store, time).put(Driver.LANE, "any", _ -> {
+        assertThatThrownBy(() -> new StoreClient(store, time).put(Driver.LANE, "any", _ -> {
                     throw new ReleasedException();
                 }))
                 .isInstanceOf(ReleasedException.class);

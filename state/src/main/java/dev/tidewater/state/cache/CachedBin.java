@@ -60,11 +60,11 @@ public final class CachedBin implements BinState {
 
     @Override
     public Lookup get(Slice key, ByteWriter into) {
-        int reference = table.habits.guess();
+        int reference = table.prefetcher.guess();
         if (reference == 0 || closed || !isCell(reference, key)) {
             int hash = hash(key);
             reference = table.index.find(hash, number, key);
-            table.habits.correct(reference);
+            table.prefetcher.correct(reference);
             if (reference == 0) {
                 lastPlace = NOWHERE;
                 return resident || !files.tree().mayContain(hash) ? Lookup.ABSENT : fetch(hash, key);
@@ -323,7 +323,7 @@ public final class CachedBin implements BinState {
         }
         int reference = table.add(this, hash, key, value, old);
         list(hash, reference, Cell.size(key.length(), value.length()));
-        table.habits.onReplaced(old, reference);
+        table.prefetcher.onReplaced(old, reference);
     }
 
     private void list(int hash, int reference, int size) {

@@ -7,8 +7,8 @@ import dev.tidewater.state.files.Flusher;
 import dev.tidewater.state.files.Run;
 import dev.tidewater.state.format.Shard;
 import dev.tidewater.state.io.Jobs;
-import dev.tidewater.state.memory.Headroom;
 import dev.tidewater.state.memory.Memory;
+import dev.tidewater.state.memory.PagePreparer;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -16,18 +16,18 @@ import java.util.function.Consumer;
 public final class CellCache {
     private final CellTable table;
     private final WriteBack writeBack;
-    private final Cleaner cleaner;
+    private final PageCleaner cleaner;
     private final Warmer warmer;
-    private final Headroom headroom;
+    private final PagePreparer preparer;
     private final ColdReads reads;
 
     /// @param closeFiles is given a closed bin's files, on the flusher's thread
     public CellCache(Jobs jobs, Memory.Account memory, Disk disk, Flusher flusher, Consumer<BinFiles> closeFiles) {
         table = new CellTable(memory);
         writeBack = new WriteBack(jobs, flusher, table, closeFiles);
-        cleaner = new Cleaner(table, writeBack, jobs.clock);
+        cleaner = new PageCleaner(table, writeBack, jobs.clock);
         warmer = new Warmer(jobs, table, cleaner);
-        headroom = new Headroom(jobs, memory);
+        preparer = new PagePreparer(jobs, memory);
         reads = new ColdReads(jobs, disk, table);
     }
 
@@ -57,7 +57,7 @@ public final class CellCache {
     }
 
     public Prefetcher prefetcher() {
-        return table.habits;
+        return table.prefetcher;
     }
 
     public long coldReadBytes() {
@@ -66,7 +66,7 @@ public final class CellCache {
 
     public boolean doWork() {
         reads.dispatch();
-        headroom.watch();
+        preparer.watch();
         boolean worked = writeBack.doWork();
         worked |= cleaner.doWork();
         worked |= warmer.doWork();

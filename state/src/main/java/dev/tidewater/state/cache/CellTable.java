@@ -3,7 +3,7 @@ package dev.tidewater.state.cache;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.state.memory.Cell;
 import dev.tidewater.state.memory.CellIndex;
-import dev.tidewater.state.memory.Habits;
+import dev.tidewater.state.memory.CellPrefetcher;
 import dev.tidewater.state.memory.Memory;
 import dev.tidewater.state.memory.Pages;
 import java.lang.foreign.MemorySegment;
@@ -22,7 +22,7 @@ final class CellTable {
     final Memory.Account memory;
     final Pages pages;
     final CellIndex index;
-    final Habits habits;
+    final CellPrefetcher prefetcher;
     final Spill spill;
 
     private long pinnedBytes;
@@ -38,7 +38,7 @@ final class CellTable {
         pages = new Pages(memory);
         spill = new Spill(pages);
         index = new CellIndex(memory, pages);
-        habits = new Habits(pages, limit());
+        prefetcher = new CellPrefetcher(pages, limit());
     }
 
     CachedBin open(IntFunction<CachedBin> withNumber) {

@@ -10,7 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// Gathers changed cells that have gone cold in pages of their own, and has them written out in batches, so that the
-/// [Cleaner] can evict them. Busy cells stay changed until a checkpoint, however short memory is. Event thread only.
+/// [PageCleaner] can evict them. Busy cells stay changed until a checkpoint, however short memory is. Event thread
+/// only.
 ///
 /// A spilled cell's epoch is minus its batch's number. The cleaner sees a batch's pages only once it is written.
 final class Spill {

@@ -62,7 +62,7 @@ final class Warmer extends SerialJob {
 
     private final Jobs jobs;
     private final CellTable table;
-    private final Cleaner cleaner;
+    private final PageCleaner cleaner;
     private final Deque<Progress> queue = new ConcurrentLinkedDeque<>();
     private final ByteWriter batch = new ByteWriter();
     private final Deque<Section> sections = new ArrayDeque<>();
@@ -75,7 +75,7 @@ final class Warmer extends SerialJob {
     /// Whether the batch belongs to the event thread.
     private volatile boolean ready;
 
-    Warmer(Jobs jobs, CellTable table, Cleaner cleaner) {
+    Warmer(Jobs jobs, CellTable table, PageCleaner cleaner) {
         super(jobs, Pool.DISK_READ);
         this.jobs = jobs;
         this.table = table;

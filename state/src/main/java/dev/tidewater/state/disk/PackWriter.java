@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class PackWriter extends OutputStream {
     private static final int BUFFER_BYTES = 64 << 10;
 
-    private final LocalCache cache;
+    private final DiskCache cache;
     private final String name;
     private final ByteWriter buffer = new ByteWriter();
     private final List<PackFooter.Entry> entries = new ArrayList<>();
@@ -21,7 +21,7 @@ public final class PackWriter extends OutputStream {
     private int length;
     private int runStart;
 
-    PackWriter(LocalCache cache, String name) {
+    PackWriter(DiskCache cache, String name) {
         this.cache = cache;
         this.name = name;
     }
@@ -60,12 +60,12 @@ public final class PackWriter extends OutputStream {
     }
 
     /// Completes the file, and returns a claim on each of its runs, in order.
-    public List<LocalCache.Extent> finish() throws IOException {
+    public List<DiskCache.Extent> finish() throws IOException {
         return complete() ? cache.add(name, length, entries) : List.of();
     }
 
     /// Completes the file, as the new home of extents that the cache already has.
-    void finishMove(List<LocalCache.Extent> moved) throws IOException {
+    void finishMove(List<DiskCache.Extent> moved) throws IOException {
         if (complete()) {
             cache.move(moved, name, length, entries);
         }

@@ -1,11 +1,11 @@
 package dev.tidewater.state.files;
 
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.state.disk.LocalCache;
+import dev.tidewater.state.disk.DiskCache;
 import dev.tidewater.state.format.Manifest;
 import dev.tidewater.state.format.Sizes;
 import dev.tidewater.state.io.Jobs;
-import dev.tidewater.state.store.Remote;
+import dev.tidewater.state.store.StoreClient;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,8 +16,8 @@ import java.util.random.RandomGenerator;
 /// Opens one writer's bins and runs, and knows all that are open. Thread-safe.
 public final class OpenFiles {
     final Jobs jobs;
-    final LocalCache cache;
-    final Remote remote;
+    final DiskCache cache;
+    final StoreClient store;
     final Sizes sizes;
 
     private final RandomGenerator random;
@@ -27,10 +27,10 @@ public final class OpenFiles {
 
     /// @param onLost is told of a stored run whose local copy has turned out bad
     public OpenFiles(
-            Jobs jobs, LocalCache cache, Remote remote, Sizes sizes, RandomGenerator random, Consumer<Run> onLost) {
+            Jobs jobs, DiskCache cache, StoreClient store, Sizes sizes, RandomGenerator random, Consumer<Run> onLost) {
         this.jobs = jobs;
         this.cache = cache;
-        this.remote = remote;
+        this.store = store;
         this.sizes = sizes;
         this.random = random;
         this.onLost = onLost;
@@ -54,7 +54,7 @@ public final class OpenFiles {
 
     private Run open(BinFiles files, Manifest.StoredRun stored) {
         Run run = new Run(stored.info(), files, this, stored.place());
-        LocalCache.Extent cached = cache.claim(stored.info());
+        DiskCache.Extent cached = cache.claim(stored.info());
         if (cached != null) {
             run.attach(cached);
         }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.state.DamagedCheckpointException;
 import dev.tidewater.state.disk.Disk;
-import dev.tidewater.state.disk.LocalCache;
+import dev.tidewater.state.disk.DiskCache;
 import dev.tidewater.state.format.CellReader;
 import dev.tidewater.state.format.Checksums;
 import dev.tidewater.state.format.RunIndex;
@@ -39,7 +39,7 @@ public final class Run {
     private final boolean isRestored;
 
     private final Object indexLock = new Object();
-    private volatile LocalCache.@Nullable Extent local;
+    private volatile DiskCache.@Nullable Extent local;
     private volatile @Nullable RunIndex index;
     private volatile boolean released;
     private int holders;
@@ -97,7 +97,7 @@ public final class Run {
     }
 
     /// Takes over one claim on a local copy.
-    public synchronized void attach(LocalCache.Extent extent) {
+    public synchronized void attach(DiskCache.Extent extent) {
         detach(false);
         local = extent;
         if (released) {
@@ -159,7 +159,7 @@ public final class Run {
     /// The read of the one block that may hold a hash, or null unless the run is local and its index loaded.
     public Disk.@Nullable Read locate(int hash) {
         RunIndex loaded = index;
-        LocalCache.Extent extent = local;
+        DiskCache.Extent extent = local;
         if (loaded == null || extent == null) {
             return null;
         }
@@ -194,7 +194,7 @@ public final class Run {
 
     /// Writes out the whole run. If that throws, what was written must be thrown away.
     public void copyTo(OutputStream out, byte[] buffer) throws IOException {
-        LocalCache.Extent extent = local;
+        DiskCache.Extent extent = local;
         if (extent != null) {
             if (copyLocal(extent, out, buffer)) {
                 return;
@@ -210,7 +210,7 @@ public final class Run {
 
     /// Checks a local copy that was left by an earlier process, and drops it if it is bad.
     public boolean verifyLocal() throws IOException {
-        LocalCache.Extent extent = local;
+        DiskCache.Extent extent = local;
         if (extent != null && extent.isUnverified()) {
             if (copyLocal(extent, OutputStream.nullOutputStream(), copyBuffer(info.length()))) {
                 extent.onVerified();
@@ -223,11 +223,11 @@ public final class Run {
 
     /// Marks the bin damaged because the store's copy is bad, and returns the exception to throw.
     public DamagedCheckpointException corruptInStore(StorePlace place) {
-        owner.remote.noteDamaged(bin.lane, place);
-        return bin.markDamaged(owner.remote.describeDamage(bin.lane, place));
+        owner.store.noteDamaged(bin.lane, place);
+        return bin.markDamaged(owner.store.describeDamage(bin.lane, place));
     }
 
-    private boolean copyLocal(LocalCache.Extent extent, OutputStream out, byte[] buffer) throws IOException {
+    private boolean copyLocal(DiskCache.Extent extent, OutputStream out, byte[] buffer) throws IOException {
         CRC32C checksum = new CRC32C();
         for (int at = 0; at < info.length(); at += buffer.length) {
             int length = Math.min(buffer.length, info.length() - at);
@@ -241,7 +241,7 @@ public final class Run {
     }
 
     private void read(int offset, int length, byte[] into, BooleanSupplier verifies) throws IOException {
-        LocalCache.Extent extent = local;
+        DiskCache.Extent extent = local;
         if (extent != null) {
             if (owner.cache.read(extent, offset, into, length) && verifies.getAsBoolean()) {
                 return;
@@ -249,7 +249,7 @@ public final class Run {
             lose(extent);
         }
         StorePlace place = storedOrDamaged();
-        if (!owner.remote.read(bin.lane, place.file(), place.offset() + offset, into, length)
+        if (!owner.store.read(bin.lane, place.file(), place.offset() + offset, into, length)
                 || !verifies.getAsBoolean()) {
             requireHeld();
             throw corruptInStore(place);
@@ -272,13 +272,13 @@ public final class Run {
         }
     }
 
-    private void lose(LocalCache.Extent extent) {
+    private void lose(DiskCache.Extent extent) {
         if (discard(extent) && stored != null) {
             owner.onLost(this);
         }
     }
 
-    private synchronized boolean discard(LocalCache.Extent extent) {
+    private synchronized boolean discard(DiskCache.Extent extent) {
         if (!extent.equals(local)) {
             return false;
         }
@@ -288,7 +288,7 @@ public final class Run {
     }
 
     private void detach(boolean reusable) {
-        LocalCache.Extent extent = local;
+        DiskCache.Extent extent = local;
         local = null;
         if (extent != null) {
             owner.cache.release(extent, reusable);

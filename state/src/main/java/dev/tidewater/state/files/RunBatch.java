@@ -1,6 +1,6 @@
 package dev.tidewater.state.files;
 
-import dev.tidewater.state.disk.LocalCache;
+import dev.tidewater.state.disk.DiskCache;
 import dev.tidewater.state.disk.PackWriter;
 import dev.tidewater.state.format.Range;
 import dev.tidewater.state.format.RunWriter;
@@ -52,7 +52,7 @@ final class RunBatch implements AutoCloseable {
     }
 
     void finish() throws IOException {
-        List<LocalCache.Extent> extents = shared.finish();
+        List<DiskCache.Extent> extents = shared.finish();
         for (int i = 0; i < extents.size(); i++) {
             packed.get(i).attach(extents.get(i));
         }

@@ -1,12 +1,12 @@
 package dev.tidewater.state.transfer;
 
 import dev.tidewater.core.state.StoreUse;
-import dev.tidewater.state.disk.LocalCache;
+import dev.tidewater.state.disk.DiskCache;
 import dev.tidewater.state.files.Run;
 import dev.tidewater.state.format.Spans;
 import dev.tidewater.state.io.Jobs;
 import dev.tidewater.state.io.StoreQueue;
-import dev.tidewater.state.store.Remote;
+import dev.tidewater.state.store.StoreClient;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,8 +34,8 @@ public final class Copier {
 
     private final Jobs jobs;
     private final StoreQueue queue;
-    private final Remote remote;
-    private final LocalCache cache;
+    private final StoreClient store;
+    private final DiskCache cache;
     private final Queue<byte[]> spareChunks = new ConcurrentLinkedQueue<>();
     private final List<Copy> waiting = new ArrayList<>();
     /// A copy is here once for each of its downloads.
@@ -46,10 +46,10 @@ public final class Copier {
     /// When the paced bytes so far will have been paid for.
     private long paidNs;
 
-    public Copier(Jobs jobs, StoreQueue queue, Remote remote, LocalCache cache) {
+    public Copier(Jobs jobs, StoreQueue queue, StoreClient store, DiskCache cache) {
         this.jobs = jobs;
         this.queue = queue;
-        this.remote = remote;
+        this.store = store;
         this.cache = cache;
     }
 
@@ -68,7 +68,7 @@ public final class Copier {
         Copy copy = new Copy(
                 use.get() == StoreUse.COPY
                         ? Spans.join(wanted, Integer.MAX_VALUE)
-                        : Spans.join(wanted, remote.requestBytes(), PART_BYTES),
+                        : Spans.join(wanted, store.requestBytes(), PART_BYTES),
                 use,
                 then);
         synchronized (this) {
@@ -84,7 +84,7 @@ public final class Copier {
                         .filter(run -> !run.isLocal() && !run.hasIndex())
                         .map(RunPart::index)
                         .toList(),
-                remote.requestBytes() / 16,
+                store.requestBytes() / 16,
                 Download.CHUNK_BYTES);
         AtomicInteger left = new AtomicInteger(spans.size());
         for (Spans.Span<RunPart> span : spans) {
@@ -106,8 +106,7 @@ public final class Copier {
         if (span.items().stream()
                         .anyMatch(
                                 index -> index.run().isNeeded() && !index.run().hasIndex())
-                && remote.read(
-                        span.items().getFirst().run().bin.lane, span.file(), span.start(), bytes, bytes.length)) {
+                && store.read(span.items().getFirst().run().bin.lane, span.file(), span.start(), bytes, bytes.length)) {
             for (RunPart index : span.items()) {
                 int at = index.place().offset() - span.start();
                 index.run().offerIndex(Arrays.copyOfRange(bytes, at, at + index.length()));
@@ -134,7 +133,7 @@ public final class Copier {
                             < (use == StoreUse.COPY ? PACED_DOWNLOADS : URGENT_DOWNLOADS)) {
                 running.add(copy);
                 jobs.start(new Download(
-                        remote, cache, spareChunks, copy.left.removeFirst().items(), copy));
+                        store, cache, spareChunks, copy.left.removeFirst().items(), copy));
             }
         }
         waiting.removeIf(copy -> copy.left.isEmpty());
@@ -182,7 +181,7 @@ public final class Copier {
         /// A paced chunk is what 10 ms allow, unless a request costs more than that.
         @Override
         public int chunkBytes() {
-            long paced = Math.max(bytesPerSecond / 100, remote.requestBytes());
+            long paced = Math.max(bytesPerSecond / 100, store.requestBytes());
             return use() == StoreUse.COPY
                     ? Math.clamp(paced, LEAST_CHUNK_BYTES, Download.CHUNK_BYTES)
                     : Download.CHUNK_BYTES;

@@ -2,12 +2,12 @@ package dev.tidewater.state.transfer;
 
 import dev.tidewater.core.state.DamagedCheckpointException;
 import dev.tidewater.core.state.StoreUse;
-import dev.tidewater.state.disk.LocalCache;
+import dev.tidewater.state.disk.DiskCache;
 import dev.tidewater.state.disk.PackWriter;
 import dev.tidewater.state.files.Run;
 import dev.tidewater.state.format.Spans;
 import dev.tidewater.state.io.Jobs;
-import dev.tidewater.state.store.Remote;
+import dev.tidewater.state.store.StoreClient;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,8 +39,8 @@ final class Download implements Jobs.StoreJob {
         void onDownloaded();
     }
 
-    private final Remote remote;
-    private final LocalCache cache;
+    private final StoreClient store;
+    private final DiskCache cache;
     /// Chunks that are not in use. A download has one only while its request is in flight.
     private final Queue<byte[]> spareChunks;
 
@@ -56,8 +56,8 @@ final class Download implements Jobs.StoreJob {
     private int offset;
     private int item;
 
-    Download(Remote remote, LocalCache cache, Queue<byte[]> spareChunks, List<RunPart> wanted, Owner owner) {
-        this.remote = remote;
+    Download(StoreClient store, DiskCache cache, Queue<byte[]> spareChunks, List<RunPart> wanted, Owner owner) {
+        this.store = store;
         this.cache = cache;
         this.spareChunks = spareChunks;
         this.wanted = wanted;
@@ -87,7 +87,7 @@ final class Download implements Jobs.StoreJob {
         // Whether finishing works or not, a repeated step starts by looking at what is still missing.
         out = null;
         try (pack) {
-            List<LocalCache.Extent> extents = pack.finish();
+            List<DiskCache.Extent> extents = pack.finish();
             for (int i = 0; i < extents.size(); i++) {
                 copied.get(i).attach(extents.get(i));
             }
@@ -120,7 +120,7 @@ final class Download implements Jobs.StoreJob {
         }
         copied.clear();
         spans.clear();
-        spans.addAll(Spans.join(missing, remote.requestBytes()));
+        spans.addAll(Spans.join(missing, store.requestBytes()));
         beginSpan();
         out = cache.newPack();
         return out;
@@ -160,7 +160,7 @@ final class Download implements Jobs.StoreJob {
         List<RunPart> left = leftOfSpan();
         byte[] spare = spareChunks.poll();
         byte[] chunk = spare != null && spare.length >= length ? spare : new byte[length];
-        if (remote.read(left.getFirst().run().bin.lane, spans.getFirst().file(), offset, chunk, length)) {
+        if (store.read(left.getFirst().run().bin.lane, spans.getFirst().file(), offset, chunk, length)) {
             try {
                 write(left, chunk, pack);
             } catch (IOException e) {

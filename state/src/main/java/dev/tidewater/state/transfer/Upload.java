@@ -18,7 +18,7 @@ import dev.tidewater.state.format.StorePlace;
 import dev.tidewater.state.io.Jobs;
 import dev.tidewater.state.io.Scheduler.Pool;
 import dev.tidewater.state.store.CheckpointStore;
-import dev.tidewater.state.store.Remote;
+import dev.tidewater.state.store.StoreClient;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -45,9 +45,9 @@ public final class Upload {
     private static final int PARALLEL_PUTS = 4;
 
     private final Jobs jobs;
-    private final Remote remote;
+    private final StoreClient store;
     private final Sizes sizes;
-    private final Backups backups;
+    private final KeptCheckpoints kept;
     private final LaneId lane;
     private final CheckpointId id;
     private final List<Snapshot> bins;
@@ -64,17 +64,17 @@ public final class Upload {
 
     public Upload(
             Jobs jobs,
-            Remote remote,
+            StoreClient store,
             Sizes sizes,
-            Backups backups,
+            KeptCheckpoints kept,
             LaneId lane,
             CheckpointId id,
             List<Snapshot> bins,
             CompletableFuture<Void> done) {
         this.jobs = jobs;
-        this.remote = remote;
+        this.store = store;
         this.sizes = sizes;
-        this.backups = backups;
+        this.kept = kept;
         this.lane = lane;
         this.id = id;
         this.bins = bins;
@@ -83,7 +83,7 @@ public final class Upload {
 
     public void start() {
         jobs.start(Pool.TRANSFER, () -> {
-            bins.forEach(bin -> backups.onCaptured(bin.files()));
+            bins.forEach(bin -> kept.onCaptured(bin.files()));
             packRuns(runsToSend());
             packExtras();
             int count = Math.clamp(puts.size(), 1, PARALLEL_PUTS);
@@ -205,7 +205,7 @@ public final class Upload {
         if (put != null) {
             jobs.start(StoreUse.CHECKPOINT, put.file().length(), () -> {
                 try {
-                    remote.put(lane, put.file().name(), put.content());
+                    store.put(lane, put.file().name(), put.content());
                 } catch (DamagedCheckpointException e) {
                     failure = e;
                 }
@@ -229,9 +229,9 @@ public final class Upload {
         }
         DamagedCheckpointException failed = failure;
         if (failed == null) {
-            remote.put(lane, StoreFile.manifestName(id), out -> out.write(encoded));
+            store.put(lane, StoreFile.manifestName(id), out -> out.write(encoded));
             places.forEach(Run::onStored);
-            backups.keep(manifest, encoded, bins, packedExtras);
+            kept.keep(manifest, encoded, bins, packedExtras);
         }
         bins.forEach(bin -> bin.tree().unhold());
         jobs.post(failed == null ? () -> done.complete(null) : () -> done.completeExceptionally(failed));

@@ -7,7 +7,7 @@ import dev.tidewater.core.state.StoreFindings;
 import dev.tidewater.state.format.Piece;
 import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.store.CheckpointStore;
-import dev.tidewater.state.store.Remote;
+import dev.tidewater.state.store.StoreClient;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
@@ -145,7 +145,8 @@ final class LaneCheck {
     private void read(LiveFiles live, LiveFiles.Pack pack) throws IOException {
         String name = pack.file.name();
         if (Piece.areSound(
-                pack.pieces(), (offset, into, length) -> Remote.read(store, live.lane, name, offset, into, length))) {
+                pack.pieces(),
+                (offset, into, length) -> StoreClient.read(store, live.lane, name, offset, into, length))) {
             onSound(name);
         } else {
             foundBadMs.put(name, clock.nowMs());

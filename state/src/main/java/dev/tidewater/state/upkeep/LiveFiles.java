@@ -9,7 +9,7 @@ import dev.tidewater.state.format.Manifest;
 import dev.tidewater.state.format.Piece;
 import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.store.CheckpointStore;
-import dev.tidewater.state.store.Remote;
+import dev.tidewater.state.store.StoreClient;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -56,7 +56,7 @@ final class LiveFiles {
         for (Map.Entry<CheckpointId, BinSet> live : retained.live().entrySet()) {
             try {
                 if (!live.getKey().equals(CheckpointId.ORIGIN)) {
-                    add(Remote.readManifest(store, lane, live.getKey()), live.getValue());
+                    add(StoreClient.readManifest(store, lane, live.getKey()), live.getValue());
                 }
             } catch (DamagedCheckpointException e) {
                 damagedManifests.put(live.getKey(), e);

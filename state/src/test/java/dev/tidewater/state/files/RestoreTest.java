@@ -12,7 +12,7 @@ import dev.tidewater.core.state.StateBackend.Urgency;
 import dev.tidewater.core.state.StoreNotice;
 import dev.tidewater.state.Driver;
 import dev.tidewater.state.OnFakeTime;
-import dev.tidewater.state.disk.LocalCache;
+import dev.tidewater.state.disk.DiskCache;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -104,7 +104,7 @@ class RestoreTest extends OnFakeTime {
         IntStream.range(0, 100).forEach(_ -> time.step(0));
         assertThat(otherDisk.files).isNotEmpty();
         assertThat(cancelled.cancel(false)).isTrue();
-        b.pass(LocalCache.SPARE_MS + 5_000);
+        b.pass(DiskCache.SPARE_MS + 5_000);
         b.backend.heed(new StoreNotice(true, List.of()));
         b.pass(2_000);
         assertThat(otherDisk.files).isEmpty();

@@ -9,7 +9,7 @@ import java.lang.foreign.ValueLayout;
 /// Java has no prefetch instruction, so each link of the chain from slot to header to value is followed for many cells
 /// in a loop of its own. Such loads do not depend on each other, and the processor overlaps them. Keys that collide
 /// here, or change their habits, only lose that gain.
-public final class Habits implements Prefetcher {
+public final class CellPrefetcher implements Prefetcher {
     private static final int CELLS_PER_KEY = 4;
     private static final int MIN_KEYS = 1 << 16;
     private static final int MAX_KEYS = 1 << 20;
@@ -36,7 +36,7 @@ public final class Habits implements Prefetcher {
     @SuppressWarnings("unused") // Without a place for their results, the compiler would drop the loads.
     private long loaded;
 
-    public Habits(Pages pages, long memoryBytes) {
+    public CellPrefetcher(Pages pages, long memoryBytes) {
         this.pages = pages;
         int keys = Integer.highestOneBit(Math.clamp(memoryBytes / MEMORY_PER_KEY, MIN_KEYS, MAX_KEYS));
         remembered = new long[keys * CELLS_PER_KEY];

@@ -6,14 +6,14 @@ import dev.tidewater.state.io.SerialJob;
 
 /// While a writer's memory grows, has the system back fresh pages on another thread. The first use of a huge page
 /// takes several milliseconds in a virtual machine, and every key's next window opens at about the same time.
-public final class Headroom extends SerialJob {
+public final class PagePreparer extends SerialJob {
     private static final long STEP_BYTES = 8L * Memory.PAGE_BYTES;
 
     private final Memory.Account memory;
     /// The least that was in use since the last signal.
     private long leastBytes;
 
-    public Headroom(Jobs jobs, Memory.Account memory) {
+    public PagePreparer(Jobs jobs, Memory.Account memory) {
         super(jobs, Pool.UPKEEP);
         this.memory = memory;
     }

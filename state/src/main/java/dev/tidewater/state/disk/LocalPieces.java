@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Finds the parts of checkpoints on the local disk. A run is there under its own id. A manifest or an extra is there
 /// under a hash of its place in the store, and of the job, since another job may once have had the same disk.
-public record Copies(LocalCache cache, String job) {
+public record LocalPieces(DiskCache cache, String job) {
     public long idOf(LaneId lane, CheckpointId manifest) {
         return idOf(lane, StoreFile.manifestName(manifest));
     }

@@ -6,13 +6,13 @@ import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;
 import dev.tidewater.core.state.DamagedFile;
 import dev.tidewater.core.state.StoreUse;
-import dev.tidewater.state.disk.Copies;
+import dev.tidewater.state.disk.LocalPieces;
 import dev.tidewater.state.format.Manifest;
 import dev.tidewater.state.format.Piece;
 import dev.tidewater.state.format.Sizes;
 import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.io.StoreQueue;
-import dev.tidewater.state.store.Remote;
+import dev.tidewater.state.store.StoreClient;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
 ///
 /// A pack's pieces may be on several disks. Each worker adds its own to what the store has. Two that write at once can
 /// undo each other, so each has the leader read the pack afterwards, and tries again for as long as it is asked.
-public final class Mender {
-    private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
+public final class StoreRepairer {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreRepairer.class);
     private static final long FIRST_WAIT_MS = 1_000;
     private static final long LONGEST_WAIT_MS = 30_000;
     private static final long FORGET_MS = 2 * LONGEST_WAIT_MS;
@@ -42,8 +42,8 @@ public final class Mender {
 
     private record Attempt(long waitMs, long nextMs) {}
 
-    private final Remote remote;
-    private final Copies copies;
+    private final StoreClient store;
+    private final LocalPieces localPieces;
     private final StoreQueue queue;
     private final Sizes sizes;
     private final Clock clock;
@@ -56,10 +56,16 @@ public final class Mender {
 
     private boolean isRunning;
 
-    public Mender(Remote remote, Copies copies, StoreQueue queue, Sizes sizes, Clock clock, RandomGenerator random) {
+    public StoreRepairer(
+            StoreClient store,
+            LocalPieces localPieces,
+            StoreQueue queue,
+            Sizes sizes,
+            Clock clock,
+            RandomGenerator random) {
         this.sizes = sizes;
-        this.remote = remote;
-        this.copies = copies;
+        this.store = store;
+        this.localPieces = localPieces;
         this.queue = queue;
         this.clock = clock;
         this.random = random;
@@ -98,8 +104,8 @@ public final class Mender {
                     file.name().equals(StoreFile.manifestName(file.neededBy().getFirst()));
             byte[] bytes = isManifest ? mendedManifest(file) : mendedPack(file);
             if (bytes != null) {
-                remote.put(file.lane(), file.name(), out -> out.write(bytes));
-                remote.suspect(file.lane(), file.name());
+                store.put(file.lane(), file.name(), out -> out.write(bytes));
+                store.suspect(file.lane(), file.name());
                 LOG.info("Gave {} in the store what this disk has of it", path);
             }
         } catch (IOException e) {
@@ -125,13 +131,13 @@ public final class Mender {
         if (pieces.isEmpty()) {
             return null;
         }
-        byte[] stored = remote.getOrEmpty(file.lane(), file.name());
+        byte[] stored = store.getOrEmpty(file.lane(), file.name());
         int length = pieces.iterator().next().place().file().length();
         byte[] pack = stored.length == length ? stored : Arrays.copyOf(stored, length);
         boolean isBetter = false;
         for (Piece piece : pieces) {
             byte[] copy =
-                    piece.end() <= stored.length && piece.isSoundIn(pack) ? null : copies.read(file.lane(), piece);
+                    piece.end() <= stored.length && piece.isSoundIn(pack) ? null : localPieces.read(file.lane(), piece);
             if (copy != null) {
                 System.arraycopy(copy, 0, pack, piece.place().offset(), copy.length);
                 isBetter = true;
@@ -150,7 +156,7 @@ public final class Mender {
         }
         List<Piece> pieces = manifest.bins().values().stream()
                 .flatMap(Manifest.Entry::pieces)
-                .filter(piece -> copies.has(lane, piece))
+                .filter(piece -> localPieces.has(lane, piece))
                 .toList();
         if (pieces.isEmpty()) {
             foreignMs.put(name, nowMs);
@@ -161,14 +167,14 @@ public final class Mender {
     private @Nullable Manifest anyManifest(LaneId lane, CheckpointId id) throws IOException {
         try {
             Manifest own = ownManifest(lane, id);
-            return own != null ? own : remote.manifest(lane, id);
+            return own != null ? own : store.manifest(lane, id);
         } catch (DamagedCheckpointException e) {
             return null; // Another worker may yet repair it.
         }
     }
 
     private @Nullable Manifest ownManifest(LaneId lane, CheckpointId id) {
-        Manifest remembered = remote.remembered(lane, id);
-        return remembered != null ? remembered : copies.manifest(lane, id);
+        Manifest remembered = store.remembered(lane, id);
+        return remembered != null ? remembered : localPieces.manifest(lane, id);
     }
 }

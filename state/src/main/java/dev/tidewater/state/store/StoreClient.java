@@ -20,7 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /// The store as a process's writers share it: errors name it, and recent manifests and damage are remembered.
-public final class Remote {
+public final class StoreClient {
     /// For how long after bytes were last found corrupt a restore reads them before it opens their bin. Without that,
     /// a damaged bin would be restored from the same checkpoint for ever.
     static final long DAMAGE_MS = 60_000;
@@ -41,7 +41,7 @@ public final class Remote {
     private final Map<Key, Long> damagedAtMs = new ConcurrentHashMap<>();
     private final LinkedHashMap<SuspectFile, Long> suspectedAtMs = new LinkedHashMap<>();
 
-    public Remote(CheckpointStore store, Clock clock) {
+    public StoreClient(CheckpointStore store, Clock clock) {
         this.store = store;
         this.clock = clock;
     }

@@ -1,8 +1,8 @@
 package dev.tidewater.state.transfer;
 
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.state.disk.Copies;
-import dev.tidewater.state.disk.LocalCache;
+import dev.tidewater.state.disk.DiskCache;
+import dev.tidewater.state.disk.LocalPieces;
 import dev.tidewater.state.disk.PackWriter;
 import dev.tidewater.state.files.BinFiles;
 import dev.tidewater.state.files.Tree;
@@ -17,22 +17,23 @@ import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Keeps all of each bin's current checkpoint on its writer's disk, so that the `Mender` can give the store back any
+/// Keeps all of each bin's current checkpoint on its writer's disk, so that the `StoreRepairer` can give the store back
+/// any
 /// part of it: the manifest, the extra, and the runs, even those that have since been merged away. Thread-safe.
 ///
 /// A checkpoint is kept until the second one after it begins. The one between has been published by then.
-public final class Backups {
-    private static final Logger LOG = LoggerFactory.getLogger(Backups.class);
+public final class KeptCheckpoints {
+    private static final Logger LOG = LoggerFactory.getLogger(KeptCheckpoints.class);
 
     /// One bin's part of a checkpoint. The tree is held, and the extents are claimed.
-    private record Backup(Tree tree, List<LocalCache.Extent> extents) {}
+    private record Backup(Tree tree, List<DiskCache.Extent> extents) {}
 
-    private final Copies copies;
+    private final LocalPieces localPieces;
     /// Oldest first.
     private final Map<BinFiles, List<Backup>> byBin = new LinkedHashMap<>();
 
-    public Backups(Copies copies) {
-        this.copies = copies;
+    public KeptCheckpoints(LocalPieces localPieces) {
+        this.localPieces = localPieces;
     }
 
     /// Lets go of all but the latest checkpoint of a bin that has been captured again.
@@ -47,19 +48,19 @@ public final class Backups {
     ///
     /// @param extras the bytes of those that are not in the manifest, by bin
     void keep(Manifest manifest, byte[] encoded, List<Upload.Snapshot> bins, Map<Integer, byte[]> extras) {
-        List<LocalCache.Extent> written = write(manifest, encoded, bins, extras);
-        Iterator<LocalCache.Extent> next = written.iterator();
-        List<LocalCache.Extent> shared = next.hasNext() ? List.of(next.next()) : List.of();
+        List<DiskCache.Extent> written = write(manifest, encoded, bins, extras);
+        Iterator<DiskCache.Extent> next = written.iterator();
+        List<DiskCache.Extent> shared = next.hasNext() ? List.of(next.next()) : List.of();
         for (Upload.Snapshot bin : bins) {
-            List<LocalCache.Extent> extents = new ArrayList<>(shared);
-            shared.forEach(copies.cache()::claim);
+            List<DiskCache.Extent> extents = new ArrayList<>(shared);
+            shared.forEach(localPieces.cache()::claim);
             if (extras.containsKey(bin.files().bin) && next.hasNext()) {
                 extents.add(next.next());
             }
             bin.tree().hold();
             add(bin.files(), new Backup(bin.tree(), extents));
         }
-        shared.forEach(extent -> copies.cache().release(extent, false));
+        shared.forEach(extent -> localPieces.cache().release(extent, false));
     }
 
     /// What a closed bin had becomes spare, since its checkpoint stays current until a successor has published.
@@ -72,17 +73,17 @@ public final class Backups {
     }
 
     /// Returns the manifest's extent and then the extras', or nothing if the disk is full: checkpoints must go on.
-    private List<LocalCache.Extent> write(
+    private List<DiskCache.Extent> write(
             Manifest manifest, byte[] encoded, List<Upload.Snapshot> bins, Map<Integer, byte[]> extras) {
         LaneId lane = manifest.lane();
-        try (PackWriter out = copies.cache().newPack()) {
+        try (PackWriter out = localPieces.cache().newPack()) {
             out.write(encoded);
-            out.endRun(copies.idOf(lane, manifest.id()));
+            out.endRun(localPieces.idOf(lane, manifest.id()));
             for (Upload.Snapshot bin : bins) {
                 int number = bin.files().bin;
                 if (Objects.requireNonNull(manifest.bins().get(number)).extra() instanceof Manifest.Packed packed) {
                     out.write(Objects.requireNonNull(extras.get(number)));
-                    out.endRun(copies.idOf(lane, packed.place()));
+                    out.endRun(localPieces.idOf(lane, packed.place()));
                 }
             }
             return out.finish();
@@ -102,6 +103,6 @@ public final class Backups {
 
     private void release(Backup backup, boolean reusable) {
         backup.tree().unhold();
-        backup.extents().forEach(extent -> copies.cache().release(extent, reusable));
+        backup.extents().forEach(extent -> localPieces.cache().release(extent, reusable));
     }
 }

@@ -12,7 +12,7 @@ import dev.tidewater.state.memory.Pages;
 /// Under pressure it *evicts*: clean cells that nobody has used since its last visit are dropped, and changed ones go
 /// to the [Spill]. Otherwise, when enough has gone stale, it *sweeps* all pages once, and empties only those that are
 /// largely dead.
-final class Cleaner {
+final class PageCleaner {
     /// How long a fetched cell waits for its reader, who may have been a dry run that guessed wrong.
     static final int PIN_MS = 30_000;
 
@@ -29,7 +29,7 @@ final class Cleaner {
     private long lastSweepMs;
     private int work;
 
-    Cleaner(CellTable table, WriteBack writeBack, Clock clock) {
+    PageCleaner(CellTable table, WriteBack writeBack, Clock clock) {
         this.writeBack = writeBack;
         this.table = table;
         this.clock = clock;

@@ -15,7 +15,7 @@ import dev.tidewater.state.format.Spans;
 import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.format.StorePlace;
 import dev.tidewater.state.io.Jobs;
-import dev.tidewater.state.store.Remote;
+import dev.tidewater.state.store.StoreClient;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -31,14 +31,14 @@ import java.util.stream.Stream;
 
 /// Opens bins from a checkpoint. It reads only the manifest and the bins' extras, so its time does not depend on
 /// how many cells they have.
-public final class Restore implements Jobs.Job {
+public final class CheckpointOpener implements Jobs.Job {
     /// Takes over the opened bins, on the background thread.
     public interface Receiver {
         void accept(List<BinFiles> bins, List<ByteBuffer> extras);
     }
 
     private final Jobs jobs;
-    private final Remote remote;
+    private final StoreClient store;
     private final OpenFiles files;
     private final LaneId lane;
     private final CheckpointId from;
@@ -46,9 +46,9 @@ public final class Restore implements Jobs.Job {
     private final CompletableFuture<?> result;
     private final Receiver receiver;
 
-    public Restore(
+    public CheckpointOpener(
             Jobs jobs,
-            Remote remote,
+            StoreClient store,
             OpenFiles files,
             LaneId lane,
             CheckpointId from,
@@ -56,7 +56,7 @@ public final class Restore implements Jobs.Job {
             CompletableFuture<?> result,
             Receiver receiver) {
         this.jobs = jobs;
-        this.remote = remote;
+        this.store = store;
         this.files = files;
         this.lane = lane;
         this.from = from;
@@ -95,9 +95,9 @@ public final class Restore implements Jobs.Job {
     private List<Manifest.Entry> entries(int[] numbers) throws IOException {
         Manifest manifest;
         try {
-            manifest = remote.manifest(lane, from);
+            manifest = store.manifest(lane, from);
         } catch (DamagedCheckpointException e) {
-            remote.suspect(lane, StoreFile.manifestName(from));
+            store.suspect(lane, StoreFile.manifestName(from));
             throw e;
         }
         List<Manifest.Entry> entries = new ArrayList<>();
@@ -108,7 +108,7 @@ public final class Restore implements Jobs.Job {
                 throw new DamagedCheckpointException(from + " of lane " + lane + " does not hold bin " + bin, null);
             }
             for (Piece piece : entry.pieces().toList()) {
-                if (remote.isStillDamaged(lane, piece)) {
+                if (store.isStillDamaged(lane, piece)) {
                     damaged.add(piece.place());
                     break;
                 }
@@ -127,13 +127,13 @@ public final class Restore implements Jobs.Job {
                 .toList();
         Map<Manifest.Extra, ByteBuffer> read = new HashMap<>();
         Set<StorePlace> damaged = new LinkedHashSet<>();
-        for (Spans.Span<Manifest.Packed> span : Spans.join(packed, remote.requestBytes())) {
+        for (Spans.Span<Manifest.Packed> span : Spans.join(packed, store.requestBytes())) {
             byte[] bytes = new byte[span.end() - span.start()];
-            boolean present = remote.read(lane, span.file(), span.start(), bytes, bytes.length);
+            boolean present = store.read(lane, span.file(), span.start(), bytes, bytes.length);
             for (Manifest.Packed extra : span.items()) {
                 int at = extra.place().offset() - span.start();
                 if (!present || Checksums.of(bytes, at, extra.length()) != extra.checksum()) {
-                    remote.suspect(lane, span.file().name());
+                    store.suspect(lane, span.file().name());
                     damaged.add(extra.place());
                 }
                 read.put(extra, ByteBuffer.wrap(Arrays.copyOfRange(bytes, at, at + extra.length())));
@@ -157,7 +157,7 @@ public final class Restore implements Jobs.Job {
                     .filter(i -> entries.get(i).pieces().map(Piece::place).noneMatch(damaged::contains))
                     .map(i -> numbers[i]));
             throw new DamagedCheckpointException(
-                    remote.describeDamage(lane, damaged.iterator().next()), null, spared);
+                    store.describeDamage(lane, damaged.iterator().next()), null, spared);
         }
     }
 }

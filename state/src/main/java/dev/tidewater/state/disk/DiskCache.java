@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /// no reason to drop any: each move leaves a few tiny ones, and those are gathered into one.
 ///
 /// What an earlier process left does not count against that room: it has waited longest, but no repair has seen it.
-public final class LocalCache {
+public final class DiskCache {
     public static final long SPARE_MS = 300_000;
     /// The room for spare files is larger by this many packs, since a small state is rewritten within seconds.
     private static final int SPARE_PACKS = 4;
@@ -40,7 +40,7 @@ public final class LocalCache {
     /// Shared files younger than this are not compacted, since merges soon empty most of them anyway.
     static final long COMPACT_AFTER_MS = 30_000;
 
-    private static final Logger LOG = LoggerFactory.getLogger(LocalCache.class);
+    private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
     private static final Pattern NAME = Pattern.compile("[0-9a-f]{16}\\.runs");
 
     private static final class Pack {
@@ -110,7 +110,7 @@ public final class LocalCache {
     private volatile long capacityBytes;
 
     /// Takes stock of the files that an earlier process left. Files with other names are never touched.
-    public LocalCache(Disk disk, Scheduler scheduler, Clock clock, RandomGenerator random) throws IOException {
+    public DiskCache(Disk disk, Scheduler scheduler, Clock clock, RandomGenerator random) throws IOException {
         this.disk = disk;
         this.scheduler = scheduler;
         this.clock = clock;
