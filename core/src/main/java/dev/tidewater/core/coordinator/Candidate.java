@@ -67,6 +67,11 @@ final class Candidate {
             if (leader != null) {
                 leader.onHeartbeat(member, isNew);
             }
+        } else if (message instanceof WorkerMessage.Disconnected(long writer)) {
+            Member member = context.roster().find(writer);
+            if (member != null) {
+                member.onDisconnected(context.clock().nowMs());
+            }
         } else if (leader != null) {
             leader.onReport(message);
         }

@@ -198,7 +198,7 @@ public final class Leader {
             case Frontiers _ -> throw new AssertionError("frontiers go to the aggregator");
             case WorkerMessage.Load load -> loads.onLoad(load);
             case KeyState state -> lookups.onAnswer(state);
-            case Heartbeat _ -> throw new AssertionError("heartbeats go through the roster");
+            case Heartbeat _, WorkerMessage.Disconnected _ -> throw new AssertionError("those go through the roster");
         }
     }
 

@@ -34,6 +34,9 @@ public sealed interface WorkerMessage {
             @Nullable List<SuspectFile> suspects)
             implements WorkerMessage {}
 
+    /// The writer's connection to this coordinator has closed. The coordinator's own end of the link says so.
+    record Disconnected(long writer) implements WorkerMessage {}
+
     /// A follower's progress in one lane.
     ///
     /// @param ready the bins that are warm and level with the lane

@@ -10,6 +10,7 @@ import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.message.CoordinatorMessage.Directions;
+import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.message.WorkerMessage.Heartbeat;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Writer;
@@ -90,6 +91,15 @@ public final class Rig {
                 .filter(stub -> stub.writer.worker().equals(worker))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /// Stops a worker, and has the coordinators see its link close.
+    void kill(String worker) {
+        writer(worker).running = false;
+        coordinators
+                .keySet()
+                .forEach(each -> each.onMessage(
+                        new WorkerMessage.Disconnected(writer(worker).writer.id())));
     }
 
     public void run(long durationMs) {

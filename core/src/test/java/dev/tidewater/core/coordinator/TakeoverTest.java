@@ -87,6 +87,34 @@ class TakeoverTest {
     }
 
     @Test
+    void killedWritersBinsAreRunningWithinASecond() {
+        Rig rig = Rig.running(4, 0);
+        rig.kill("w1");
+        rig.run(800);
+        assertThat(rig.leader().status().running()).isTrue();
+        assertThat(rig.bins()).containsExactly(83, 0, 83, 82);
+    }
+
+    @Test
+    void writerThatReconnectsKeepsItsBins() {
+        Rig rig = Rig.running(4, 0);
+        rig.kill("w1");
+        rig.writer("w1").running = true;
+        rig.run(3_000);
+        assertThat(rig.records(Evicted.class)).isEmpty();
+    }
+
+    @Test
+    void whenMostLinksCloseTheSlowestToReconnectHasTheWholeTimeOut() {
+        Rig rig = Rig.running(4, 0);
+        List.of("w0", "w1", "w2", "w3").forEach(rig::kill);
+        List.of("w0", "w2", "w3").forEach(worker -> rig.writer(worker).running = true);
+        silence(rig, "w1", 1_100);
+        rig.run(3_000);
+        assertThat(rig.records(Evicted.class)).isEmpty();
+    }
+
+    @Test
     void restartedWorkerGetsItsOwnBinsBack() {
         Rig rig = Rig.running(4, 0);
         rig.writer("w1").running = false;

@@ -29,6 +29,10 @@ final class HeartbeatEcho {
         excusedNs = nowNs;
     }
 
+    byte[] frame() {
+        return frame;
+    }
+
     Optional<byte[]> dueAt(long nowNs) {
         long ageNs = nowNs - sentNs;
         return ageNs > INTERVAL.toNanos() && nowNs - excusedNs < LONGEST.toNanos()

@@ -125,8 +125,8 @@ public final class LinkServer implements AutoCloseable {
 
         @Override
         public void channelInactive(ChannelHandlerContext context) {
-            if (writer != null) {
-                writers.remove(writer, context.channel());
+            if (writer != null && writers.remove(writer, context.channel())) {
+                inbox.accept(new WorkerMessage.Disconnected(writer));
             }
         }
     }

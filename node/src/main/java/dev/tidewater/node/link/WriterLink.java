@@ -28,6 +28,10 @@ public final class WriterLink implements Link, AutoCloseable {
     private static final int INBOX_MESSAGES = 1024;
     private static final long RETRY_MS = 100;
     private static final long REFUSED_RETRY_MS = 500;
+    /// The leader soon takes a writer for dead whose connection has closed.
+    private static final long BROKEN_RETRY_MS = 10;
+    /// One that closes sooner than this is likely to do so again.
+    private static final Duration LASTING = Duration.ofSeconds(1);
 
     /// Who sent the newest directions of the highest term, and when.
     private record Leader(Peer peer, long term, long heardNs) {}
@@ -142,6 +146,7 @@ public final class WriterLink implements Link, AutoCloseable {
         }
 
         private final class Connection extends Frames {
+            private final long madeNs = System.nanoTime();
             private String refusal =
                     "did not take the link. If it is running, compare the token, job and TLS settings with its own.";
 
@@ -163,6 +168,7 @@ public final class WriterLink implements Link, AutoCloseable {
                         : Json.read(json, Hello.Answer.class).format();
                 format = Formats.of(answered);
                 open = channel;
+                Optional.ofNullable(echo).ifPresent(last -> Frames.send(channel, last.frame()));
                 if (closed) {
                     channel.close();
                 } else if (json.length > 0 && answered == 0) {
@@ -195,7 +201,8 @@ public final class WriterLink implements Link, AutoCloseable {
                 if (!wasAnswered() && !closed) {
                     LOG.warn("The coordinator at {} {}", address, refusal);
                 }
-                retry(wasAnswered() ? RETRY_MS : REFUSED_RETRY_MS);
+                long answeredRetryMs = System.nanoTime() - madeNs > LASTING.toNanos() ? BROKEN_RETRY_MS : RETRY_MS;
+                retry(wasAnswered() ? answeredRetryMs : REFUSED_RETRY_MS);
             }
         }
     }

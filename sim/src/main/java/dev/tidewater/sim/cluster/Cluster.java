@@ -85,6 +85,12 @@ public final class Cluster {
         world.network().send(from.actor().machine(), to.machine(), () -> to.deliver(message));
     }
 
+    /// Has each coordinator see a writer's connection close, if the network lets it.
+    public void disconnect(WriterThread thread) {
+        coordinators.forEach(to ->
+                send(thread, to, new WorkerMessage.Disconnected(thread.writer().id())));
+    }
+
     void send(CoordinatorNode from, long writer, CoordinatorMessage message) {
         WriterThread to = writer(writer);
         if (to != null) {

@@ -46,6 +46,7 @@ public final class WorkerNode implements Node {
 
     @Override
     public void kill() {
+        threads.forEach(cluster::disconnect);
         machine.kill();
         drive.abandon();
         threads.clear();

@@ -65,6 +65,7 @@ public final class WriterThread implements Link {
             return sleepNs;
         }
         cluster.world().scheduler().note(() -> writer + " retires: " + worker.retired());
+        cluster.disconnect(this);
         worker.close();
         node.drive().close(backend);
         actor.stop();

@@ -3,6 +3,7 @@ package dev.tidewater.core.coordinator.membership;
 import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.Formats;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,6 +19,11 @@ public final class FailureDetector {
     private static final long RECOVERY_MS = 3_000;
 
     private static final long HEALTHY_MS = 1_000;
+    /// A writer that is well has been heard within so long.
+    private static final long LATELY_MS = 250;
+    /// A closed link is borne for one part in so many of the time-out, which is enough for a living writer to
+    /// reconnect.
+    private static final int DISCONNECTED_PARTS = 5;
 
     private final CoordinatorSettings settings;
     private final Roster roster;
@@ -59,6 +65,8 @@ public final class FailureDetector {
                 roster.doom(member, "a new writer runs on its thread");
             } else if (silenceMs(member, nowMs) > settings.silenceMs() * member.patience(nowMs)) {
                 silent.add(member);
+            } else if (hasClosedItsLink(member, nowMs) && mayHurry(member, nowMs)) {
+                roster.doom(member, "its link closed " + (nowMs - member.disconnectedMs()) + " ms ago");
             } else if (member.heartbeat().logStalledMs() > Math.max(stallLimitMs, STALLED_MS * member.patience(nowMs))
                     && isLogHealthy()
                     && othersReachLog(member)) {
@@ -71,6 +79,34 @@ public final class FailureDetector {
                     .filter(member -> silenceMs(member, nowMs) > limitMs)
                     .forEach(member -> roster.doom(member, "no heartbeat for " + silenceMs(member, nowMs) + " ms"));
         }
+    }
+
+    /// Earlier releases are slower to reconnect. And a worker that is stopping may have nobody to take its bins.
+    private boolean hasClosedItsLink(Member member, long nowMs) {
+        return member.isDisconnected()
+                && nowMs - member.disconnectedMs() > settings.silenceMs() / DISCONNECTED_PARTS
+                && member.heartbeat().format() >= Formats.THIRD
+                && !member.heartbeat().leaving();
+    }
+
+    /// The shorter time-outs hold only in a cluster that is otherwise well: no workers have been starved lately, this
+    /// one has not just come back from an eviction, and most of the others are being heard, over links that have
+    /// held.
+    private boolean mayHurry(Member member, long nowMs) {
+        if (roster.silenceLimitMs() > settings.silenceMs()
+                || member.patience(nowMs) > 1
+                || nowMs - roster.hearingSinceMs() < settings.silenceMs()) {
+            return false;
+        }
+        List<Member> others = roster.latest().stream()
+                .filter(other -> !other.isDoomed() && !other.worker().equals(member.worker()))
+                .filter(other -> roster.isAlive(other) || !other.holdings().isEmpty())
+                .toList();
+        List<Member> heard = others.stream()
+                .filter(other -> nowMs - other.lastHeardMs() <= LATELY_MS
+                        && nowMs - other.disconnectedMs() > settings.silenceMs())
+                .toList();
+        return 2 * StartupGate.workers(heard) > StartupGate.workers(others);
     }
 
     private long silenceMs(Member member, long nowMs) {

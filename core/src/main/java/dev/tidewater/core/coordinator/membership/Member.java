@@ -31,6 +31,10 @@ public final class Member {
     private Heartbeat heartbeat;
     private long firstHeardMs = NEVER;
     private long lastHeardMs = NEVER;
+    /// When its link last closed.
+    private long disconnectedMs = NEVER;
+    /// Whether it has been unheard since.
+    private boolean isDisconnected;
     private int returns;
     /// How many writers in quick succession its process has had before it on its thread.
     private int survivals;
@@ -100,6 +104,19 @@ public final class Member {
         return returns;
     }
 
+    public void onDisconnected(long nowMs) {
+        disconnectedMs = nowMs;
+        isDisconnected = true;
+    }
+
+    boolean isDisconnected() {
+        return isDisconnected;
+    }
+
+    long disconnectedMs() {
+        return disconnectedMs;
+    }
+
     long lastHeardMs() {
         return lastHeardMs;
     }
@@ -108,6 +125,7 @@ public final class Member {
         heartbeat = latest;
         firstHeardMs = firstHeardMs == NEVER ? nowMs : firstHeardMs;
         lastHeardMs = nowMs;
+        isDisconnected = false;
         if (troubles.isEmpty() && latest.problems().isEmpty()) {
             return;
         }
