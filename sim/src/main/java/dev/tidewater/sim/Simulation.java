@@ -24,6 +24,7 @@ import dev.tidewater.sim.invariant.Invariant;
 import dev.tidewater.sim.invariant.KeysAreDecidedInOrder;
 import dev.tidewater.sim.invariant.Ledgers;
 import dev.tidewater.sim.invariant.LossesAreTrue;
+import dev.tidewater.sim.invariant.MarksAreTrue;
 import dev.tidewater.sim.invariant.OneSender;
 import dev.tidewater.sim.invariant.OutputEqualsReference;
 import dev.tidewater.sim.invariant.OutputHasNoGapOrRepeat;
@@ -132,6 +133,7 @@ public final class Simulation {
         ledgers.watch(new KeysAreDecidedInOrder());
         ledgers.watch(new SummariesAreTrue(layout));
         ledgers.watch(new OutputHasNoGapOrRepeat());
+        ledgers.watch(new MarksAreTrue(ledgers));
         ledgers.watch(outputs);
         ledgers.watch(new CheckpointsCoverTheirPast(layout, world.brokers(), ledgers));
         ledgers.watch(new DiskIsOnlyACache(ledgers, world.store()));

@@ -53,6 +53,7 @@ public final class LaneLedger {
     /// @param rejections likewise
     /// @param rewinds null unless a loss of input has been accepted
     /// @param bridged null unless a bridge has recorded any progress
+    /// @param marks null in a summary that was stored without them
     public record Snapshot(
             int format,
             long term,
@@ -68,7 +69,8 @@ public final class LaneLedger {
             @Nullable List<Transfers.Group> transfers,
             Rejections.@Nullable Stored rejections,
             @Nullable Rewinds rewinds,
-            @Nullable Progress bridged) {}
+            @Nullable Progress bridged,
+            @Nullable List<Mark> marks) {}
 
     private final Checkpoint origin;
     private final Statuses statuses;
@@ -80,6 +82,7 @@ public final class LaneLedger {
     /// Where the output of head tenures ends that are parked, and have yet to end.
     private final Map<Integer, Cut> parked = new TreeMap<>();
 
+    private final Marks marks;
     private final Transfers transfers;
     private final Rejections rejections = new Rejections();
     private final Set<Long> evicted = new TreeSet<>();
@@ -107,6 +110,7 @@ public final class LaneLedger {
         int channels = stage.channels().size();
         firstCut = new Cut(0, Collections.nCopies(channels, 0L), Collections.nCopies(channels, 0));
         cuts = new Cuts(statuses.size(), firstCut);
+        marks = new Marks(statuses.size(), channels);
         transfers = new Transfers(statuses.size());
     }
 
@@ -145,6 +149,7 @@ public final class LaneLedger {
             case Released released -> onReleased(released);
             case Scanned scanned -> onScanned(scanned);
             case LedgerRecord.Parked parking -> onParked(parking);
+            case LedgerRecord.Marked marked -> onMarked(marked);
             case Evicted eviction -> onEvicted(eviction);
             case Fenced fenced -> onFenced(fenced);
             case Published publication -> onPublished(publication);
@@ -197,6 +202,18 @@ public final class LaneLedger {
             }
         }
         return Verdict.NOTED;
+    }
+
+    private Verdict onMarked(LedgerRecord.Marked marked) {
+        if (isEvicted(marked.writer())) {
+            return Verdict.IGNORED;
+        }
+        BinSet valid = BinSet.of(marked.mark().bins().stream().filter(bin -> {
+            Tenure head = statuses.get(bin).head();
+            return head != null && head.writer().id() == marked.writer() && head.generation() <= marked.generation();
+        }));
+        marks.add(marked.mark(), valid);
+        return valid.isEmpty() ? Verdict.IGNORED : Verdict.NOTED;
     }
 
     private void setCuts(BinSet named, List<Cut> theirCuts, BinSet valid) {
@@ -286,6 +303,7 @@ public final class LaneLedger {
                         new BinStatus(List.of(), generation, Map.of(), start.current(), start.previous()))));
         unscanned = all();
         all().stream().forEach(bin -> cuts.set(bin, firstCut));
+        marks.load(List.of());
         evicted.addAll(footing.writers());
         fenceOffsets = resumed.fenceOffsets();
         rewinds = footing.rewinds();
@@ -337,6 +355,10 @@ public final class LaneLedger {
     /// The bin's latest cut, which a scan never goes below: an owner may have released after its successor's fence.
     public Cut lastCut(int bin) {
         return cuts.get(bin);
+    }
+
+    public Marks marks() {
+        return marks;
     }
 
     /// How far the partitions have been copied that the lane merges, if it is a bridge's.
@@ -435,7 +457,8 @@ public final class LaneLedger {
                 transfers.groups(),
                 rejections.store(),
                 rewinds.equals(Rewinds.NONE) ? null : rewinds,
-                bridged.equals(Progress.NONE) ? null : bridged);
+                bridged.equals(Progress.NONE) ? null : bridged,
+                marks.store());
     }
 
     /// Jumps from any earlier state to a summary's.
@@ -460,5 +483,6 @@ public final class LaneLedger {
         }
         rewinds = Objects.requireNonNullElse(snapshot.rewinds(), Rewinds.NONE);
         bridged = Objects.requireNonNullElse(snapshot.bridged(), Progress.NONE);
+        marks.load(Objects.requireNonNullElse(snapshot.marks(), List.of()));
     }
 }

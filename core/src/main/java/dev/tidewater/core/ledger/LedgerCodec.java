@@ -48,7 +48,7 @@ public final class LedgerCodec {
     /// Spares a writer that joins a lane the decoding of a thousand records, which its events would wait for.
     static boolean mayBeSummary(LogRecord record) {
         Slice json = record.value();
-        return !"1".equals(new String(record.key().toArray(), UTF_8))
+        return new String(record.key().toArray(), UTF_8).endsWith(GZIPPED)
                 || new String(json.array(), json.offset(), Math.min(json.length(), SUMMARY_START.length()), UTF_8)
                         .equals(SUMMARY_START);
     }

@@ -53,6 +53,18 @@ public sealed interface LedgerRecord {
     /// @param cuts one for each bin, in ascending order
     record Parked(int generation, BinSet bins, List<Cut> cuts) implements LedgerRecord {}
 
+    /// All output that a mark counts is acknowledged. It counts for the bins of which the writer is the owner.
+    ///
+    /// @param generation the lane's highest when the bins were counted
+    record Marked(long writer, int generation, Mark mark) implements LedgerRecord, Versioned {
+        public static final int FORMAT = Formats.THIRD;
+
+        @Override
+        public int format() {
+            return FORMAT;
+        }
+    }
+
     /// Takes all rights from a writer. Its tenures last until it is fenced.
     record Evicted(long term, long writer, String reason) implements LedgerRecord {}
 

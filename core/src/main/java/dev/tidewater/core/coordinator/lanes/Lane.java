@@ -122,7 +122,10 @@ public final class Lane {
             unread.removeFirst();
             stale = true;
         }
-        stale |= entry.verdict().valid() && !(record instanceof Published || record instanceof LedgerRecord.Summary);
+        stale |= entry.verdict().valid()
+                && !(record instanceof Published
+                        || record instanceof LedgerRecord.Marked
+                        || record instanceof LedgerRecord.Summary);
         if (record instanceof Evicted eviction && entry.verdict().valid()) {
             Member member = roster.find(eviction.writer());
             if (member != null) {

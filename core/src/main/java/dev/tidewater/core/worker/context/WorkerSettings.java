@@ -16,4 +16,9 @@ public record WorkerSettings(
         long handoffBoundMs,
         int sliceItems) {
     public static final WorkerSettings DEFAULT = new WorkerSettings(200, 5_000, 32 << 20, 4 << 20, 8 << 20, 1_000, 512);
+
+    /// The least time between two marks of a lane's bins.
+    public long markMs() {
+        return Math.clamp(checkpointMs / 5, 1, 1_000);
+    }
 }

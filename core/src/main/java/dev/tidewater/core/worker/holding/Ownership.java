@@ -112,6 +112,20 @@ public final class Ownership {
         }
     }
 
+    /// Takes the counts of a copy that [#isLevelWith] the tenure. Those that it inherited may lack what a checkpoint
+    /// covers, and no cut may lie before a mark, since followers drop the output in between.
+    public void onMarked(Bin bin) {
+        for (int channel = 0; channel < next.length; channel++) {
+            next[channel] = bin.produced(channel);
+            digests[channel] = bin.digest(channel);
+        }
+    }
+
+    /// No earlier than all that has been sent.
+    public long timeMs() {
+        return timeMs;
+    }
+
     /// Where its sending begins, before it has sent anything.
     Cut start() {
         return cutAt(timeMs, channel -> isBridge ? 0 : next[channel]);

@@ -15,6 +15,7 @@ import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.worker.checkpoint.BinLoader;
 import dev.tidewater.core.worker.checkpoint.Checkpointer;
+import dev.tidewater.core.worker.checkpoint.Marker;
 import dev.tidewater.core.worker.context.ControlAppender;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.cursor.Cursor;
@@ -53,6 +54,7 @@ public final class LaneWorker implements AutoCloseable {
     private final ControlAppender controls;
     private final BinLoader loader;
     private final Checkpointer checkpointer;
+    private final Marker marker;
     private final LaneHoldings holdings;
     private final Tenures tenures;
     private final Rejecter rejecter;
@@ -81,6 +83,7 @@ public final class LaneWorker implements AutoCloseable {
         this.tenures = new Tenures(context, id, ledger, outlet, controls, loader, holdings);
         this.rejecter = new Rejecter(context, id, ledger, runner, holdings, loader, controls);
         this.checkpointer = new Checkpointer(context, id, ledger, cursors, outlet);
+        this.marker = new Marker(context, id, ledger, cursors, outlet, controls);
         this.bridge = stage.kind() == Stage.Kind.BRIDGE ? new Bridge(context, id, ledger, outlet, controls) : null;
         this.isTicked = stage.kind() == Stage.Kind.SOURCE && !context.layout().hasSourceTime(stage);
     }
@@ -113,6 +116,7 @@ public final class LaneWorker implements AutoCloseable {
         tenures.advanceHandoffs(nowMs);
         worked |= rejecter.advance(nowMs);
         controls.record(checkpointer.advance(nowMs));
+        marker.advance(nowMs);
         if (nowMs - lastTickMs >= TICK_INTERVAL_MS && untilTickMs() <= 0) {
             lastTickMs = nowMs;
             controls.appendToLane(new Control.Tick());
@@ -133,6 +137,8 @@ public final class LaneWorker implements AutoCloseable {
                             .onPublished(
                                     published.checkpoint().id(), entry.verdict().bins())
                             .forEach(loader::load);
+                } else if (entry.record() instanceof LedgerRecord.Marked marked) {
+                    holdings.onMarked(marked.mark().bins(), ledger.marks());
                 }
             }
         }

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /// The latest output of a bin that this writer does not own, kept in case its owner has not sent it.
@@ -58,6 +59,15 @@ public final class HeldOutput {
                 output.read(in);
                 receiver.accept(output);
             }
+        }
+
+        boolean isCoveredBy(IntToLongFunction acknowledged) {
+            for (int channel = 0; channel < counts.length; channel++) {
+                if (counts[channel] > 0 && lastOrdinals[channel] >= acknowledged.applyAsLong(channel)) {
+                    return false;
+                }
+            }
+            return true;
         }
 
         /// Whether it has a record beyond the cut, or one of the last before it, by which the digests are compared.
@@ -113,6 +123,15 @@ public final class HeldOutput {
     /// Drops what a checkpoint at this lane offset shows to be acknowledged.
     public void dropBefore(long offset) {
         while (!chunks.isEmpty() && chunks.getFirst().lastOffset < offset) {
+            dropFirst();
+        }
+    }
+
+    /// Drops what a mark shows to be acknowledged.
+    ///
+    /// @param acknowledged gives the count of a channel's records
+    public void dropMarked(IntToLongFunction acknowledged) {
+        while (!chunks.isEmpty() && chunks.getFirst().isCoveredBy(acknowledged)) {
             dropFirst();
         }
     }

@@ -1,6 +1,7 @@
 package dev.tidewater.core.worker.tenure;
 
 import dev.tidewater.core.ledger.BinStatus;
+import dev.tidewater.core.ledger.Marks;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
@@ -11,6 +12,7 @@ import dev.tidewater.core.worker.holding.HoldingSet;
 import dev.tidewater.core.worker.output.Outlet;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,14 @@ public final class LaneHoldings implements AutoCloseable {
         }
         holding.heed(status, me);
         return holding;
+    }
+
+    /// Lets go of the output that these bins' new marks cover.
+    public void onMarked(BinSet bins, Marks marks) {
+        bins.stream()
+                .mapToObj(all::get)
+                .filter(Objects::nonNull)
+                .forEach(holding -> holding.held.dropMarked(channel -> marks.records(holding.number, channel)));
     }
 
     /// Looks at a few more bins for damage and divergence. A pass over all of them begins only if it `mayBegin`.

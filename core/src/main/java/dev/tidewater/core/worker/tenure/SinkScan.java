@@ -7,6 +7,8 @@ import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Mark;
+import dev.tidewater.core.ledger.Marks;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.LogReader;
@@ -39,11 +41,12 @@ import org.jspecify.annotations.Nullable;
 
 /// Finds where fenced writers' output ends for some bins, by reading the lane's sinks up to the fences.
 ///
-/// It reads from the checkpoint on, so it finds nothing in a sink that has been quiet since. The bin's copy knows how
-/// many records came before, and the result waits for that, as any output has to.
+/// It reads from the bin's mark on, which counts all records before it. If the checkpoint is newer, it reads from
+/// there.
+/// Only the bin's copy then knows how many records came before, and the result waits for that, as any output has to.
 ///
-/// Exchanges and forwards are sent again from the last cut or checkpoint. The exchanges' ends are read all the same, so
-/// that a [ReplayCheck] can tell if that would send something else.
+/// Exchanges and forwards are sent again from the last cut, mark or checkpoint. The exchanges' ends are read all the
+/// same, so that a [ReplayCheck] can tell if that would send something else.
 final class SinkScan implements AutoCloseable {
     private static final byte[] POSITION_HEADER = OutputPosition.HEADER.getBytes(UTF_8);
     private static final byte[] OFFSET_HEADER = OutputPosition.OFFSET_HEADER.getBytes(UTF_8);
@@ -65,6 +68,8 @@ final class SinkScan implements AutoCloseable {
     private static final class Found {
         final Holding holding;
         final Checkpoint current;
+        /// That of its mark or of its checkpoint, whichever is newer.
+        Mark.Place from;
         final List<Long> ordinals;
         final List<Integer> digests;
         final List<Long> sinkOffsets;
@@ -81,12 +86,27 @@ final class SinkScan implements AutoCloseable {
             digests = new ArrayList<>(last.parked() ? last.digests() : Collections.nCopies(ordinals.size(), 0));
             sinkOffsets = last.sinkOffsets();
             timeMs = Math.max(last.timeMs(), current.timeMs());
+            from = new Mark.Place(current.offset(), current.timeMs(), current.sinkOffsets());
             rejectsFrom = last.rejectsFrom() >= current.offset() ? last.rejectsFrom() : 0;
         }
 
-        /// Where its output after the checkpoint and the last cut may begin.
+        /// A mark's counts always hold, but a copy can be compared with it only if no checkpoint has passed it.
+        void noteMark(Marks marks) {
+            int bin = holding.number;
+            Mark.Place place = marks.place(bin);
+            boolean isNewer = place != null && place.offset() > current.offset();
+            for (int channel = 0; channel < ordinals.size(); channel++) {
+                note(channel, marks.records(bin, channel), marks.timeMs(bin), isNewer ? marks.digest(bin, channel) : 0);
+            }
+            if (isNewer) {
+                from = requireNonNull(place);
+                count = Count.EXACT;
+            }
+        }
+
+        /// Where its output after that place and the last cut may begin.
         long firstOffset(int sink) {
-            return Math.max(current.sinkOffsets().get(sink), sinkOffsets.isEmpty() ? 0 : sinkOffsets.get(sink));
+            return Math.max(from.sinkOffsets().get(sink), sinkOffsets.isEmpty() ? 0 : sinkOffsets.get(sink));
         }
 
         void note(int sink, OutputPosition at, LogRecord record) {
@@ -177,6 +197,7 @@ final class SinkScan implements AutoCloseable {
             unreported.add(
                     new Found(holding, ledger.lastCut(bin), ledger.status(bin).current()));
             found[bin] = unreported.getLast();
+            unreported.getLast().noteMark(ledger.marks());
         }
         this.fences = ledger.fenceOffsets();
         for (Partition partition : stage.sinks(lane.index())) {
@@ -193,7 +214,7 @@ final class SinkScan implements AutoCloseable {
 
     private void openTails(List<Channel> channels) {
         long sinceMs =
-                unreported.stream().mapToLong(bin -> bin.current.timeMs()).min().orElseThrow();
+                unreported.stream().mapToLong(bin -> bin.from.takenMs()).min().orElseThrow();
         Map<Partition, Integer> lanes = new LinkedHashMap<>();
         for (int channel = 0; channel < channels.size(); channel++) {
             if (channels.get(channel) instanceof Channel.Exchange(int to)) {
@@ -233,9 +254,8 @@ final class SinkScan implements AutoCloseable {
         }
     }
 
-    /// Reads a slice of each sink, and returns whether there was anything to read. It should see a copy that has just
-    /// been loaded before that replays, and perhaps drops, any output.
-    boolean advance() {
+    /// It should see a copy that has just been loaded before that replays, and perhaps drops, any output.
+    void count() {
         boolean isOverdue = context.clock().nowMs() >= giveUpMs;
         for (Found bin : unreported) {
             if (bin.count == Count.AWAITED) {
@@ -246,14 +266,19 @@ final class SinkScan implements AutoCloseable {
                 bin.count = Count.GIVEN_UP;
             }
         }
+    }
+
+    /// Reads on in the sinks and the exchanges, and returns whether there was anything to read.
+    boolean read(int items) {
         boolean worked = false;
         for (ExchangeTail tail : tails) {
-            worked |= tail.advance(Math.ceilDiv(context.settings().sliceItems() * RECORDS_PER_ITEM, tails.size()));
+            worked |= tail.advance(Math.ceilDiv(items * RECORDS_PER_ITEM, tails.size()));
         }
         try {
             for (int sink = 0; sink < readers.size() && problem == null; sink++) {
                 try {
-                    worked |= !expired.containsKey(sinks.get(sink)) && read(sink, readers.get(sink));
+                    worked |= !expired.containsKey(sinks.get(sink))
+                            && read(sink, readers.get(sink), items * RECORDS_PER_ITEM);
                 } catch (TrimmedException e) {
                     expired.put(sinks.get(sink), Sighting.expiredBefore(sinks.get(sink), e.start()));
                 }
@@ -264,8 +289,7 @@ final class SinkScan implements AutoCloseable {
         return worked;
     }
 
-    private boolean read(int sink, LogReader reader) {
-        int limit = context.settings().sliceItems() * RECORDS_PER_ITEM;
+    private boolean read(int sink, LogReader reader, int limit) {
         int count = 0;
         for (LogRecord record;
                 count < limit && reader.position() < fences.get(sink) && (record = reader.peek()) != null;

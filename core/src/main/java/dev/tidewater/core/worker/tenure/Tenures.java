@@ -170,18 +170,13 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
 
     /// Starts the tenures whose copies have come far enough, and returns whether there were any. Their output waits for
     /// their own timers, so those do not queue behind other bins'.
-    private boolean advanceChecks() {
-        if (starts.isEmpty()) {
-            return false;
-        }
+    private boolean advanceChecks(int items) {
         BitSet due = new BitSet();
         boolean mayFire = true;
         for (Map.Entry<Holding, Start> each : starts.entrySet()) {
             Holding holding = each.getKey();
             if (mayFire && holding.copy() != null && holding.copy().cursor.isDeferring()) {
-                mayFire = holding.copy()
-                        .cursor
-                        .applyDueFirst(holding, context.settings().sliceItems());
+                mayFire = holding.copy().cursor.applyDueFirst(holding, items);
             }
             due.set(
                     holding.number,
@@ -219,17 +214,25 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
         return handoff.isOver();
     }
 
-    /// Moves on the scans and the checks that tenures wait for.
+    /// Moves on the scans and the checks that tenures wait for. Like the replay, they must not hold up other bins'
+    /// events.
     public boolean advanceScans() {
-        boolean worked = advanceChecks();
+        boolean worked = !starts.isEmpty() && context.bulk().offer(this::advanceChecks);
         for (int i = scans.size() - 1; i >= 0; i--) {
-            worked |= scans.get(i).advance();
-            worked |= controls.record(scans.get(i).result());
-            if (scans.get(i).isOver()) {
+            SinkScan scan = scans.get(i);
+            if (scan.isOver()) {
                 scans.remove(i).close();
+            } else {
+                scan.count();
+                worked |= context.bulk().offer(items -> advance(scan, items));
             }
         }
         return worked;
+    }
+
+    private boolean advance(SinkScan scan, int items) {
+        boolean hasRead = scan.read(items);
+        return controls.record(scan.result()) || hasRead;
     }
 
     /// The first time that a handoff waits for the lane to reach, or [Long#MAX_VALUE].

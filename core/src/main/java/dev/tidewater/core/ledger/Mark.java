@@ -1,0 +1,66 @@
+package dev.tidewater.core.ledger;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.wire.ByteReader;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+
+/// How much of some bins' output had been acknowledged at one moment. It stores no state, so it allows no trimming.
+///
+/// @param packed the [Progress] of those bins that have got further since their last mark
+public record Mark(BinSet bins, Place place, String packed) {
+    /// Where a takeover's reading may begin.
+    ///
+    /// @param offset the first record of the lane that the bins had not applied in full
+    /// @param takenMs by the log's clock; their next output was appended later
+    /// @param sinkOffsets for each of the lane's sinks, an offset no later than their next output
+    public record Place(long offset, long takenMs, List<Long> sinkOffsets) {}
+
+    /// A channel's first `records` are acknowledged, and have this digest.
+    public record Count(int channel, long records, int digest) {}
+
+    /// One bin's part of a mark.
+    ///
+    /// @param timeMs no earlier than any output that the counts cover
+    /// @param counts of the channels that have had more output
+    public record Progress(int bin, long timeMs, List<Count> counts) {}
+
+    /// Packs the progress, which is in ascending order of bins.
+    public static Mark of(BinSet bins, Place place, List<Progress> progress) {
+        long latestMs = progress.stream().mapToLong(Progress::timeMs).max().orElse(0);
+        ByteWriter out = new ByteWriter();
+        out.putVarint(latestMs);
+        int last = 0;
+        for (Progress each : progress) {
+            out.putVarint(each.bin() - last);
+            last = each.bin();
+            out.putVarint(latestMs - each.timeMs());
+            out.putVarint(each.counts().size());
+            for (Count count : each.counts()) {
+                out.putVarint(count.channel());
+                out.putVarint(count.records());
+                out.putInt(count.digest());
+            }
+        }
+        return new Mark(bins, place, Base64.getEncoder().encodeToString(out.toArray()));
+    }
+
+    public List<Progress> progress() {
+        byte[] bytes = Base64.getDecoder().decode(packed);
+        ByteReader in = new ByteReader().reset(bytes, 0, bytes.length);
+        long latestMs = in.getVarint();
+        List<Progress> progress = new ArrayList<>();
+        for (int bin = 0; in.remaining() > 0; ) {
+            bin += (int) in.getVarint();
+            long timeMs = latestMs - in.getVarint();
+            List<Count> counts = new ArrayList<>();
+            for (long left = in.getVarint(); left > 0; left--) {
+                counts.add(new Count((int) in.getVarint(), in.getVarint(), in.getInt()));
+            }
+            progress.add(new Progress(bin, timeMs, counts));
+        }
+        return progress;
+    }
+}

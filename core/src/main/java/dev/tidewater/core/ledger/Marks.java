@@ -1,0 +1,97 @@
+package dev.tidewater.core.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.model.BinSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// What a lane's [Mark]s add up to. That stays true when the tenures that recorded them have ended.
+public final class Marks {
+    private final int channels;
+    private final Mark.@Nullable Place[] places;
+    private final long[] timesMs;
+    /// By bin and then by channel.
+    private final long[] records;
+
+    private final int[] digests;
+
+    Marks(int bins, int channels) {
+        this.channels = channels;
+        this.places = new Mark.Place[bins];
+        this.timesMs = new long[bins];
+        this.records = new long[bins * channels];
+        this.digests = new int[bins * channels];
+    }
+
+    /// That of the bin's latest mark, or null if it has none.
+    public Mark.@Nullable Place place(int bin) {
+        return places[bin];
+    }
+
+    /// See [Mark.Progress#timeMs].
+    public long timeMs(int bin) {
+        return timesMs[bin];
+    }
+
+    /// How many of the bin's records in a channel are known to be acknowledged.
+    public long records(int bin, int channel) {
+        return records[bin * channels + channel];
+    }
+
+    public int digest(int bin, int channel) {
+        return digests[bin * channels + channel];
+    }
+
+    void add(Mark mark, BinSet valid) {
+        valid.stream().forEach(bin -> places[bin] = mark.place());
+        for (Mark.Progress progress : mark.progress()) {
+            if (valid.contains(progress.bin())) {
+                timesMs[progress.bin()] = progress.timeMs();
+                for (Mark.Count count : progress.counts()) {
+                    records[progress.bin() * channels + count.channel()] = count.records();
+                    digests[progress.bin() * channels + count.channel()] = count.digest();
+                }
+            }
+        }
+    }
+
+    /// The fewest marks that add up to the same.
+    List<Mark> store() {
+        Map<Mark.Place, List<Integer>> byPlace = new LinkedHashMap<>();
+        IntStream.range(0, places.length)
+                .filter(bin -> places[bin] != null)
+                .forEach(bin -> byPlace.computeIfAbsent(requireNonNull(places[bin]), _ -> new ArrayList<>())
+                        .add(bin));
+        return byPlace.entrySet().stream()
+                .map(group -> Mark.of(
+                        BinSet.of(group.getValue().stream().mapToInt(Integer::intValue)),
+                        group.getKey(),
+                        group.getValue().stream().map(this::progressOf).toList()))
+                .toList();
+    }
+
+    private Mark.Progress progressOf(int bin) {
+        return new Mark.Progress(
+                bin,
+                timesMs[bin],
+                IntStream.range(0, channels)
+                        .filter(channel -> records(bin, channel) > 0)
+                        .mapToObj(channel -> new Mark.Count(channel, records(bin, channel), digest(bin, channel)))
+                        .toList());
+    }
+
+    /// Replaces all that it has.
+    void load(List<Mark> stored) {
+        Arrays.fill(places, null);
+        Arrays.fill(timesMs, 0);
+        Arrays.fill(records, 0);
+        Arrays.fill(digests, 0);
+        stored.forEach(mark -> add(mark, mark.bins()));
+    }
+}

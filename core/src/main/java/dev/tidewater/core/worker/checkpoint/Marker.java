@@ -1,0 +1,212 @@
+package dev.tidewater.core.worker.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.bin.Bin;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Mark;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.worker.context.ControlAppender;
+import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.cursor.Cursor;
+import dev.tidewater.core.worker.cursor.Cursors;
+import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.holding.Ownership;
+import dev.tidewater.core.worker.output.AckBarrier;
+import dev.tidewater.core.worker.output.Outlet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/// Records [Mark]s of a writer's bins in one lane, so that a takeover has only their last second or so to find in the
+/// sinks, to send again and to compare, however old their checkpoint is. See `journal/marks.md`.
+public final class Marker {
+    /// A mark holds the thread and has to fit in a record, so a cursor with more bins marks them in turns.
+    private static final int MOST_BINS = 1024;
+    /// A mark takes about 20 bytes for each bin. With so many new records in each, that is under 1% of the output.
+    private static final int RECORDS_PER_BIN = 32;
+    /// With fewer, it waits for up to so many intervals.
+    private static final int MOST_STRETCH = 5;
+
+    /// A summary holds a count for each bin and channel of its lane, and has to fit in a record too.
+    private static final int MOST_COUNTS = 1 << 18;
+
+    private sealed interface Phase {}
+
+    private record Resting(long untilMs) implements Phase {}
+
+    /// The sinks' ends are asked for before the bins are counted, so that no later output can lie before them.
+    private record Locating(List<CompletableFuture<Long>> sinkEnds) implements Phase {}
+
+    private record Sending(List<LedgerRecord.Marked> records, AckBarrier sent) implements Phase {}
+
+    private final WriterContext context;
+    private final LaneId lane;
+    private final Stage stage;
+    private final LaneLedger ledger;
+    private final Cursors cursors;
+    private final Outlet outlet;
+    private final ControlAppender controls;
+    private Phase phase = new Resting(Long.MIN_VALUE);
+    private long markedMs;
+    /// Where the next turn begins.
+    private int nextBin;
+
+    public Marker(
+            WriterContext context,
+            LaneId lane,
+            LaneLedger ledger,
+            Cursors cursors,
+            Outlet outlet,
+            ControlAppender controls) {
+        this.context = context;
+        this.lane = lane;
+        this.stage = context.layout().stage(lane.stage());
+        this.ledger = ledger;
+        this.cursors = cursors;
+        this.outlet = outlet;
+        this.controls = controls;
+        this.markedMs = context.clock().nowMs();
+    }
+
+    /// Whether the lane has marks. A bridge's counts say nothing about what has been sent.
+    static boolean isMarked(Stage stage, LaneLedger ledger) {
+        return ledger.format() >= LedgerRecord.Marked.FORMAT
+                && stage.kind() != Stage.Kind.BRIDGE
+                && (long) stage.binsPerLane() * stage.channels().size() <= MOST_COUNTS;
+    }
+
+    public void advance(long nowMs) {
+        switch (phase) {
+            case Resting(long untilMs)
+            when nowMs >= untilMs ->
+                phase = isMarked(stage, ledger) && isWorthwhile(nowMs)
+                        ? new Locating(stage.sinks(lane.index()).stream()
+                                .map(context.log()::endOffset)
+                                .toList())
+                        : rest(nowMs);
+            case Locating(var sinkEnds)
+            when sinkEnds.stream().allMatch(CompletableFuture::isDone) ->
+                phase = sinkEnds.stream().anyMatch(CompletableFuture::isCompletedExceptionally)
+                        ? rest(nowMs)
+                        : count(sinkEnds.stream()
+                                .map(CompletableFuture::resultNow)
+                                .toList());
+            case Sending(var records, AckBarrier sent)
+            when sent.hasPassed() -> {
+                records.forEach(controls::record);
+                markedMs = nowMs;
+                phase = rest(nowMs);
+            }
+            case Resting _, Locating _, Sending _ -> {}
+        }
+    }
+
+    private Phase rest(long nowMs) {
+        return new Resting(nowMs + context.settings().markMs());
+    }
+
+    private boolean isWorthwhile(long nowMs) {
+        long bins = 0;
+        long records = 0;
+        boolean hasMoved = false;
+        for (Cursor cursor : cursors.all()) {
+            for (Holding holding : turnOf(cursor)) {
+                long more = unmarkedRecords(holding);
+                bins += Long.signum(more);
+                records += more;
+                Mark.Place last = ledger.marks().place(holding.number);
+                hasMoved |= cursor.position() > Math.max(holding.checkpointOffset(), last == null ? 0 : last.offset());
+            }
+        }
+        if (bins == 0 && !hasMoved) {
+            endTurn();
+            return false;
+        }
+        return records > RECORDS_PER_BIN * bins
+                || nowMs - markedMs >= MOST_STRETCH * context.settings().markMs()
+                || cursors.sendingCount() > MOST_BINS;
+    }
+
+    private long unmarkedRecords(Holding holding) {
+        long records = 0;
+        for (int channel = 0; channel < stage.channels().size(); channel++) {
+            records += binOf(holding).produced(channel) - ledger.marks().records(holding.number, channel);
+        }
+        return records;
+    }
+
+    private Phase count(List<Long> sinkEnds) {
+        List<LedgerRecord.Marked> records = new ArrayList<>();
+        for (Cursor cursor : cursors.all()) {
+            List<Holding> holdings = turnOf(cursor);
+            if (!holdings.isEmpty()) {
+                holdings.forEach(holding -> ownershipOf(holding).onMarked(binOf(holding)));
+                Mark mark = Mark.of(
+                        BinSet.of(holdings.stream().mapToInt(holding -> holding.number)),
+                        new Mark.Place(cursor.position(), context.presentMs(), sinkEnds),
+                        holdings.stream().flatMap(this::progressOf).toList());
+                records.add(new LedgerRecord.Marked(context.writer().id(), ledger.generation(), mark));
+            }
+        }
+        endTurn();
+        return new Sending(records, outlet.barrier());
+    }
+
+    /// It says only what the ledger does not know yet. A mark that is still on its way there just makes it say more.
+    private Stream<Mark.Progress> progressOf(Holding holding) {
+        Bin bin = binOf(holding);
+        List<Mark.Count> counts = new ArrayList<>();
+        for (int channel = 0; channel < stage.channels().size(); channel++) {
+            if (bin.produced(channel) > ledger.marks().records(holding.number, channel)) {
+                counts.add(new Mark.Count(channel, bin.produced(channel), bin.digest(channel)));
+            }
+        }
+        return counts.isEmpty()
+                ? Stream.empty()
+                : Stream.of(
+                        new Mark.Progress(holding.number, ownershipOf(holding).timeMs(), counts));
+    }
+
+    private List<Holding> turnOf(Cursor cursor) {
+        return inTurn(cursor.sending())
+                .mapToObj(bin -> requireNonNull(cursor.member(bin)))
+                .filter(this::canMark)
+                .sorted(Comparator.comparingInt(holding -> holding.number))
+                .toList();
+    }
+
+    private IntStream inTurn(BinSet bins) {
+        return IntStream.concat(
+                        IntStream.iterate(bins.firstFrom(nextBin), bin -> bin >= 0, bin -> bins.firstFrom(bin + 1)),
+                        bins.stream().takeWhile(bin -> bin < nextBin))
+                .limit(MOST_BINS);
+    }
+
+    private void endTurn() {
+        BinSet sending = cursors.all().stream().map(Cursor::sending).reduce(BinSet.EMPTY, BinSet::union);
+        nextBin = inTurn(sending).reduce(nextBin, (_, bin) -> bin) + 1;
+    }
+
+    /// The copy's counts are then those of what has been sent. A bin that has a successor is about to have a cut.
+    private boolean canMark(Holding holding) {
+        Holding.Copy copy = requireNonNull(holding.copy());
+        return ownershipOf(holding).isLevelWith(copy)
+                && copy.cursor.position() >= holding.checkpointOffset()
+                && ledger.status(holding.number).tenures().size() == 1;
+    }
+
+    private static Bin binOf(Holding holding) {
+        return requireNonNull(holding.copy()).bin;
+    }
+
+    private static Ownership ownershipOf(Holding holding) {
+        return requireNonNull(holding.ownership());
+    }
+}
