@@ -91,6 +91,15 @@ class ArchitectureTest {
         checkPart("state", part, others);
     }
 
+    @Test
+    void aPartOfTheWorkerUsesOnlyEarlierOnes() {
+        List<String> parts =
+                List.of("schedule output context holding cursor checkpoint tenure reject lane report".split(" "));
+        for (int i = 0; i < parts.size(); i++) {
+            checkPart("core.worker", parts.get(i), String.join(" ", parts.subList(0, i + 1)));
+        }
+    }
+
     private static void checkPart(String whole, String part, String others) {
         String[] allowed = Stream.of((part + " " + others).split(" "))
                 .map(each -> packageOf(whole + "." + each))
