@@ -34,6 +34,7 @@ public final class BrokerMain {
         Files.deleteIfExists(waiting);
         Notice notice = new Notice(waiting);
         try (FileChannel _ = disk.lock()) {
+            NativeCodecs.unpackUnder(file.resolveSibling(""));
             new Admission(members, disk, file).await(notice);
         }
         door.admit();

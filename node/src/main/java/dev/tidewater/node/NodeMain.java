@@ -1,5 +1,6 @@
 package dev.tidewater.node;
 
+import dev.tidewater.broker.NativeCodecs;
 import dev.tidewater.broker.Parent;
 import dev.tidewater.kafka.FenceSelfTest;
 import dev.tidewater.node.config.Config;
@@ -39,6 +40,7 @@ public final class NodeMain {
         Path data = launch.data(config);
         try (var _ = DataLock.take(data, LOCK_TIME)) {
             Files.deleteIfExists(data.resolve(READY_FILE));
+            NativeCodecs.unpackUnder(data);
             Thread warmUp = Thread.ofPlatform().name("warm-up").start(WarmUp::run);
             Cluster cluster = awaitJob(config);
             warmUp.join();
