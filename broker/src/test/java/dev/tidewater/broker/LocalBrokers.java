@@ -1,10 +1,13 @@
 package dev.tidewater.broker;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,7 +83,12 @@ public final class LocalBrokers implements AutoCloseable {
     /// Starts one broker, and does not wait for it.
     public void launch(int id) {
         try {
-            ProcessBuilder builder = new ProcessBuilder(broker(id).prepare())
+            List<String> command = new ArrayList<>(broker(id).prepare());
+            // For the tests' plug-ins.
+            URL tests = LocalBrokers.class.getProtectionDomain().getCodeSource().getLocation();
+            int classPath = command.indexOf("-cp") + 1;
+            command.set(classPath, command.get(classPath) + File.pathSeparator + Path.of(URI.create(tests.toString())));
+            ProcessBuilder builder = new ProcessBuilder(command)
                     .redirectErrorStream(true)
                     .redirectOutput(
                             ProcessBuilder.Redirect.appendTo(log(broker(id)).toFile()));

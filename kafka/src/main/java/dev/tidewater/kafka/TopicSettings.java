@@ -18,6 +18,8 @@ final class TopicSettings {
     private static final Duration PULSE_RETENTION = Duration.ofMinutes(10);
     /// Kafka's default: 1 MiB, and the 12 bytes that precede a batch.
     private static final int SOURCE_BATCH_BYTES = (1 << 20) + 12;
+    /// Managed clusters take no larger batch. It holds any record but one with keys of megabytes.
+    private static final int CAPPED_BATCH_BYTES = 8 << 20;
     /// Trimming frees the disk a whole segment at a time.
     private static final int SEGMENT_BYTES = 128 << 20;
 
@@ -45,17 +47,27 @@ final class TopicSettings {
         return settings;
     }
 
+    /// The values that will do for a setting, with the wanted one first.
+    static List<String> choices(String name, String wanted) {
+        return name.equals(TopicConfig.MAX_MESSAGE_BYTES_CONFIG) && Integer.parseInt(wanted) > CAPPED_BATCH_BYTES
+                ? List.of(wanted, Integer.toString(CAPPED_BATCH_BYTES))
+                : List.of(wanted);
+    }
+
     /// What about `actual` would endanger the job's promises.
     static List<String> faults(Topic.Use use, Durability durability, int replicas, Config actual) {
         List<String> faults = new ArrayList<>();
         required(use, durability).forEach((name, value) -> {
             if (!value.equals(valueOf(actual, name))) {
-                faults.add(name + " is " + valueOf(actual, name) + ", and must be " + value);
+                String otherwise = name.equals(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG)
+                        ? " (or set durability = replicated, if no power cut can reach all replicas)"
+                        : "";
+                faults.add(name + " is " + valueOf(actual, name) + ", and must be " + value + otherwise);
             }
         });
         Map.of(
                         TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, minInSync(replicas),
-                        TopicConfig.MAX_MESSAGE_BYTES_CONFIG, maxBatchBytes(use))
+                        TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Math.min(maxBatchBytes(use), CAPPED_BATCH_BYTES))
                 .forEach((name, least) -> {
                     if (!valueOf(actual, name).matches("\\d+") || Long.parseLong(valueOf(actual, name)) < least) {
                         faults.add(name + " is " + valueOf(actual, name) + ", and must be at least " + least);

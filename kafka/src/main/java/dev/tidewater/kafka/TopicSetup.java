@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -28,6 +29,7 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -84,9 +86,14 @@ public final class TopicSetup {
 
     /// Creates the topics that do not exist, checks all, and returns when every partition's leader answers.
     public void create(List<Topic> topics, Durability durability) {
+        create(topics, durability, durability);
+    }
+
+    /// The same, for topics that will do with less than `wanted` where the cluster allows no more.
+    void create(List<Topic> topics, Durability wanted, Durability least) {
         try {
-            retrying(patience, () -> createMissing(topics, durability, REPLICAS));
-            retrying(TIMEOUT, () -> checkSettings(topics, durability));
+            retrying(patience, () -> createMissing(topics, wanted, REPLICAS));
+            retrying(TIMEOUT, () -> checkSettings(topics, least));
         } catch (TopicAuthorizationException e) {
             throw (TopicAuthorizationException)
                     new TopicAuthorizationException("Tidewater needs Create and DescribeConfigs on "
@@ -141,9 +148,9 @@ public final class TopicSetup {
                         .configs(TopicSettings.of(topic.use(), durability, replicas)))
                 .toList();
         Map<String, KafkaFuture<Void>> results = admin.createTopics(requests).values();
-        for (Topic topic : topics) {
+        for (NewTopic topic : requests) {
             try {
-                join(requireNonNull(results.get(topic.name())));
+                awaitCreation(topic, requireNonNull(results.get(topic.name())));
                 if (replicas < REPLICAS) {
                     LOG.warn(
                             "Topic {} has {} of the usual {} replicas: the cluster has no more brokers",
@@ -164,6 +171,20 @@ public final class TopicSetup {
         return topics;
     }
 
+    /// Leaves out the settings that the cluster refuses. Its own values for them are checked afterwards, like any.
+    private void awaitCreation(NewTopic topic, KafkaFuture<Void> result) {
+        try {
+            join(result);
+        } catch (KafkaException e) {
+            if (!TopicPolicy.isRefusal(e)) {
+                throw e;
+            }
+            Map<String, String> allowed = TopicPolicy.allowed(admin, topic);
+            LOG.info("Topic {} gets only the settings {}, because: {}", topic.name(), allowed, e.getMessage());
+            join(admin.createTopics(List.of(topic.configs(allowed))).all());
+        }
+    }
+
     /// A controller leaves out a broker that is shutting down or, under ZooKeeper, is down. The topics still name it.
     private void checkFewerBrokersThan(int replicas) {
         Set<Integer> known = new TreeSet<>();
@@ -179,6 +200,35 @@ public final class TopicSetup {
                     ("the cluster has the brokers %s, but cannot place %d replicas now. Start the broker that is down,"
                                     + " or move all replicas off one that has gone for good, and try again")
                             .formatted(known, replicas));
+        }
+        Optional<String> sign = replicas == REPLICAS ? signOfThreeBrokers(known) : Optional.empty();
+        if (sign.isPresent()) {
+            throw new NotEnoughReplicasException(
+                    ("the cluster has only the brokers %s, but %s. Topics would have too few replicas for good. Start"
+                                    + " the other brokers, or correct that if there are none, and try again")
+                            .formatted(known, sign.get()));
+        }
+    }
+
+    /// A broker that has never been up is in no topic, and unknown to the controller.
+    private Optional<String> signOfThreeBrokers(Set<Integer> known) {
+        if (kafka.config().bootstrap().split(",", -1).length >= REPLICAS) {
+            return Optional.of("'kafka' lists " + kafka.config().bootstrap());
+        }
+        ConfigResource broker = new ConfigResource(
+                ConfigResource.Type.BROKER, brokers().iterator().next().idString());
+        try {
+            Config settings = requireNonNull(
+                    join(admin.describeConfigs(List.of(broker)).all()).get(broker));
+            // A lone broker for trials is often left at Kafka's defaults.
+            return Stream.of("default.replication.factor", "offsets.topic.replication.factor")
+                    .map(settings::get)
+                    .filter(setting -> setting != null && (known.size() > 1 || !setting.isDefault()))
+                    .filter(setting -> Integer.parseInt(setting.value()) >= REPLICAS)
+                    .map(setting -> "their " + setting.name() + " is " + setting.value())
+                    .findFirst();
+        } catch (ClusterAuthorizationException _) {
+            return Optional.empty();
         }
     }
 

@@ -41,7 +41,11 @@ public final class WriteOnceRecord {
 
     /// Returns the decided value, which is `value` unless another came first.
     public byte[] propose(byte[] value) {
-        new TopicSetup(topics).create(List.of(new Topic(partition.topic(), 1, Topic.Use.LEDGER)), Durability.SYNCED);
+        new TopicSetup(topics)
+                .create(
+                        List.of(new Topic(partition.topic(), 1, Topic.Use.LEDGER)),
+                        Durability.SYNCED,
+                        Durability.REPLICATED);
         try (KafkaLog log = open()) {
             Appender appender = log.appender(partition);
             appender.append(new Slice(), Slice.of(value));

@@ -1,5 +1,6 @@
 package dev.tidewater.kafka;
 
+import dev.tidewater.broker.ManagedPolicy;
 import java.util.Map;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
@@ -7,6 +8,9 @@ import org.junit.jupiter.api.extension.ParameterResolver;
 
 /// Gives tests that harm no broker one cluster of three, which lasts until the last test has run.
 final class SharedBrokers implements ParameterResolver {
+    private static final Map<String, String> SETTINGS =
+            Map.of("create.topic.policy.class.name", ManagedPolicy.class.getName());
+
     @Override
     public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
         return parameter.getParameter().getType() == Brokers.class;
@@ -16,6 +20,6 @@ final class SharedBrokers implements ParameterResolver {
     public Brokers resolveParameter(ParameterContext parameter, ExtensionContext context) {
         return context.getRoot()
                 .getStore(ExtensionContext.Namespace.GLOBAL)
-                .getOrComputeIfAbsent(Brokers.class, _ -> new Brokers(3, Map.of(), Map.of()), Brokers.class);
+                .getOrComputeIfAbsent(Brokers.class, _ -> new Brokers(3, SETTINGS, Map.of()), Brokers.class);
     }
 }

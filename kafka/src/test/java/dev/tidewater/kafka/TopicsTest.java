@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Topic;
@@ -53,6 +54,26 @@ class TopicsTest extends OnSharedBrokers {
                 .get();
         assertThatThrownBy(() -> brokers.setup.create(List.of(new Topic(name, 3, Topic.Use.SOURCE)), Durability.SYNCED))
                 .hasMessageContainingAll(name, "2 partitions", "LogAppendTime", "retention.ms", "flush.messages");
+    }
+
+    @Test
+    void aManagedClusterKeepsItsOwnValuesWhereTheyAreSafe() {
+        Partition sink = new Partition("managed-" + name, 0);
+        brokers.setup.create(List.of(new Topic(sink.topic(), 1, Topic.Use.SINK)), Durability.REPLICATED);
+        String largest = "x".repeat(Graph.MAX_RECORD_BYTES);
+        KafkaLog log = rig.open();
+        rig.write(log, sink, largest);
+        assertThat(rig.readAll(log, sink, 0)).containsExactly(largest);
+        assertThat(new WriteOnceRecord(brokers.topics, sink.topic() + ".job").propose(new byte[] {1}))
+                .containsExactly(1);
+    }
+
+    @Test
+    void aManagedClusterThatWillNotSyncIsNotTakenForOneThatDoes() {
+        List<Topic> lanes = List.of(new Topic("managed-" + name, 1, Topic.Use.SOURCE));
+        assertThatThrownBy(() -> brokers.setup.create(lanes, Durability.SYNCED))
+                .hasMessageContainingAll("flush.messages", "durability = replicated");
+        brokers.setup.create(lanes, Durability.REPLICATED);
     }
 
     @Test
