@@ -1,5 +1,6 @@
 package dev.tidewater.kafka;
 
+import dev.tidewater.core.log.Cost;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -45,6 +46,14 @@ record Api<R>(ApiKeys key, Class<R> answer, int oldest, int newest) {
             new Api<>(ApiKeys.ADD_PARTITIONS_TO_TXN, AddPartitionsToTxnResponseData.class, 3, 3);
 
     static final Api<EndTxnResponseData> END_TRANSACTION = new Api<>(ApiKeys.END_TXN, EndTxnResponseData.class, 3, 3);
+
+    Cost cost() {
+        return switch (key) {
+            case PRODUCE -> Cost.APPEND;
+            case FETCH -> Cost.FETCH;
+            default -> Cost.OTHER_REQUEST;
+        };
+    }
 
     /// Whether the same request may yet succeed, perhaps at another broker.
     static boolean isTransient(Errors error) {

@@ -37,7 +37,7 @@ final class Connection {
     private @Nullable RequestHeader header;
 
     private int correlationId;
-    /// When the current call began, or the last one ended.
+    /// When the current call began, or the last one and its throttle ended.
     private long sinceNs;
 
     private long establishedNs;
@@ -132,8 +132,9 @@ final class Connection {
         }
         Call<?> answered = requireNonNull(call);
         call = null;
-        sinceNs = time.nowNs();
-        pool.onAnswer(response.throttleTimeMs());
+        long throttleNs = response.throttleTimeMs() * MS;
+        sinceNs = time.nowNs() + throttleNs;
+        pool.onAnswer(answered.bytes(), throttleNs);
         answered.answer(response.data());
     }
 
@@ -174,6 +175,7 @@ final class Connection {
     private void write(Api<?> api, int version, ApiMessage request) {
         correlationId = (correlationId + 1) & 0xfff_ffff; // SASL reserves the highest ids.
         header = new RequestHeader(api.key(), (short) version, network.clientId, correlationId);
+        network.count(api.cost(), 1);
         try {
             Send bytes = SendBuilder.buildRequestSend(header, request);
             network.write(this, api.key() == ApiKeys.PRODUCE ? new UnbrokenSend(bytes, time.exact) : bytes);

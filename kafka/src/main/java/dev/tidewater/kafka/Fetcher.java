@@ -33,7 +33,6 @@ final class Fetcher {
 
     private static final int MIN_PARTITION_BYTES = 64 << 10;
     private static final int MAX_PARTITION_BYTES = 1 << 20;
-    private static final int MAX_RESPONSE_BYTES = 2 << 20;
 
     private final Network network;
     private final Routes routes;
@@ -161,10 +160,11 @@ final class Fetcher {
         IsolationLevel level = first.isolation == Isolation.COMMITTED
                 ? IsolationLevel.READ_COMMITTED
                 : IsolationLevel.READ_UNCOMMITTED;
+        int allowance = broker.fetch.allowance.bytes(nowNs);
         FetchRequestData request = new FetchRequestData()
                 .setMaxWaitMs((int) Math.ceilDiv(waitNs, MS))
                 .setMinBytes(1)
-                .setMaxBytes(MAX_RESPONSE_BYTES)
+                .setMaxBytes(allowance)
                 .setIsolationLevel(level.id());
         int maxBytes = Math.clamp(bufferBytes / (2L * readers.size()), MIN_PARTITION_BYTES, MAX_PARTITION_BYTES);
         List<FetchTopic> topics = request.topics();
@@ -177,6 +177,7 @@ final class Fetcher {
         connection.start(new Call<>(
                 Api.FETCH,
                 request,
+                allowance,
                 waitNs,
                 answer -> onAnswer(group, answer, nowNs + waitNs),
                 () -> group.forEach(KafkaReader::onLost)));
@@ -188,8 +189,9 @@ final class Fetcher {
             PartitionData result = find(answer, reader.route);
             if (result != null) {
                 brought |= reader.onAnswer(result);
+            } else if (answer.throttleTimeMs() > 0) {
+                reader.onThrottled(answer.throttleTimeMs() * MS);
             } else {
-                // A throttled fetch is answered with no partitions and no error.
                 reader.onLost();
             }
         }

@@ -131,6 +131,11 @@ final class KafkaAppender implements Appender {
         }
         if (guard != null) {
             guard.step();
+            if (!batches.isEmpty()
+                    && route.leader != null
+                    && poolAt(route.leader).isThrottled()) {
+                guard.keepLease();
+            }
         }
         if (wantsConnection && route.leader != null) {
             Connection connection = poolAt(route.leader).free();
@@ -180,10 +185,12 @@ final class KafkaAppender implements Appender {
                 && !batches.getFirst().isSealed();
     }
 
-    MemoryRecords send(long producerId) {
+    /// @param mostBytes may be passed by one record, and by a batch that has been sent before
+    MemoryRecords send(long producerId, int mostBytes) {
         boolean paced = isPaced();
         OutgoingBatch oldest = batches.getFirst();
-        int size = paced ? producer.burst.admit(oldest.size(), time.nowNs()) : oldest.size();
+        int size = oldest.isSealed() || oldest.count() == 1 ? oldest.size() : Math.min(oldest.size(), mostBytes);
+        size = paced ? producer.burst.admit(size, time.nowNs()) : size;
         if (size < oldest.size() || !oldest.isWhole()) {
             cutOldest(size);
         }

@@ -3,6 +3,7 @@ package dev.tidewater.kafka;
 import static dev.tidewater.kafka.LoopTime.MS;
 
 import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Cost;
 import dev.tidewater.core.log.FenceMemory;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Landmarks;
@@ -10,6 +11,7 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.Partition;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -218,7 +220,18 @@ public final class KafkaLog implements Log, AutoCloseable {
 
     @Override
     public long stalledMs() {
-        return Math.max(0, time.exactNs() - Math.min(producer.waitingSinceNs(), fetcher.answerDueNs())) / MS;
+        long sinceNs = Math.min(producer.waitingSinceNs(), fetcher.answerDueNs());
+        return network.throttles.unexplainedNs(sinceNs, time.exactNs()) / MS;
+    }
+
+    @Override
+    public long throttledMs() {
+        return network.throttles.recentNs(time.exactNs()) / MS;
+    }
+
+    @Override
+    public Map<Cost, Long> takeCosts() {
+        return network.takeCosts();
     }
 
     @Override

@@ -222,6 +222,12 @@ final class KafkaReader implements LogReader {
         restUntil(time.nowNs() + RETRY_NS);
     }
 
+    /// Such a fetch is answered with no partitions and no error.
+    void onThrottled(long throttleNs) {
+        inFlight = false;
+        answerDueNs = time.nowNs() + throttleNs + Fetcher.LONGEST_WAIT_NS;
+    }
+
     void restUntil(long timeNs) {
         notBeforeNs = Math.max(notBeforeNs, timeNs);
         time.wakeAt(notBeforeNs);

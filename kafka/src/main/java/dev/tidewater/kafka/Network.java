@@ -3,15 +3,18 @@ package dev.tidewater.kafka;
 import static dev.tidewater.kafka.LoopTime.MS;
 import static dev.tidewater.kafka.LoopTime.SECOND;
 
+import dev.tidewater.core.log.Cost;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.config.AbstractConfig;
@@ -37,6 +40,7 @@ final class Network implements AutoCloseable {
     private static final long WARNING_INTERVAL_NS = 10 * SECOND;
 
     final LoopTime time;
+    final Throttles throttles = new Throttles();
     final String clientId;
     private final int produceConnections;
     private final KafkaConfig config;
@@ -45,6 +49,7 @@ final class Network implements AutoCloseable {
     private final List<Broker> brokers = new ArrayList<>();
     private final List<Connection> connections = new ArrayList<>();
     private final Map<String, Connection> connectionsById = new HashMap<>();
+    private final Map<Cost, LongAdder> costs = new EnumMap<>(Cost.class);
     private long connectionsOpened;
     private boolean troubled;
     private String lastProblem = "no answer";
@@ -102,6 +107,7 @@ final class Network implements AutoCloseable {
 
     /// Waits for the sockets, starts a new pass, and runs callbacks. Returns whether any answer arrived.
     boolean receive(long timeoutNs) {
+        count(Cost.WAKE_UP, timeoutNs > 0 ? 1 : 0);
         try {
             selector.poll(Math.ceilDiv(timeoutNs, MS));
         } catch (IOException e) {
@@ -127,6 +133,16 @@ final class Network implements AutoCloseable {
     /// Safe on any thread.
     void wakeup() {
         selector.wakeup();
+    }
+
+    void count(Cost cost, int times) {
+        costs.computeIfAbsent(cost, _ -> new LongAdder()).add(times);
+    }
+
+    Map<Cost, Long> takeCosts() {
+        Map<Cost, Long> taken = new EnumMap<>(Cost.class);
+        costs.forEach((cost, count) -> taken.put(cost, count.sumThenReset()));
+        return taken;
     }
 
     String lastProblem() {

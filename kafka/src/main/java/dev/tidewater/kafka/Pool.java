@@ -16,6 +16,7 @@ final class Pool {
     private static final long MAX_TIMEOUT_NS = 24 * SECOND;
 
     final Broker broker;
+    final ByteAllowance allowance = new ByteAllowance();
     private final Network network;
     private final int limit;
     private final List<Connection> connections = new ArrayList<>();
@@ -25,6 +26,7 @@ final class Pool {
     /// Grows while requests time out, so that a slow link still gets a large batch through.
     private long timeoutNs = MIN_TIMEOUT_NS;
 
+    private long throttledUntilNs;
     private int changes;
 
     Pool(Network network, Broker broker, int limit) {
@@ -72,9 +74,18 @@ final class Pool {
         return timeoutNs;
     }
 
-    void onAnswer(int throttleMs) {
+    /// @param bytes how many the request carried, or asked for
+    void onAnswer(int bytes, long throttleNs) {
+        long nowNs = network.time.nowNs();
         timeoutNs = Math.max(MIN_TIMEOUT_NS, timeoutNs - timeoutNs / 16);
-        rest(throttleMs * MS);
+        rest(throttleNs);
+        throttledUntilNs = Math.max(throttledUntilNs, nowNs + throttleNs);
+        allowance.onAnswer(bytes, throttleNs, nowNs);
+        network.throttles.add(throttleNs, nowNs);
+    }
+
+    boolean isThrottled() {
+        return network.time.nowNs() < throttledUntilNs;
     }
 
     void onTimeout() {

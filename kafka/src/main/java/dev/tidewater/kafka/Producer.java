@@ -1,6 +1,7 @@
 package dev.tidewater.kafka;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.Cost;
 import dev.tidewater.core.log.Partition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /// Sends appenders' batches, with all that are ready for one broker in one request.
 final class Producer {
-    private static final int FULL_REQUEST_BYTES = 2 << 20;
     private static final int MAX_SPARE_BYTES = 6 << 20;
     /// Less than a connection's time-out, so that a broker that waits for a follower says so itself.
     private static final int REPLICATION_TIMEOUT_MS = 2500;
@@ -109,13 +109,17 @@ final class Producer {
                 new ProduceRequestData().setAcks(ALL_REPLICAS).setTimeoutMs(REPLICATION_TIMEOUT_MS);
         int count = 0;
         int bytes = 0;
-        while (count < ready.size() && bytes < FULL_REQUEST_BYTES) {
+        int allowance = pool.allowance.bytes(time.nowNs());
+        // Under a quota each gets a share, so that a ledger's record does not wait for a sink's backlog.
+        int share = allowance < ByteAllowance.MOST_BYTES ? Math.ceilDiv(allowance, ready.size()) : allowance;
+        while (count < ready.size() && bytes < ByteAllowance.MOST_BYTES) {
             KafkaAppender appender = ready.get(count++);
-            MemoryRecords batch = appender.send(producerId);
+            MemoryRecords batch = appender.send(producerId, share);
             add(request, appender.route, batch);
             bytes += batch.sizeInBytes();
         }
         List<KafkaAppender> sent = ready.subList(0, count);
+        network.count(Cost.BATCH, count);
         if (bytes < OutgoingBatch.FULL_BYTES / 2) {
             pool.rest(lingerNs);
         }
@@ -123,7 +127,12 @@ final class Producer {
             time.wakeAt(time.nowNs());
         }
         connection.start(new Call<>(
-                Api.PRODUCE, request, answer -> onAnswer(sent, answer), () -> sent.forEach(KafkaAppender::onLost)));
+                Api.PRODUCE,
+                request,
+                bytes,
+                0,
+                answer -> onAnswer(sent, answer),
+                () -> sent.forEach(KafkaAppender::onLost)));
     }
 
     private static void add(ProduceRequestData request, Route route, MemoryRecords batch) {

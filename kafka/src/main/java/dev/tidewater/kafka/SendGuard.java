@@ -53,6 +53,13 @@ final class SendGuard {
         }
     }
 
+    /// For a batch that waits out a throttle. If it asked only afterwards, others would take the connection meanwhile.
+    void keepLease() {
+        if (needsLease()) {
+            lease.prepare(notBeforeNs);
+        }
+    }
+
     /// Without fences, it is needed only for what its confirmation finds out.
     private boolean needsLease() {
         return confirm != null || isInDoubt || reached < 0;

@@ -7,6 +7,7 @@ import dev.tidewater.broker.Secured;
 import dev.tidewater.broker.SelfSigned;
 import dev.tidewater.core.log.FenceMemory;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.Topic;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -110,7 +111,20 @@ class SecuredBrokerTest {
         KafkaLog log = rig.open(as("job").withProperty("client.id", "throttled"));
         List<String> values = Collections.nCopies(65, "x".repeat(100_000));
         rig.write(log, partition, values.toArray(String[]::new));
+        assertThat(log.throttledMs()).isPositive();
         assertThat(rig.readAll(log, partition, 0)).isEqualTo(values);
+    }
+
+    @Test
+    void topicsAreNotMadeWithOneReplicaIfThreeBrokersAreListed() {
+        String one = brokers.config.bootstrap();
+        List<Topic> lanes = List.of(new Topic("t-too-soon", 1, Topic.Use.SOURCE));
+        try (Topics topics =
+                Topics.open(new KafkaConfig(String.join(",", one, one, one), brokers.config.properties()))) {
+            assertThatThrownBy(() -> new TopicSetup(topics, Duration.ZERO).create(lanes, Durability.SYNCED))
+                    .hasMessageContainingAll("only the brokers [0]", "'kafka' lists");
+            assertThat(topics.names()).doesNotContain("t-too-soon");
+        }
     }
 
     @Test

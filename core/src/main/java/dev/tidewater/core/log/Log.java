@@ -1,5 +1,6 @@
 package dev.tidewater.core.log;
 
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +46,19 @@ public interface Log {
     @Nullable
     String failure();
 
-    /// For how long the oldest unanswered append or overdue fetch has waited, or 0.
+    /// For how long the oldest unanswered append or overdue fetch has waited, or 0. What a quota explains does not
+    /// count.
     long stalledMs();
+
+    /// The longest wait that a broker's quota has lately imposed, or 0.
+    default long throttledMs() {
+        return 0;
+    }
+
+    /// What it has cost since the last call.
+    default Map<Cost, Long> takeCosts() {
+        return Map.of();
+    }
 
     /// About how far the clock that stamps records is ahead of this machine's, or 0 if that is not known.
     default long clockOffsetMs() {
