@@ -3,9 +3,9 @@ package dev.tidewater.api;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.graph.CheckedMerge;
+import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.Mergeable;
 import dev.tidewater.api.graph.OwnTimers;
-import dev.tidewater.api.graph.Sealing;
 import dev.tidewater.api.graph.Settled;
 import dev.tidewater.api.graph.Subtotal;
 import java.util.List;
@@ -17,25 +17,31 @@ import org.jspecify.annotations.Nullable;
 
 /// Tumbling and sliding windows. An open window is one entry and one timer, both named by the window's start.
 final class FixedWindowing<K, V, A>
-        implements KeyedFunction<K, V, Windowed<A>>, Settled, OwnTimers, Sealing, Mergeable<V, A> {
+        implements KeyedFunction<K, V, Windowed<A>>, Settled, OwnTimers, FixedWindows<V, A>, Mergeable<V, A> {
     private final Windows<V> windows;
     private final Aggregate<V, A> aggregate;
     private final @Nullable CheckedMerge<A> merge;
 
     /// Each total is stamped with its closing time. One that has outlived it is left from a result that was rejected,
     /// and has no timer: values added to it would never come out.
-    private final MapState<Long, Stamped<A>> open;
+    private final MapState<Long, Stamped<A>> totals;
+    /// The same state. What is left over is never decoded, since that may be why its result was rejected.
+    private final MapState<Long, Stamped<byte[]>> undecoded;
+
+    private final Codec<A> totalCodec;
 
     FixedWindowing(Windows<V> windows, Aggregate<V, A> aggregate) {
         this.windows = windows;
         this.aggregate = aggregate;
         this.merge = aggregate.merge() == null ? null : new CheckedMerge<>(aggregate);
-        this.open = new MapState<>("windows-" + windows.shape(), Codecs.longs(), Stamped.codec(aggregate.codec()));
+        this.totals = new MapState<>("windows-" + windows.shape(), Codecs.longs(), Stamped.codec(aggregate.codec()));
+        this.undecoded = new MapState<>(totals.name(), Codecs.longs(), Stamped.codec(Codecs.bytes()));
+        this.totalCodec = aggregate.codec().forUse(Use.STORED);
     }
 
     @Override
     public List<State> states() {
-        return List.of(open);
+        return List.of(totals);
     }
 
     @Override
@@ -66,37 +72,74 @@ final class FixedWindowing<K, V, A>
     }
 
     @Override
-    public void onEvent(V value, Context<K, Windowed<A>> context) {
+    public Codec<A> totalCodec() {
+        return totalCodec;
+    }
+
+    @Override
+    public void add(V value, long nowMs, Open<A> open) {
         if (value instanceof Subtotal(long startMs, Object total)) {
-            add(Erasure.<A>erase(total), startMs, Function.identity(), requireNonNull(merge)::apply, context);
+            add(Erasure.<A>erase(total), startMs, nowMs, Function.identity(), requireNonNull(merge)::apply, open);
         } else {
-            forEachStart(
-                    value,
-                    context.timeMs(),
-                    startMs -> add(value, startMs, aggregate.first(), aggregate.add(), context));
+            forEachStart(value, nowMs, startMs -> add(value, startMs, nowMs, aggregate.first(), aggregate.add(), open));
         }
     }
 
     private <T> void add(
-            T value, long startMs, Function<T, A> first, BiFunction<A, T, A> add, Context<K, Windowed<A>> context) {
-        Long entry = startMs;
-        Stamped<A> total = context.get(open, entry);
-        if (total == null || total.stamp() <= context.timeMs()) {
-            if (total != null && context instanceof Sealing.Passing passing) {
-                passing.onSealedCell();
-            }
-            long closingMs = closingMs(startMs, context.timeMs());
-            context.setTimer(closingMs, startMs);
-            context.put(open, entry, new Stamped<>(closingMs, first.apply(value)));
+            T value, long startMs, long nowMs, Function<T, A> first, BiFunction<A, T, A> add, Open<A> open) {
+        A total = open.total(startMs);
+        if (total == null) {
+            open.open(startMs, closingMs(startMs, nowMs), first.apply(value));
         } else {
-            context.put(open, entry, new Stamped<>(total.stamp(), add.apply(total.value(), value)));
+            open.update(startMs, add.apply(total, value));
         }
     }
 
     @Override
+    public Windowed<A> result(long startMs, long closingMs, A total) {
+        return new Windowed<>(startMs, startMs + windows.sizeMs, closingMs, total);
+    }
+
+    @Override
+    public void onEvent(V value, Context<K, Windowed<A>> context) {
+        add(value, context.timeMs(), new InState(context));
+    }
+
+    @Override
     public void onTimer(long startMs, Context<K, Windowed<A>> context) {
-        A total = requireNonNull(context.get(open, startMs)).value();
-        context.remove(open, startMs);
-        context.emit(new Windowed<>(startMs, startMs + windows.sizeMs, context.timeMs(), total));
+        A total = requireNonNull(context.get(totals, startMs)).value();
+        context.remove(totals, startMs);
+        context.emit(result(startMs, context.timeMs(), total));
+    }
+
+    /// A key's windows as entries and timers.
+    private final class InState implements Open<A> {
+        private final Context<K, ?> context;
+        private long foundClosingMs;
+
+        InState(Context<K, ?> context) {
+            this.context = context;
+        }
+
+        @Override
+        public @Nullable A total(long startMs) {
+            Stamped<byte[]> total = context.get(undecoded, startMs);
+            if (total == null || total.stamp() <= context.timeMs()) {
+                return null;
+            }
+            foundClosingMs = total.stamp();
+            return Codecs.decode(totalCodec, total.value());
+        }
+
+        @Override
+        public void open(long startMs, long closingMs, A total) {
+            context.setTimer(closingMs, startMs);
+            context.put(totals, startMs, new Stamped<>(closingMs, total));
+        }
+
+        @Override
+        public void update(long startMs, A total) {
+            context.put(totals, startMs, new Stamped<>(foundClosingMs, total));
+        }
     }
 }

@@ -15,6 +15,7 @@ import dev.tidewater.sim.fault.Nemesis;
 import dev.tidewater.sim.fault.Operator;
 import dev.tidewater.sim.invariant.AgreedTimeHolds;
 import dev.tidewater.sim.invariant.CheckpointsCoverTheirPast;
+import dev.tidewater.sim.invariant.CheckpointsKeepTheirFormat;
 import dev.tidewater.sim.invariant.CutsAreTrue;
 import dev.tidewater.sim.invariant.DiskIsOnlyACache;
 import dev.tidewater.sim.invariant.FirstStageWaitsForNobody;
@@ -137,6 +138,7 @@ public final class Simulation {
         ledgers.watch(outputs);
         ledgers.watch(new CheckpointsCoverTheirPast(layout, world.brokers(), ledgers));
         ledgers.watch(new DiskIsOnlyACache(ledgers, world.store()));
+        ledgers.watch(new CheckpointsKeepTheirFormat(ledgers, world.store()));
         cluster.tap(new FrontiersStopAtHandoffs(layout, world.brokers(), ledgers)::onMessage);
         StepsAccountForReleases steps = new StepsAccountForReleases(layout);
         ledgers.watch(steps);

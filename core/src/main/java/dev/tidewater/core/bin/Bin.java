@@ -1,6 +1,7 @@
 package dev.tidewater.core.bin;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.state.BinState;
@@ -15,9 +16,13 @@ import java.util.function.Supplier;
 /// All that one bin has accumulated from its lane. A [BinRunner] moves it on.
 public final class Bin implements AutoCloseable {
     private static final int FORMAT = 1;
+    /// Only a job of the third format or a later one has rows.
+    private static final int FORMAT_WITH_ROWS = 2;
 
     final BinState cells;
     final Agenda agenda;
+    final WindowTables windows;
+    private final int stage;
     private final long[] produced;
     private final int[] digests;
     /// For each lane that has forwarded to this bin, the offset of the last record taken. Forwards come in order.
@@ -34,6 +39,8 @@ public final class Bin implements AutoCloseable {
     public Bin(BinState cells, Stage stage, int agendaBytes, AgendaReserve reserve, Consumer<Output> receiver) {
         this.cells = cells;
         this.agenda = new Agenda(cells, agendaBytes, reserve);
+        this.windows = new WindowTables(reserve);
+        this.stage = stage.index();
         this.produced = new long[stage.channels().size()];
         this.digests = new int[produced.length];
         this.receiver = receiver;
@@ -43,19 +50,21 @@ public final class Bin implements AutoCloseable {
         return cells;
     }
 
-    /// The time of its first timer or waiting record, or [Long#MAX_VALUE].
+    /// The time of its first timer, open window or waiting record, or [Long#MAX_VALUE].
     public long nextDueMs() {
-        return agenda.nextMs();
+        return Turn.timeMs(nextTurn());
     }
 
-    /// The [Turn] of its first timer or waiting record.
+    /// The [Turn] of its first timer, open window or waiting record.
     public long nextTurn() {
-        return agenda.nextTurn();
+        return Math.min(agenda.nextTurn(), windows.nextTurn());
     }
 
     /// Whether it has so few entries for [#nextTurn] that running them costs less than passing them.
     public boolean isNextSparse() {
-        return agenda.isNextSparse();
+        long turn = nextTurn();
+        return (agenda.nextTurn() > turn || agenda.isNextSparse())
+                && (windows.nextTurn() > turn || windows.isNextSparse());
     }
 
     /// Loads into the processor's cache what finds a key's timer for [#nextTurn]. The result means nothing.
@@ -68,6 +77,31 @@ public final class Bin implements AutoCloseable {
     public long touchTimer(int keyHash) {
         Moment next = agenda.next();
         return next == null ? 0 : next.touchTimer(keyHash);
+    }
+
+    /// Loads into the processor's cache what is likely to find the row of a key's next event. The result means nothing.
+    public long touchRowSlot(int keyHash) {
+        return windows.index.touchSlot(windows.likelyHash(keyHash));
+    }
+
+    /// The same for the row itself.
+    public long touchRow(int keyHash) {
+        return windows.index.touchRow(windows.likelyHash(keyHash));
+    }
+
+    /// Keeps an open window as [dev.tidewater.api.graph.FixedWindows] does by itself: in a cell, with a timer.
+    void keepInCell(WindowTable.Window window, Slice key, Slice total) {
+        ByteWriter bytes = new ByteWriter();
+        StepCells.writeName(bytes, window.state(), key);
+        bytes.putLong(window.startMs());
+        Slice name = Slice.of(bytes.toArray());
+        bytes.truncate(0);
+        bytes.putLong(window.closingMs());
+        total.copyTo(bytes);
+        cells.put(name, new Slice().set(bytes));
+        bytes.truncate(0);
+        Entries.writeTimer(bytes, stage, key, window.node(), window.startMs());
+        agenda.add(window.closingMs(), new Slice().set(bytes));
     }
 
     /// Takes a step towards having what is due by `timeMs` sorted. Returns how many entries it handled.
@@ -117,7 +151,7 @@ public final class Bin implements AutoCloseable {
     /// Takes all but the cells as they are now. The result gives their stored form, on any thread.
     public Supplier<byte[]> capture() {
         ByteWriter head = new ByteWriter();
-        head.putByte(FORMAT);
+        head.putByte(windows.isEmpty() ? FORMAT : FORMAT_WITH_ROWS);
         for (int channel = 0; channel < produced.length; channel++) {
             head.putVarint(produced[channel]);
             head.putInt(digests[channel]);
@@ -128,7 +162,8 @@ public final class Bin implements AutoCloseable {
             head.putVarint(lane.index());
             head.putVarint(offset);
         });
-        Consumer<ByteWriter> future = agenda.capture();
+        Consumer<ByteWriter> future =
+                windows.isEmpty() ? agenda.capture() : windows.capture().andThen(agenda.capture());
         return () -> {
             ByteWriter out = new ByteWriter();
             out.putBytes(head.array(), 0, head.length());
@@ -143,7 +178,7 @@ public final class Bin implements AutoCloseable {
         stored.duplicate().get(bytes);
         ByteReader in = new ByteReader().reset(bytes, 0, bytes.length);
         int format = in.getByte();
-        if (format != FORMAT) {
+        if (format != FORMAT && format != FORMAT_WITH_ROWS) {
             throw new IllegalStateException("bin format " + format + " needs a newer Tidewater");
         }
         for (int channel = 0; channel < produced.length; channel++) {
@@ -153,12 +188,17 @@ public final class Bin implements AutoCloseable {
         for (long left = in.getVarint(); left > 0; left--) {
             noteCopy(new LaneId((int) in.getVarint(), (int) in.getVarint()), in.getVarint());
         }
-        agenda.restore(in);
+        Slice rows = format == FORMAT_WITH_ROWS ? in.getBytes(in.getInt(), new Slice()) : null;
+        agenda.restore(in); // First, since rows that have no room add to it, and it numbers its pages.
+        if (rows != null) {
+            windows.restore(in.reset(rows), this::keepInCell);
+        }
     }
 
     @Override
     public void close() {
         agenda.repay();
+        windows.repay();
         cells.close();
     }
 }

@@ -7,6 +7,7 @@ import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Channel;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -52,10 +53,16 @@ public final class BinRunner {
         this.step = programs.step;
         this.signer = signer;
         this.committer = new Committer(layout, lane, step);
-        this.dueRunner = new DueRunner(programs, committer);
+        this.dueRunner = new DueRunner(stage.index(), programs, committer);
         this.forwardChannel = stage.channels().size() - 1;
         this.home = stage.channels().getLast() instanceof Channel.Forward(int to) ? layout.stage(to) : stage;
         this.eventCause = out -> Entries.writeEventCause(out, lane, committer.offset);
+        setFormat(layout.spec().format());
+    }
+
+    /// Says which of the [Formats] its bins' checkpoints may have from now on.
+    public void setFormat(int format) {
+        committer.mayAddRows = format >= Formats.THIRD;
     }
 
     /// Throws [IllegalArgumentException] if a runner could not be made for one of a job's stages.
@@ -123,30 +130,40 @@ public final class BinRunner {
         if (isKeyless(key) || !homeOf(record).equals(lane)) {
             return Passing.WAITS_FOR_TIMERS;
         }
-        if (programs.isSealing()) {
-            step.ignoresTimers = true;
-            Passing passing = pass(bin, record, timeMs, prefetcher);
-            if (step.ignoresTimers) {
-                step.ignoresTimers = false;
-                return passing;
-            }
+        Passing passing = programs.isSealing() ? pass(bin, record, timeMs, true, prefetcher) : null;
+        if (passing != null) {
+            return passing;
         }
         step.isCold = false;
-        return dueRunner.runEarly(bin, committer.timerPrefix(key), timeMs)
-                ? pass(bin, record, timeMs, prefetcher)
-                : obstacle();
+        if (!dueRunner.runEarly(bin, committer.timerPrefix(key), timeMs)) {
+            return obstacle();
+        }
+        passing = pass(bin, record, timeMs, bin.windows.nextMs() <= timeMs, prefetcher);
+        return passing != null ? passing : Passing.WAITS_FOR_TIMERS;
     }
 
-    private Passing pass(Bin bin, LogRecord record, long timeMs, Prefetcher prefetcher) {
+    /// Returns null if the event turns out to need the timers or rows of its key that it ignores.
+    private @Nullable Passing pass(
+            Bin bin, LogRecord record, long timeMs, boolean ignoresTimers, Prefetcher prefetcher) {
         committer.offset = record.offset();
+        step.ignoresTimers = ignoresTimers;
         prefetcher.beginKey(record.keyHash());
         boolean applied = event(bin, record, timeMs, true);
         prefetcher.endKey();
+        if (ignoresTimers && !step.ignoresTimers) {
+            return null;
+        }
+        step.ignoresTimers = false;
         return applied ? Passing.APPLIED : obstacle();
     }
 
     private Passing obstacle() {
         return step.isCold ? Passing.WAITS_FOR_CELL : Passing.WAITS_FOR_TIMERS;
+    }
+
+    /// Whether events can fall in fixed windows.
+    public boolean hasWindows() {
+        return programs.hasWindows();
     }
 
     /// Whether every event that passes timers has to look for its key's.
@@ -168,7 +185,7 @@ public final class BinRunner {
         if (origin != null && !bin.isFirstCopy(origin)) {
             return true;
         }
-        step.begin(bin.cells, timeMs, record.key());
+        step.begin(bin, timeMs, record.key());
         step.cause = eventCause;
         String rejection = programs.at(timeMs).runRecord(record.value());
         if ((aheadOfTimers && (rejection != null || hasTimedOutput()))
@@ -216,7 +233,7 @@ public final class BinRunner {
     private boolean forward(Bin bin, LogRecord record, long timeMs) {
         Slice key = record.key();
         Slice value = record.value();
-        step.begin(bin.cells, timeMs, key);
+        step.begin(bin, timeMs, key);
         step.cause = eventCause;
         String rejection =
                 stage.kind() == Stage.Kind.SOURCE ? programs.at(timeMs).checkKey() : null;
@@ -283,7 +300,7 @@ public final class BinRunner {
         if (bin.nextDueMs() <= timeMs && !dueRunner.hasRunAll(bin, committer.timerPrefix(key), timeMs)) {
             return false;
         }
-        step.begin(bin.cells, timeMs, key);
+        step.begin(bin, timeMs, key);
         step.cause = eventCause;
         step.isRehearsal = true;
         programs.at(timeMs).runRecord(record.value());
@@ -305,7 +322,7 @@ public final class BinRunner {
         Origin origin = originOf(record);
         if (!isKeyless(record.key()) && homeOf(record).equals(lane) && (origin == null || bin.isFirstCopy(origin))) {
             committer.offset = record.offset();
-            step.begin(bin.cells, timeMs, record.key());
+            step.begin(bin, timeMs, record.key());
             step.cause = eventCause;
             programs.at(timeMs).runRecord(record.value());
         }
@@ -318,7 +335,7 @@ public final class BinRunner {
 
     /// A key's value states as text, or null if a cell is cold.
     public @Nullable Map<String, String> describe(Bin bin, Slice key, long timeMs) {
-        step.begin(bin.cells, 0, key);
+        step.begin(bin, 0, key);
         Map<String, String> values = programs.at(timeMs).describe();
         return step.isCold ? null : values;
     }

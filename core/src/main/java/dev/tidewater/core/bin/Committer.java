@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class Committer {
     /// The offset of the lane's record that causes what is committed.
     long offset;
+    /// Whether the job's format lets a checkpoint hold [WindowTables].
+    boolean mayAddRows;
 
     private final LaneId lane;
     private final Stage stage;
@@ -51,6 +53,7 @@ final class Committer {
 
     private void commit(Bin bin, @Nullable ByteWriter kept) {
         step.cells.commit();
+        step.windows.commit(bin, step.timeMs, mayAddRows);
         List<Effects.Timer> timers = step.effects.timers;
         for (int i = 0; i < timers.size(); i++) {
             bin.agenda.add(timers.get(i).timeMs(), Slice.of(timers.get(i).entry()));

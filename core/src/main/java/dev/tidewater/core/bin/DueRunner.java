@@ -25,6 +25,7 @@ final class DueRunner {
     private final Programs programs;
     private final Step step;
     private final Committer committer;
+    private final WindowCloser closer;
     private final Entries entry = new Entries();
     private final Consumer<ByteWriter> entryCause = entry.cause::copyTo;
     private final ByteWriter kept = new ByteWriter();
@@ -33,7 +34,8 @@ final class DueRunner {
     private int rehearsals;
     private int coldRehearsals;
 
-    DueRunner(Programs programs, Committer committer) {
+    DueRunner(int stage, Programs programs, Committer committer) {
+        this.closer = new WindowCloser(stage, programs, committer);
         this.programs = programs;
         this.step = programs.step;
         this.committer = committer;
@@ -41,18 +43,38 @@ final class DueRunner {
 
     /// See [BinRunner#applyDue].
     int apply(Bin bin, int limit) {
+        return Math.ceilDiv(applyNext(bin, limit), LIGHT_PER_ITEM);
+    }
+
+    private int applyNext(Bin bin, int limit) {
+        if (bin.windows.nextTurn() < bin.agenda.nextTurn()) {
+            return closeRows(bin, null, limit);
+        }
         int light = bin.agenda.prepareFirst();
         Moment moment = bin.agenda.first();
-        if (moment != null) {
-            light = applyInTurn(bin, moment, limit);
+        if (moment == null || bin.windows.nextTurn() < bin.agenda.nextTurn()) {
+            return light;
         }
-        return Math.ceilDiv(light, LIGHT_PER_ITEM);
+        if (bin.windows.nextTurn() == bin.agenda.nextTurn()
+                && (!bin.windows.isSorted() || closer.hasRowBefore(bin, moment.entry(0)))) {
+            return closeRows(bin, moment.entry(0), limit);
+        }
+        return applyInTurn(bin, moment, limit);
+    }
+
+    private int closeRows(Bin bin, @Nullable Slice nextTimer, int limit) {
+        return bin.windows.isSorted()
+                ? closer.close(bin, nextTimer, limit) * LIGHT_PER_ITEM
+                : Math.ceilDiv(bin.windows.sortStep(), LIGHT_PER_ITEM);
     }
 
     private int applyInTurn(Bin bin, Moment moment, int limit) {
         int done = 0;
         int light = 0;
         for (; done < moment.size() && light / LIGHT_PER_ITEM < limit; done = moment.afterRepeats(done)) {
+            if (closer.hasRowBefore(bin, moment.entry(done))) {
+                break;
+            }
             byte[] output = moment.earlyOutput(done);
             if (output != null) {
                 light++;
@@ -83,7 +105,7 @@ final class DueRunner {
     }
 
     private void begin(Bin bin, long timeMs) {
-        step.begin(bin.cells, timeMs, entry.key);
+        step.begin(bin, timeMs, entry.key);
         step.cause = entryCause;
     }
 
@@ -106,7 +128,8 @@ final class DueRunner {
         step.isRehearsal = true;
         rehearsals = 0;
         coldRehearsals = 0;
-        int seen = visit(bin, throughMs, limit, (moment, index, isFirst) -> rehearse(bin, moment, index, isFirst));
+        long lastMs = programs.awaitRows(bin, throughMs) ? bin.windows.nextMs() - 1 : throughMs;
+        int seen = visit(bin, lastMs, limit, (moment, index, isFirst) -> rehearse(bin, moment, index, isFirst));
         step.isRehearsal = false;
         return new Rehearsed(seen, rehearsals, coldRehearsals);
     }
@@ -133,9 +156,12 @@ final class DueRunner {
         }
     }
 
-    /// Runs each key's first entry to no effect.
+    /// Runs each key's first entry or row to no effect.
     void runAhead(Bin bin, long throughMs, int limit, BooleanSupplier mayRun) {
-        visit(bin, throughMs, limit, (moment, index, isFirst) -> {
+        if (bin.windows.nextTurn() < bin.agenda.nextTurn() && bin.windows.nextMs() <= throughMs) {
+            closer.runAhead(bin, limit, mayRun);
+        }
+        visit(bin, Math.min(throughMs, bin.windows.nextMs() - 1), limit, (moment, index, isFirst) -> {
             if (isFirst && mayRun.getAsBoolean()) {
                 run(bin, moment.timeMs, moment.entry(index));
             }
@@ -186,9 +212,9 @@ final class DueRunner {
         return isPrepared(bin, throughMs) && firstWith(bin, prefix, throughMs) == null;
     }
 
-    private static boolean isPrepared(Bin bin, long throughMs) {
+    private boolean isPrepared(Bin bin, long throughMs) {
         bin.agenda.prepareThrough(throughMs);
-        return bin.agenda.isPreparedThrough(throughMs);
+        return !programs.awaitRows(bin, throughMs) && bin.agenda.isPreparedThrough(throughMs);
     }
 
     private static @Nullable Moment firstWith(Bin bin, Slice prefix, long throughMs) {

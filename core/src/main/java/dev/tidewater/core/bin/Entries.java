@@ -40,6 +40,10 @@ final class Entries {
     /// Writes what all of a key's timer entries start with.
     static void writeTimerPrefix(ByteWriter out, int stage, Slice key) {
         out.putByte(TIMER);
+        writeCausePrefix(out, stage, key);
+    }
+
+    private static void writeCausePrefix(ByteWriter out, int stage, Slice key) {
         out.putByte(TIMER);
         out.putInt(stage);
         out.putInt(key.length());
@@ -47,7 +51,12 @@ final class Entries {
     }
 
     static void writeTimer(ByteWriter out, int stage, Slice key, int node, long tag) {
-        writeTimerPrefix(out, stage, key);
+        out.putByte(TIMER);
+        writeTimerCause(out, stage, key, node, tag);
+    }
+
+    static void writeTimerCause(ByteWriter out, int stage, Slice key, int node, long tag) {
+        writeCausePrefix(out, stage, key);
         out.putInt(~node);
         out.putLong(tag ^ Long.MIN_VALUE);
     }

@@ -9,7 +9,6 @@ import dev.tidewater.api.MapState;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.graph.Node;
-import dev.tidewater.api.graph.Sealing;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;
 import java.util.Arrays;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /// Runs one keyed function, and is the context that it sees.
 ///
 /// Each access calls its codec itself. Small enough to be inlined into the function, it then has a known codec to call.
-final class KeyedOperator implements Consumer<Object>, Context<Object, Object>, Sealing.Passing {
+final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
     private final Node.Keyed node;
     private final int stage;
     private final Step step;
@@ -81,11 +80,6 @@ final class KeyedOperator implements Consumer<Object>, Context<Object, Object>, 
     }
 
     @Override
-    public void onSealedCell() {
-        step.awaitTimers();
-    }
-
-    @Override
     public Object key() {
         return step.key;
     }
@@ -102,9 +96,7 @@ final class KeyedOperator implements Consumer<Object>, Context<Object, Object>, 
 
     @Override
     public void setTimer(long timeMs, long tag) {
-        if (timeMs <= step.timeMs) {
-            throw new IllegalArgumentException("a timer for " + timeMs + " is not later than the time, " + step.timeMs);
-        }
+        step.checkTimer(timeMs);
         timer.truncate(0);
         Entries.writeTimer(timer, stage, step.keyBytes, node.id(), tag);
         step.effects.addTimer(timeMs, timer.toArray());
@@ -164,7 +156,7 @@ final class KeyedOperator implements Consumer<Object>, Context<Object, Object>, 
 
     /// A function nearly always passes the very object that it declared.
     @SuppressWarnings("ReferenceEquality")
-    private int numberOf(State state) {
+    int numberOf(State state) {
         for (int i = 0; i < states.length; i++) {
             if (states[i] == state) {
                 return stateNumbers[i];

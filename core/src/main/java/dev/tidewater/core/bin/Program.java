@@ -6,10 +6,10 @@ import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.OwnTimers;
-import dev.tidewater.api.graph.Sealing;
 import dev.tidewater.api.guard.Failure;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Channel;
@@ -17,13 +17,16 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.ByteReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// A stage's operators, joined up for one thread. It runs one input at a time and leaves the result in a [Step].
@@ -39,6 +42,9 @@ final class Program {
     private final Map<Integer, KeyedOperator> keyed = new TreeMap<>();
     /// Twins of the operators with [OwnTimers], which drop what they emit.
     private final Map<Integer, KeyedOperator> muted = new HashMap<>();
+
+    /// By node.
+    private final @Nullable WindowOperator[] windows;
 
     private final ByteWriter cause = new ByteWriter();
     private final Slice scratch = new Slice();
@@ -60,6 +66,7 @@ final class Program {
         valueCodec = root instanceof Node.Source source ? source.valueCodec() : ((Node.Exchange) root).valueCodec();
         tombstone = root instanceof Node.Source source ? source.tombstone() : null;
         timedChannels.set(Stage.REJECTS);
+        windows = new WindowOperator[layout.graph().nodes().size()];
         first = stage.kind() == Stage.Kind.BRIDGE
                 ? _ -> {}
                 : readersOf(stage.root(), stage.kind() == Stage.Kind.EXCHANGE);
@@ -72,9 +79,13 @@ final class Program {
         return timedChannels.get(channel);
     }
 
-    /// Whether its timers touch only cells that are [Sealing]'s. A function that they feed would have its own.
+    /// Whether its timers are all those of [FixedWindows], whose cells say when they are due, and feed no function.
     boolean isSealing() {
         return isSealing;
+    }
+
+    Stream<WindowOperator> windows() {
+        return Arrays.stream(windows).filter(Objects::nonNull);
     }
 
     private static boolean hasTimers(Node.Keyed node) {
@@ -102,17 +113,7 @@ final class Program {
             switch (node) {
                 case Node.Transform transform
                 when transform.input() == input -> readers.add(transform(transform, timed));
-                case Node.Keyed function
-                when function.input() == input -> {
-                    KeyedOperator operator = new KeyedOperator(
-                            function, stage.index(), step, readersOf(function.id(), timed || hasTimers(function)));
-                    isSealing &= !timed && (function.function() instanceof Sealing || !hasTimers(function));
-                    keyed.put(function.id(), operator);
-                    if (function.function() instanceof OwnTimers) {
-                        muted.put(function.id(), new KeyedOperator(function, stage.index(), step, _ -> {}));
-                    }
-                    readers.add(operator);
-                }
+                case Node.Keyed function when function.input() == input -> readers.add(keyed(function, timed));
                 case Node.Sink sink when sink.input() == input -> readers.add(sink(sink, timed));
                 case Node.Exchange exchange ->
                     exchange.feeds().stream()
@@ -128,6 +129,25 @@ final class Program {
                         readers.get(i).accept(value);
                     }
                 };
+    }
+
+    private Consumer<Object> keyed(Node.Keyed node, boolean timed) {
+        int earlier = keyed.size();
+        Consumer<Object> next = readersOf(node.id(), timed || hasTimers(node));
+        boolean feedsNoFunction = keyed.size() == earlier;
+        KeyedOperator operator = new KeyedOperator(node, stage.index(), step, next);
+        isSealing &= !timed && (node.function() instanceof FixedWindows || !hasTimers(node));
+        keyed.put(node.id(), operator);
+        if (node.function() instanceof OwnTimers) {
+            muted.put(node.id(), new KeyedOperator(node, stage.index(), step, _ -> {}));
+        }
+        if (!(node.function() instanceof FixedWindows<?, ?> function)) {
+            return operator;
+        }
+        int state = operator.numberOf(node.function().states().getFirst());
+        WindowOperator rows = new WindowOperator(function, node.id(), state, feedsNoFunction, step, next);
+        windows[node.id()] = rows;
+        return rows;
     }
 
     private Consumer<Object> transform(Node.Transform node, boolean timed) {
@@ -203,6 +223,13 @@ final class Program {
     String runTimer(int node, long tag) {
         KeyedOperator operator = requireNonNull(keyed.get(node));
         return guarded(() -> operator.onTimer(tag));
+    }
+
+    /// The same on a row of a [WindowTable].
+    @Nullable
+    String runClosing(WindowTable.Window window, Slice total) {
+        WindowOperator operator = requireNonNull(windows[window.node()]);
+        return guarded(() -> operator.close(window, total));
     }
 
     /// Whether a timer is among the [OwnTimers] of a built-in operator.

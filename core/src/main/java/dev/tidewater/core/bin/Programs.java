@@ -17,6 +17,8 @@ final class Programs {
     private final int stage;
     private final boolean[] timedChannels;
     private boolean isSealing = true;
+    private boolean hasWindows;
+    private boolean areWindowsApart = true;
     /// Newest first.
     private Timed[] versions = {};
 
@@ -45,6 +47,8 @@ final class Programs {
                 .sorted(Comparator.comparingInt(Timed::number).reversed())
                 .toArray(Timed[]::new);
         isSealing &= program.isSealing();
+        hasWindows |= program.windows().findAny().isPresent();
+        areWindowsApart &= program.windows().allMatch(WindowOperator::isApart);
         for (int channel = 0; channel < timedChannels.length; channel++) {
             timedChannels[channel] |= program.isTimed(channel);
         }
@@ -53,6 +57,17 @@ final class Programs {
     /// Whether timers can produce for a channel in any version: those that an event would pass may be another's.
     boolean isTimed(int channel) {
         return timedChannels[channel];
+    }
+
+    boolean hasWindows() {
+        return hasWindows;
+    }
+
+    /// Whether the state of a bin's keyed functions may depend on rows that close by a time. That takes an upgrade
+    /// which
+    /// has put a function behind windows that were open.
+    boolean awaitRows(Bin bin, long throughMs) {
+        return !areWindowsApart && bin.windows.nextMs() <= throughMs;
     }
 
     /// See [Program#isSealing]. It holds only if it does in every version.

@@ -1,5 +1,7 @@
 package dev.tidewater.core.bin;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.log.Slice;
@@ -24,6 +26,7 @@ final class Step {
     final Effects effects = new Effects(guard);
     final StepCells cells = new StepCells(guard);
     final Slice keyBytes = new Slice();
+    final StepWindows windows = new StepWindows(guard, keyBytes);
     /// Written only if the input sends something to an exchange, or may be among the [Suspects].
     Consumer<ByteWriter> cause = _ -> {};
 
@@ -44,11 +47,14 @@ final class Step {
     @Nullable
     RuntimeException failure;
 
+    private @Nullable Bin bin;
     private int coldExpected;
 
-    void begin(BinState binCells, long time, Slice inputKey) {
+    void begin(Bin inputBin, long time, Slice inputKey) {
+        bin = inputBin;
         effects.clear();
-        cells.begin(binCells, inputKey);
+        cells.begin(inputBin.cells, inputKey);
+        windows.begin();
         timeMs = time;
         keyBytes.set(inputKey.array(), inputKey.offset(), inputKey.length());
         sentToExchanges = 0;
@@ -56,15 +62,28 @@ final class Step {
         coldExpected = 0;
     }
 
+    /// The bin that the input belongs to.
+    Bin bin() {
+        return requireNonNull(bin);
+    }
+
+    /// Refuses a timer, or a window's closing, that is not in the future.
+    void checkTimer(long dueMs) {
+        if (dueMs <= timeMs) {
+            throw new IllegalArgumentException("a timer for " + dueMs + " is not later than the time, " + timeMs);
+        }
+    }
+
     /// Goes back to where [#begin] left it.
     void undo() {
-        begin(cells.bin(), timeMs, keyBytes);
+        begin(bin(), timeMs, keyBytes);
     }
 
     /// Gives back the memory that a failed input's effects have taken.
     void release() {
         effects.release();
         cells.release();
+        windows.release();
     }
 
     /// Reads the cell that is named, or gives null if there is none. Abandons the input if it cannot tell.

@@ -75,9 +75,14 @@ final class StepCells {
         written.truncate(0);
         found.truncate(0);
         name.truncate(0);
-        name.reserve(Integer.BYTES);
-        ByteReader.putSized(name, key);
+        writeName(name, 0, key);
         entryAt = name.length();
+    }
+
+    /// Writes a cell's name up to its entry.
+    static void writeName(ByteWriter out, int state, Slice key) {
+        out.putInt(state);
+        ByteReader.putSized(out, key);
     }
 
     /// Starts to name a cell of a state. The caller appends any entry to the result.
@@ -119,9 +124,14 @@ final class StepCells {
                 && Arrays.equals(written.array(), write.entryAt, write.valueAt, name.array(), entryAt, name.length());
     }
 
+    /// Refuses a cell of this key whose entry and value have so many bytes.
+    void checkSize(int bytes) {
+        Effects.checkSize(entryAt + bytes);
+    }
+
     /// Writes or removes a cell. Its entry starts at `from` in the written bytes, and its value is the rest.
     void write(int number, int from, int valueAt, boolean removes) {
-        Effects.checkSize(entryAt + written.length() - from);
+        checkSize(written.length() - from);
         guard.checkEffects("changes of state", count, written.length());
         if (count == writes.length) {
             writes = Arrays.copyOf(writes, Math.max(4, 2 * count));

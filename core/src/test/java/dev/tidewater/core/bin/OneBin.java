@@ -13,8 +13,10 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.state.Prefetcher;
 import dev.tidewater.core.wire.Signer;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +47,9 @@ final class OneBin {
 
     final MapCells cells = new MapCells();
     final BinRunner runner;
-    final Bin bin;
+    private final Stage stage;
+    private AgendaReserve reserve;
+    Bin bin;
 
     /// For each channel, its records as `TIME KEY=VALUE`.
     final List<List<String>> outputs;
@@ -56,12 +60,31 @@ final class OneBin {
                 .limit(layout.stage(stage).channels().size())
                 .toList();
         runner = new BinRunner(layout, new LaneId(stage, 0), new Signer(layout.spec()));
-        bin = new Bin(
+        this.stage = layout.stage(stage);
+        reserve = new AgendaReserve(agendaBytes);
+        bin = newBin(agendaBytes);
+    }
+
+    private Bin newBin(int agendaBytes) {
+        return new Bin(
                 cells,
-                layout.stage(stage),
+                stage,
                 agendaBytes,
+                reserve,
                 output -> outputs.get(output.channel)
                         .add(output.timeMs + " " + text(output.key) + "=" + text(output.value)));
+    }
+
+    /// Replaces the bin by one that has a capture's extra, and the cells as they are.
+    void restore(byte[] extra, int agendaBytes) {
+        reserve = new AgendaReserve(agendaBytes);
+        bin = newBin(agendaBytes);
+        bin.restore(ByteBuffer.wrap(extra));
+    }
+
+    /// Whether the reserve has so much to lend.
+    boolean hasFree(int bytes) {
+        return reserve.lend(bytes);
     }
 
     private static Layout layoutOf(Consumer<KeyedStream<String, String>> operators) {

@@ -8,6 +8,7 @@ import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.Windowed;
 import dev.tidewater.api.Windows;
 import dev.tidewater.core.bin.OneBin.Event;
+import dev.tidewater.core.model.Formats;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/// An event's value is its own time. Windows are 10 ms long, and close 2 ms after their end.
+/// Windows in cells, as before the third format or when rows have no room. An event's value is its own time. Windows
+/// are 10 ms long, and close 2 ms after their end.
 class SealedWindowsTest {
     private static final int ROOMY = 1 << 20;
 
@@ -37,6 +39,7 @@ class SealedWindowsTest {
                 0,
                 ROOMY,
                 in -> counts(in, 10).filter(closed::add).map(String::valueOf).sink("out", Codecs.strings()));
+        one.runner.setFormat(Formats.SECOND);
         List.of(Event.of(1, "a", "1"), Event.of(2, "a", "2")).forEach(one::applyInTurn);
 
         assertThat(one.applyAhead(Event.of(13, "a", "13"))).isEqualTo(Passing.APPLIED);
@@ -56,6 +59,7 @@ class SealedWindowsTest {
                 in -> counts(in.map(time -> time.equals("13") ? fail() : time), 10)
                         .map(_ -> fail())
                         .sink("out", Codecs.strings()));
+        one.runner.setFormat(Formats.SECOND);
         one.applyInTurn(Event.of(1, "a", "1"));
 
         assertThat(one.applyAhead(Event.of(13, "a", "13"))).isEqualTo(Passing.WAITS_FOR_CELL);

@@ -5,6 +5,7 @@ import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.Retained;
 import dev.tidewater.core.state.StoreFindings;
 import dev.tidewater.sim.world.Machine;
+import java.util.OptionalInt;
 import java.util.Set;
 
 /// The checkpoint store, under either a model of keyed state or the real thing.
@@ -13,6 +14,11 @@ public interface Store {
 
     /// Whether what a checkpoint needs for a bin was written and has not been deleted.
     boolean holds(LaneId lane, CheckpointId id, int bin);
+
+    /// The first byte of a bin's extra, if the store can tell it.
+    default OptionalInt extraVersion(LaneId lane, CheckpointId id, int bin) {
+        return OptionalInt.empty();
+    }
 
     /// Deletes all that [Retained] allows to be deleted, and checks the rest.
     StoreFindings sweep(LaneId lane, Retained retained, Set<String> suspects);

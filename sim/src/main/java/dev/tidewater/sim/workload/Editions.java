@@ -8,6 +8,7 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
+import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import java.util.List;
@@ -27,6 +28,8 @@ public final class Editions {
                         .map(node -> switch (node) {
                             case Node.Sink sink ->
                                 new Node.Sink(sink.id(), sink.input(), sink.topic(), new Marked(sink.codec(), mark));
+                            // An upgrade cannot turn a built-in window into another kind of function.
+                            case Node.Keyed keyed when keyed.function() instanceof FixedWindows -> node;
                             case Node.Keyed keyed ->
                                 new Node.Keyed(
                                         keyed.id(),

@@ -3,6 +3,8 @@ package dev.tidewater.sim.workload;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.State;
+import dev.tidewater.api.Windowed;
+import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.model.Layout;
@@ -42,11 +44,8 @@ public final class Poison {
     public static Traffic add(Traffic traffic, Dice dice) {
         Poison poison = new Poison(dice);
         Graph graph = traffic.layout().graph();
-        List<Node> nodes = graph.nodes().stream()
-                .map(node -> node instanceof Node.Keyed keyed
-                        ? new Node.Keyed(keyed.id(), keyed.input(), keyed.name(), poison.wrap(keyed))
-                        : node)
-                .toList();
+        List<Node> nodes =
+                graph.nodes().stream().map(node -> poison.wrap(graph, node)).toList();
         return new Traffic(
                 new Layout(new Graph(graph.name(), nodes), traffic.layout().spec()),
                 traffic.values(),
@@ -61,6 +60,30 @@ public final class Poison {
                 .anyMatch(node -> node instanceof Node.Keyed keyed && keyed.function() instanceof Poisoned);
     }
 
+    /// A wrapped window would get no rows, so what reads its results fails in its place.
+    private Node wrap(Graph graph, Node node) {
+        if (node instanceof Node.Keyed keyed && !isWindow(node)) {
+            return new Node.Keyed(keyed.id(), keyed.input(), keyed.name(), wrap(keyed));
+        }
+        if (node instanceof Node.Transform reader && isWindow(graph.nodes().get(reader.input()))) {
+            return new Node.Transform(reader.id(), reader.input(), (key, value) -> {
+                strike(-reader.input(), key, ((Windowed<?>) value).timeMs());
+                return reader.function().apply(key, value);
+            });
+        }
+        return node;
+    }
+
+    private static boolean isWindow(Node node) {
+        return node instanceof Node.Keyed keyed && keyed.function() instanceof FixedWindows;
+    }
+
+    private static boolean isOnWorker() {
+        return StackWalker.getInstance()
+                .walk(frames ->
+                        frames.noneMatch(frame -> frame.getClassName().startsWith(Reference.class.getPackageName())));
+    }
+
     /// Events may pass timers only where a function has no `onTimer` of its own.
     private KeyedFunction<Object, Object, Object> wrap(Node.Keyed keyed) {
         boolean hasTimers = Arrays.stream(keyed.function().getClass().getMethods())
@@ -68,15 +91,14 @@ public final class Poison {
         return hasTimers ? new WithTimers(keyed) : new Poisoned(keyed);
     }
 
-    private void strike(int place, Context<Object, Object> context) {
-        long key = context.key() instanceof String text ? text.hashCode() : 0;
-        double draw = new SplittableRandom((context.timeMs() * 1_000_003 + key) * 1_009 + place).nextDouble();
+    private void strike(int place, Object key, long timeMs) {
+        long hash = key instanceof String text ? text.hashCode() : 0;
+        double draw = new SplittableRandom((timeMs * 1_000_003 + hash) * 1_009 + place).nextDouble();
         if (draw < alwaysShare) {
             throw new NoClassDefFoundError(ALWAYS);
         }
-        boolean isWorker = !context.getClass().getPackage().equals(Reference.class.getPackage());
         if (draw < alwaysShare + sometimesShare
-                && isWorker
+                && isOnWorker()
                 && chanceFailures < MOST_CHANCE_FAILURES
                 && dice.chance(0.4)
                 && failuresByDraw.merge(draw, 1, Integer::sum) <= MOST_FOR_ONE_CALL) {
@@ -100,7 +122,7 @@ public final class Poison {
         @Override
         public void onEvent(Object value, Context<Object, Object> context) {
             node.function().onEvent(value, context);
-            strike(node.id(), context);
+            strike(node.id(), context.key(), context.timeMs());
         }
     }
 
@@ -112,7 +134,7 @@ public final class Poison {
         @Override
         public void onTimer(long tag, Context<Object, Object> context) {
             node.function().onTimer(tag, context);
-            strike(-node.id(), context);
+            strike(-node.id(), context.key(), context.timeMs());
         }
     }
 }

@@ -77,7 +77,7 @@ public final class BinLoader implements AutoCloseable {
         this.context = context;
         this.lane = lane;
         this.ledger = ledger;
-        this.reserve = new AgendaReserve(context.settings().agendaBytes());
+        this.reserve = new AgendaReserve(3L * context.settings().agendaBytes());
         this.newCursor = newCursor;
     }
 

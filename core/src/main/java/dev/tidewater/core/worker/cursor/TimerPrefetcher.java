@@ -1,11 +1,13 @@
 package dev.tidewater.core.worker.cursor;
 
+import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.state.Prefetcher;
 import dev.tidewater.core.worker.holding.Holding;
+import org.jspecify.annotations.Nullable;
 
-/// While events pass a crowd of timers, brings each key's timer close before its event, as well as its cells.
+/// Brings each key's window close before its event, as well as its cells, and its timer too while events pass a crowd.
 ///
 /// Each link of the chain is followed for several keys in a loop of its own, so that the processor overlaps the misses.
 final class TimerPrefetcher implements Prefetcher {
@@ -14,6 +16,7 @@ final class TimerPrefetcher implements Prefetcher {
     private final Stage stage;
     private final CursorMembers members;
     private final Timetable timetable;
+    private final @Nullable Bin[] bins = new Bin[MAX_EXPECTED];
 
     @SuppressWarnings("unused") // Without a place for their results, the compiler would drop the loads.
     private long loaded;
@@ -24,6 +27,23 @@ final class TimerPrefetcher implements Prefetcher {
         this.stage = stage;
         this.members = members;
         this.timetable = timetable;
+    }
+
+    private void touchRows(int[] keyHashes, int from, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            Holding holding = members.get(stage.binOf(keyHashes[from + i]));
+            bins[i] = holding == null ? null : CursorMembers.binOf(holding);
+        }
+        for (int i = 0; i < count; i++) {
+            Bin bin = bins[i];
+            sum += bin == null ? 0 : bin.touchRowSlot(keyHashes[from + i]);
+        }
+        for (int i = 0; i < count; i++) {
+            Bin bin = bins[i];
+            sum += bin == null ? 0 : bin.touchRow(keyHashes[from + i]);
+        }
+        loaded += sum;
     }
 
     @Override
@@ -41,6 +61,9 @@ final class TimerPrefetcher implements Prefetcher {
                     loaded += CursorMembers.binOf(holding).touchTimer(keyHashes[i]);
                 }
             }
+        }
+        if (runner.hasWindows()) {
+            touchRows(keyHashes, from, count);
         }
         cells.expect(keyHashes, from, count);
     }

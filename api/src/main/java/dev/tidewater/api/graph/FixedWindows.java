@@ -1,0 +1,32 @@
+package dev.tidewater.api.graph;
+
+import dev.tidewater.api.Codec;
+import org.jspecify.annotations.Nullable;
+
+/// The built-in operator for tumbling and sliding windows, apart from where its totals are kept.
+///
+/// As a keyed function it keeps each open window as an entry of its only state, which holds the closing time (8 bytes)
+/// and the total, and as a timer. Both are named by the window's start. A worker keeps a row of a table in their place
+/// where it can.
+public interface FixedWindows<V, A> {
+    /// The windows of one key that close after the time in hand.
+    interface Open<A> {
+        /// The total of the window with this start, or null if none is open.
+        @Nullable
+        A total(long startMs);
+
+        /// Opens the window that [#total] has just missed.
+        void open(long startMs, long closingMs, A total);
+
+        /// Replaces what [#total] has just found.
+        void update(long startMs, A total);
+    }
+
+    Codec<A> totalCodec();
+
+    /// Adds a value to each window that it falls in.
+    void add(V value, long nowMs, Open<A> open);
+
+    /// What a window emits when it closes.
+    Object result(long startMs, long closingMs, A total);
+}

@@ -1,0 +1,142 @@
+package dev.tidewater.core.bin;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.guard.Guard;
+import dev.tidewater.core.bin.WindowTable.Window;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.KeyHash;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/// A key's rows of [WindowTables] as one input sees them: the bin's, under the input's own changes, which wait for
+/// [#commit].
+final class StepWindows {
+    /// Every checkpoint holds every row, but only the cells that have changed. So a window that stays open for longer
+    /// than this gets a row only while that takes about what its timer would, which every checkpoint holds too.
+    private static final long LONG_LIFE_MS = 5 * 60_000;
+
+    private static final int LONGEST_LONG_LIVED_TOTAL = 48;
+
+    private static final class Change {
+        Window window;
+        /// Whether it may have a row.
+        boolean isApart;
+        /// Null for a window that this input opens.
+        @Nullable
+        WindowTable table;
+
+        int row;
+        /// Of its total, among the [#written] bytes.
+        int from;
+
+        int end;
+
+        Change(Window window) {
+            this.window = window;
+        }
+    }
+
+    /// Takes each new total.
+    final ByteWriter written = new ByteWriter();
+
+    private final Guard guard;
+    private final Slice key;
+    private final Slice total = new Slice();
+    private Change[] changes = {};
+    private int count;
+    /// The change for the window that was last looked for. It is [#count] if that has none yet.
+    private int current;
+
+    /// @param key views each input's in turn
+    StepWindows(Guard guard, Slice key) {
+        this.guard = guard;
+        this.key = key;
+    }
+
+    void begin() {
+        count = 0;
+        written.truncate(0);
+    }
+
+    /// Gives back the memory that it has grown to.
+    void release() {
+        count = 0;
+        changes = new Change[0];
+        written.release();
+    }
+
+    /// The total of the key's window that closes after `nowMs`, or null if that has no row.
+    @Nullable
+    Slice find(WindowTables tables, int node, long startMs, long nowMs) {
+        for (current = 0; current < count; current++) {
+            Change change = changes[current];
+            if (change.window.startMs() == startMs && change.window.node() == node) {
+                return totalOf(change);
+            }
+        }
+        int hash = WindowIndex.hash(KeyHash.of(key.array(), key.offset(), key.length()), node, startMs);
+        int place = tables.index.find(hash, key, node, startMs, nowMs);
+        if (place == WindowIndex.NOWHERE) {
+            return null;
+        }
+        WindowTable table = tables.index.tableOf(place);
+        prepare(table.window, table).row = WindowIndex.rowOf(place);
+        return table.total(WindowIndex.rowOf(place), total);
+    }
+
+    private Change prepare(Window window, @Nullable WindowTable table) {
+        if (count == changes.length) {
+            changes = Arrays.copyOf(changes, Math.max(4, 2 * count));
+            Arrays.setAll(changes, i -> i < count ? changes[i] : new Change(window));
+        }
+        Change change = changes[count];
+        change.window = window;
+        change.table = table;
+        return change;
+    }
+
+    /// Opens the window that [#find] has just missed. Its total starts at `from` in the written bytes.
+    ///
+    /// @param isApart whether no keyed function reads its result
+    void open(Window window, boolean isApart, int from) {
+        prepare(window, null).isApart = isApart;
+        update(from);
+    }
+
+    /// The same for the one that it has just found.
+    void update(int from) {
+        guard.checkEffects("changes of state", count, written.length());
+        changes[current].from = from;
+        changes[current].end = written.length();
+        count = Math.max(count, current + 1);
+    }
+
+    /// @param mayAddRows whether a new window may have a row
+    void commit(Bin bin, long nowMs, boolean mayAddRows) {
+        for (int i = 0; i < count; i++) {
+            Change change = changes[i];
+            WindowTable table = change.table;
+            totalOf(change);
+            if (table == null) {
+                keep(bin, change.window, mayAddRows && change.isApart && isWorthRow(change.window, nowMs), 0);
+            } else if (!table.update(change.row, total)) {
+                bin.windows.remove(table, change.row);
+                keep(bin, change.window, isWorthRow(change.window, nowMs), 1 + total.length() / 2);
+            }
+        }
+    }
+
+    private void keep(Bin bin, Window window, boolean wantsRow, int spareBytes) {
+        if (!wantsRow || !bin.windows.add(window, key, total, spareBytes)) {
+            bin.keepInCell(window, key, total);
+        }
+    }
+
+    private boolean isWorthRow(Window window, long nowMs) {
+        return total.length() <= LONGEST_LONG_LIVED_TOTAL || window.closingMs() - nowMs <= LONG_LIFE_MS;
+    }
+
+    private Slice totalOf(Change change) {
+        return total.set(written.array(), change.from, change.end - change.from);
+    }
+}

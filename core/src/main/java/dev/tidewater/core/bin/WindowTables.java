@@ -1,0 +1,261 @@
+package dev.tidewater.core.bin;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.bin.WindowTable.Window;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.wire.ByteReader;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// A bin's open fixed windows, as rows of [WindowTable]s. They have no cells and no timers.
+///
+/// A table is sealed when the bin's time reaches its closing time: no later input finds its rows, so they can close at
+/// any pace. They do so in the order that their timers would have. The heap that they take is lent by a reserve, and a
+/// window that gets no row is kept in a cell. See `journal/window-tables.md`.
+final class WindowTables {
+    private static final int TABLE_OVERHEAD_BYTES = 240;
+
+    /// Takes a window that there is no room for.
+    interface Overflow {
+        void keep(Window window, Slice key, Slice total);
+    }
+
+    /// @param part tells apart the tables of one [Window]
+    private record Name(Window window, int part) implements Comparable<Name> {
+        @Override
+        public int compareTo(Name other) {
+            Window that = other.window;
+            if (window.closingMs() != that.closingMs()) {
+                return Long.compare(window.closingMs(), that.closingMs());
+            }
+            if (window.startMs() != that.startMs()) {
+                return Long.compare(window.startMs(), that.startMs());
+            }
+            return window.node() != that.node()
+                    ? Integer.compare(window.node(), that.node())
+                    : Integer.compare(part, other.part);
+        }
+    }
+
+    final WindowIndex index = new WindowIndex();
+    private final AgendaReserve reserve;
+    private final TreeMap<Name, WindowTable> unsorted = new TreeMap<>();
+    /// The tables that have begun to close, which have one closing time.
+    private final PriorityQueue<WindowTable> closing = new PriorityQueue<>(1, WindowTable::compareHead);
+    /// The table that nearly all new rows go to.
+    private @Nullable WindowTable filling;
+
+    private long nextTurn = Turn.NEVER;
+    private int rows;
+    private long borrowedBytes;
+
+    WindowTables(AgendaReserve reserve) {
+        this.reserve = reserve;
+    }
+
+    /// The [Turn] of the first row.
+    long nextTurn() {
+        return nextTurn;
+    }
+
+    /// Its closing time, or [Long#MAX_VALUE].
+    long nextMs() {
+        return Turn.timeMs(nextTurn);
+    }
+
+    boolean isEmpty() {
+        return nextTurn == Turn.NEVER;
+    }
+
+    /// Adds a row, whose total may grow by `spareBytes`. Returns false if there is no room for it.
+    boolean add(Window window, Slice key, Slice total, int spareBytes) {
+        int hash =
+                WindowIndex.hash(KeyHash.of(key.array(), key.offset(), key.length()), window.node(), window.startMs());
+        if (key.length() > WindowTable.LONGEST_KEY
+                || total.length() > WindowTable.LONGEST_TOTAL
+                || !index.makeRoom(hash)) {
+            return false;
+        }
+        int room = Math.min(total.length() + spareBytes, WindowTable.LONGEST_TOTAL);
+        WindowTable table = tableFor(window, WindowTable.rowBytes(key, room));
+        if (table == null) {
+            return false;
+        }
+        index.add(hash, table, table.add(key, total, room));
+        rows++;
+        filling = filling == null || table.size() > 1 ? table : filling;
+        return true;
+    }
+
+    /// A table that has been lent the room for a row, or null.
+    private @Nullable WindowTable tableFor(Window window, int rowBytes) {
+        WindowTable table = filling;
+        int part = 0;
+        if (table == null || !table.window.equals(window) || !table.canTake(rowBytes)) {
+            Map.Entry<Name, WindowTable> last = unsorted.floorEntry(new Name(window, Integer.MAX_VALUE));
+            table = last != null && last.getKey().window.equals(window) ? last.getValue() : null;
+            part = table == null ? 0 : requireNonNull(last).getKey().part + 1;
+        }
+        if (table != null && table.canTake(rowBytes)) {
+            return borrow(table.growthFor(rowBytes) + WindowIndex.BYTES_PER_ROW) ? table : null;
+        }
+        if (!borrow(TABLE_OVERHEAD_BYTES + rowBytes + WindowIndex.BYTES_PER_ROW)) {
+            return null;
+        }
+        table = new WindowTable(window);
+        unsorted.put(new Name(window, part), table);
+        index.add(table);
+        nextTurn = Math.min(nextTurn, Turn.ofTimers(window.closingMs()));
+        return table;
+    }
+
+    private boolean borrow(int bytes) {
+        boolean isLent = reserve.lend(bytes);
+        borrowedBytes += isLent ? bytes : 0;
+        return isLent;
+    }
+
+    private void repay(long bytes) {
+        reserve.takeBack(bytes);
+        borrowedBytes -= bytes;
+    }
+
+    /// Gives back all that it has borrowed.
+    void repay() {
+        repay(borrowedBytes);
+    }
+
+    /// Removes a row that has not closed. Its table stays until its closing time, even if it is empty.
+    void remove(WindowTable table, int row) {
+        table.remove(row);
+        onRemoved();
+    }
+
+    private void onRemoved() {
+        rows--;
+        repay(WindowIndex.BYTES_PER_ROW);
+    }
+
+    /// Whether the rows for [#nextTurn] are few.
+    boolean isNextSparse() {
+        int count = 0;
+        for (WindowTable table : unsorted.values()) {
+            if (count >= Moment.CROWDED_ENTRIES || Turn.ofTimers(table.window.closingMs()) > nextTurn) {
+                break;
+            }
+            count += table.size() + 1;
+        }
+        return closing.isEmpty() && count < Moment.CROWDED_ENTRIES;
+    }
+
+    /// Sorts a further table of those for [#nextTurn], which must be due. Returns the work done, in rows, which is 0 if
+    /// all were sorted already.
+    int sortStep() {
+        if (!hasUnsortedNext()) {
+            return 0;
+        }
+        WindowTable table = unsorted.pollFirstEntry().getValue();
+        table.sort();
+        filling = table.equals(filling) ? null : filling;
+        if (table.size() == 0) {
+            drop(table);
+        } else {
+            closing.add(table);
+        }
+        return table.size() + 1;
+    }
+
+    private boolean hasUnsortedNext() {
+        return !unsorted.isEmpty() && Turn.ofTimers(unsorted.firstKey().window.closingMs()) == nextTurn;
+    }
+
+    /// Whether all tables for [#nextTurn] have been sorted.
+    boolean isSorted() {
+        return !closing.isEmpty() && !hasUnsortedNext();
+    }
+
+    /// The sorted table whose [WindowTable#head] closes next, or null once all of that time's have closed.
+    @Nullable
+    WindowTable first() {
+        return closing.peek();
+    }
+
+    /// Removes the head of the [#first] table.
+    void removeFirst() {
+        WindowTable table = closing.remove();
+        table.removeHead();
+        onRemoved();
+        if (table.size() == 0) {
+            drop(table);
+        } else {
+            closing.add(table);
+        }
+    }
+
+    private void drop(WindowTable table) {
+        index.remove(table, rows);
+        repay(TABLE_OVERHEAD_BYTES + table.arrayBytes());
+        if (closing.isEmpty()) {
+            nextTurn = unsorted.isEmpty()
+                    ? Turn.NEVER
+                    : Turn.ofTimers(unsorted.firstKey().window.closingMs());
+        }
+    }
+
+    /// The tables for [#nextTurn], in the order in which a key's rows close.
+    List<WindowTable> next() {
+        return all().takeWhile(table -> table.window.closingMs() == nextMs())
+                .sorted(WindowTable::compareWindow)
+                .toList();
+    }
+
+    /// By closing time.
+    private Stream<WindowTable> all() {
+        return Stream.concat(closing.stream(), unsorted.values().stream());
+    }
+
+    /// The hash by which a key's next event is likely to look for its window.
+    int likelyHash(int keyHash) {
+        return filling == null ? 0 : WindowIndex.hash(keyHash, filling.window.node(), filling.window.startMs());
+    }
+
+    /// Takes the tables as they are now, cheaply. The result writes them out, on any thread.
+    Consumer<ByteWriter> capture() {
+        List<Map.Entry<Window, Slice>> tables =
+                all().map(table -> Map.entry(table.window, table.share())).toList();
+        return out -> {
+            int lengthAt = out.reserve(Integer.BYTES);
+            for (Map.Entry<Window, Slice> table : tables) {
+                out.putVarint(table.getKey().closingMs());
+                out.putVarint(table.getKey().node());
+                out.putInt(table.getKey().state());
+                out.putLong(table.getKey().startMs());
+                ByteReader.putSized(out, table.getValue());
+            }
+            out.setInt(lengthAt, out.length() - lengthAt - Integer.BYTES);
+        };
+    }
+
+    /// Reads what a capture wrote after its length. This writer may have less room than that one had.
+    void restore(ByteReader in, Overflow overflow) {
+        Slice key = new Slice();
+        Slice total = new Slice();
+        while (in.remaining() > 0) {
+            Window window = new Window(in.getVarint(), (int) in.getVarint(), in.getInt(), in.getLong());
+            WindowTable stored = new WindowTable(window, in.getSized(total).toArray());
+            for (int row = stored.firstRow(); row >= 0; row = stored.rowAfter(row)) {
+                if (!add(window, stored.key(row, key), stored.total(row, total), 0)) {
+                    overflow.keep(window, key, total);
+                }
+            }
+        }
+    }
+}
