@@ -7,6 +7,7 @@ import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.Params;
+import dev.tidewater.api.Windowed;
 import dev.tidewater.api.Windows;
 import dev.tidewater.fleet.proto.Alert;
 import dev.tidewater.fleet.proto.Anomaly;
@@ -42,6 +43,15 @@ public final class FleetJob implements Job {
                         TELEMETRY, Codecs.strings(), Codecs.protobuf(Telemetry.getDefaultInstance(), Reading.class))
                 .process("model", new AnomalyModel());
 
+        KeyedStream<String, Windowed<Totals>> closed = null;
+        if (hasOwnTimers(params)) {
+            KeyedStream<String, Object> both =
+                    scored.process("vehicle-timers", new TimerWindows(window.toMillis(), grace.toMillis()));
+            scored = both.filter(Scored.class::isInstance).map(Scored.class::cast);
+            closed = both.filter(TimerWindows.Closed.class::isInstance)
+                    .map(total -> ((TimerWindows.Closed) total).window());
+        }
+
         scored.map(Scored::verdict).sink(SCORES, Codecs.protobuf(Score.getDefaultInstance(), Verdict.class));
 
         scored.filter(Scored::anomalous)
@@ -51,11 +61,13 @@ public final class FleetJob implements Job {
                 .sink(ALERTS, Codecs.protobuf(Alert.getDefaultInstance()));
 
         Codec<VehicleWindow> vehicleWindowCodec = Codecs.protobuf(VehicleWindow.getDefaultInstance());
-        KeyedStream<String, VehicleWindow> vehicleWindows = scored.window(
-                        "vehicle-windows",
-                        Windows.tumbling(window).byOwnTime(Scored::deviceTimeMs, grace),
-                        new Aggregate<>(Totals.CODEC, Totals::of, (sum, event) -> sum.plus(Totals.of(event))))
-                .map(Totals::toVehicleWindow);
+        if (closed == null) {
+            closed = scored.window(
+                    "vehicle-windows",
+                    Windows.tumbling(window).byOwnTime(Scored::deviceTimeMs, grace),
+                    new Aggregate<>(Totals.CODEC, Totals::of, (sum, event) -> sum.plus(Totals.of(event))));
+        }
+        KeyedStream<String, VehicleWindow> vehicleWindows = closed.map(Totals::toVehicleWindow);
         vehicleWindows.sink(VEHICLE_WINDOWS, vehicleWindowCodec);
 
         vehicleWindows
@@ -67,6 +79,17 @@ public final class FleetJob implements Job {
                         new Aggregate<>(Totals.CODEC, Totals::of, (sum, report) -> sum.plus(Totals.of(report))))
                 .map(Totals::toFleetWindow)
                 .sink(FLEET_WINDOWS, Codecs.protobuf(FleetWindow.getDefaultInstance()));
+    }
+
+    /// With `vehicle-windows=timers` it gives the same results more slowly. That is for measuring a user's own crowd of
+    /// timers; see `journal/crowds-of-timers.md`.
+    private static boolean hasOwnTimers(Params params) {
+        String kind = params.text("vehicle-windows", "built-in");
+        return switch (kind) {
+            case "built-in" -> false;
+            case "timers" -> true;
+            default -> throw new IllegalArgumentException("vehicle-windows must be built-in or timers, not " + kind);
+        };
     }
 
     private static long nextSecond(long timeMs) {
