@@ -248,22 +248,21 @@ final class Check {
 
     /// Each release has a step of its own. It completed, unless its destination was evicted and a takeover sent the
     /// bins elsewhere. So no other step that rolled back has moved anything.
+    ///
+    /// A bin's steps end in the order of its releases. A cut may lie before its step's start, if logical time lags.
     private void releases(TreeMap<Long, JsonNode> history, List<JsonNode> unused) {
-        unused.sort(Comparator.comparingLong(step -> number(step, "cutMs")));
+        unused.sort(Comparator.comparingLong(step -> number(step, "endedMs")));
         history.forEach((generation, tenure) -> {
             var next = history.higherEntry(generation);
             if (next == null || fenced(tenure)) return;
-            var completed = unused.stream().filter(step -> step.get("state").asText().equals("COMPLETED")
-                    && step.get("to").equals(next.getValue().get("worker")) && number(step, "cutMs") >= toMs(tenure))
-                    .findFirst();
-            var diverted = unused.stream().filter(step -> step.get("detail").asText().endsWith(" was evicted")
-                    && step.get("from").equals(tenure.get("worker"))
-                    && number(tenure, "fromMs") <= number(step, "startedMs") && number(step, "startedMs") <= toMs(tenure))
-                    .findFirst();
-            var cause = completed.filter(step -> number(step, "cutMs") == toMs(tenure))
-                    .or(() -> diverted).or(() -> completed);
-            cause.ifPresentOrElse(unused::remove, () -> fail(Claim.MOVES_END, "no step released " + tenure));
-            if (cause.isPresent() && cause.equals(diverted)) count("bins of rolled-back steps that a takeover diverted");
+            Predicate<JsonNode> completed = step -> step.get("state").asText().equals("COMPLETED")
+                    && step.get("to").equals(next.getValue().get("worker")) && number(step, "cutMs") >= toMs(tenure);
+            Predicate<JsonNode> diverted = step -> step.get("detail").asText().endsWith(" was evicted")
+                    && step.get("from").equals(tenure.get("worker")) && number(tenure, "fromMs") <= number(step, "endedMs");
+            unused.stream().filter(completed.or(diverted)).findFirst().ifPresentOrElse(step -> {
+                unused.removeIf(other -> other == step || number(other, "endedMs") < number(step, "endedMs"));
+                if (diverted.test(step)) count("bins of rolled-back steps that a takeover diverted");
+            }, () -> fail(Claim.MOVES_END, "no step released " + tenure));
         });
     }
 
