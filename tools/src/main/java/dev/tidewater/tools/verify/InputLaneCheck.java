@@ -32,8 +32,8 @@ final class InputLaneCheck {
     private final Notes.Out notes;
     /// A bridge has none: it only forwards.
     private final @Nullable SourceLane reference;
-    /// What a bridge merges is left to the second pass.
-    private final boolean isRead;
+    /// Only a bridge that reads its own partition has them. What one merges is left to the second pass.
+    private final @Nullable BridgeRejects rejects;
 
     private final boolean hasSourceTime;
 
@@ -42,17 +42,17 @@ final class InputLaneCheck {
     private boolean holdsCopies;
     private @Nullable Output lastReject;
 
-    private InputLaneCheck(Scope scope, LaneId lane, LaneOutputs outputs, Notes.Out notes) {
+    private InputLaneCheck(
+            Scope scope, LaneId lane, LaneOutputs outputs, @Nullable BridgeRejects rejects, Notes.Out notes) {
         this.scope = scope;
         this.graph = scope.layout().graph();
         this.lane = lane;
         this.outputs = outputs;
+        this.rejects = rejects;
         this.notes = notes;
         Stage stage = scope.layout().stage(lane.stage());
         partition = stage.partition(lane.index());
         marks = new Marks(scope.layout(), lane);
-        isRead = stage.kind() != Stage.Kind.BRIDGE
-                || BridgeShare.of(scope.layout(), lane).isOwn(lane.index());
         hasSourceTime = scope.layout().hasSourceTime(stage);
         reference = stage.kind() == Stage.Kind.BRIDGE
                 ? null
@@ -70,10 +70,16 @@ final class InputLaneCheck {
 
     /// Returns the second pass that the lane needs, if forwards can reach it.
     static Optional<ForwardCheck> run(Scope scope, LaneId lane) {
+        boolean isBridge = scope.layout().stage(lane.stage()).kind() == Stage.Kind.BRIDGE;
+        boolean isRead = !isBridge || BridgeShare.of(scope.layout(), lane).isOwn(lane.index());
         try (LaneOutputs outputs = new LaneOutputs(scope, lane);
+                BridgeRejects rejects = isBridge && isRead ? new BridgeRejects(scope, lane, outputs) : null;
                 Notes.Out notes = scope.notes().write(scope.spool(), lane)) {
-            InputLaneCheck check = new InputLaneCheck(scope, lane, outputs, notes);
-            long end = check.isRead ? check.read() : 0;
+            InputLaneCheck check = new InputLaneCheck(scope, lane, outputs, rejects, notes);
+            long end = isRead ? check.read() : 0;
+            if (rejects != null) {
+                rejects.finish(end);
+            }
             notes.end(new Notes.End(end, check.timeMs));
             scope.verdict().inputs(check.inputs);
             outputs.finish(check.timeMs, true);
@@ -120,6 +126,9 @@ final class InputLaneCheck {
         boolean keyed = key != null && key.length > 0;
         holdsCopies |= origin != null;
         inputs += control == null && origin == null ? 1 : 0;
+        if (rejects != null) {
+            rejects.onRecord(record.offset());
+        }
         if (reference != null) {
             lastReject = null;
             reference.accept(new Input(
@@ -146,7 +155,7 @@ final class InputLaneCheck {
         } else if (keyed) {
             expectForward(record);
         } else if (control == null) {
-            outputs.expect(graph.rejectsTopic(), timeMs, key, record.value());
+            expectReject(record);
         }
     }
 
@@ -156,9 +165,17 @@ final class InputLaneCheck {
 
     private void expectForward(ConsumerRecord<byte[], byte[]> record) {
         if (record.key().length + (record.value() == null ? 0 : record.value().length) > Topic.MAX_FORWARD_BYTES) {
-            outputs.expect(graph.rejectsTopic(), timeMs, record.key(), record.value());
+            expectReject(record);
         } else {
             notes.stray(homeOf(record), new Notes.Stray(record.offset(), ForwardCheck.digest(record)));
+        }
+    }
+
+    private void expectReject(ConsumerRecord<byte[], byte[]> record) {
+        if (rejects != null) {
+            rejects.expect(record, timeMs);
+        } else {
+            outputs.expect(graph.rejectsTopic(), timeMs, record.key(), record.value());
         }
     }
 

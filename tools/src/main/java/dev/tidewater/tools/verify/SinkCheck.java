@@ -138,7 +138,7 @@ final class SinkCheck implements AutoCloseable {
                         && each.sinks(lane.index()).contains(partition));
     }
 
-    private static @Nullable OutputPosition positionOf(ConsumerRecord<byte[], byte[]> record) {
+    static @Nullable OutputPosition positionOf(ConsumerRecord<byte[], byte[]> record) {
         Header header = record.headers().lastHeader(OutputPosition.HEADER);
         try {
             return header == null ? null : OutputPosition.read(Slice.of(header.value()));

@@ -4,29 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.Codecs;
-import dev.tidewater.api.Flow;
-import dev.tidewater.api.Job;
-import dev.tidewater.api.Params;
-import dev.tidewater.core.ledger.LedgerCodec;
-import dev.tidewater.core.ledger.LedgerRecord;
-import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
-import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.core.wire.Signer;
-import dev.tidewater.tools.Shard;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,29 +24,16 @@ class BridgeCheckTest {
     private static final long COPIED_MS = 9_000_000;
     private static final LaneId HOME = new LaneId(0, 0);
 
-    private record Echo(String name) implements Job {
-        @Override
-        public void define(Flow flow, Params params) {
-            flow.bridge("in", Codecs.strings(), Codecs.strings()).sink("out", Codecs.strings());
-        }
-    }
-
-    private final Layout layout = new Layout(
-            Flow.graphOf(new Echo("job"), Map.of()), new JobSpec(1, 1, 1, 1, "secret", Map.of("in", List.of(0L))));
-    private final MemoryLogs logs = new MemoryLogs();
+    private final BridgedRun run = new BridgedRun(Formats.NEWEST);
+    private final Layout layout = run.layout;
+    private final MemoryLogs logs = run.logs;
     private final List<MemoryLogs.Entry> sink = logs.entries(new Partition("out", 0));
 
     @TempDir
     Path scratch;
 
     @BeforeEach
-    void run() {
-        for (LaneId lane : layout.lanes()) {
-            LedgerCodec.append(logs.appender(layout.ledger(lane), 0), new LedgerRecord.Term(1));
-            LedgerCodec.append(
-                    logs.appender(layout.ledger(lane), 0),
-                    new LedgerRecord.Assign(1, BinSet.of(0), new Tenure(1, new Writer(1, "worker-0", 0), 0), null));
-        }
+    void passThree() {
         pass(0, 1_000);
         pass(1, 2_000);
         pass(0, 3_000);
@@ -66,32 +41,32 @@ class BridgeCheckTest {
 
     @Test
     void outputsAtTheSourcesTimesPass() throws InterruptedException {
-        assertThat(check().findings()).isEmpty();
+        assertThat(run.check(scratch).findings()).isEmpty();
     }
 
     @Test
     void anOutputAtTheCopysTimeFails() throws InterruptedException {
         MemoryLogs.Entry last = sink.removeLast();
         emit(last.key(), COPIED_MS);
-        assertThat(check().passed()).isFalse();
+        assertThat(run.check(scratch).passed()).isFalse();
     }
 
     @Test
     void aCopyWhoseOriginalHasGonePasses() throws InterruptedException {
         logs.starts.put(new Partition("in", 0), 1L);
-        assertThat(check().findings()).isEmpty();
+        assertThat(run.check(scratch).findings()).isEmpty();
     }
 
     @Test
     void aCopyOfAnAbortedRecordIsSurplus() throws InterruptedException {
         logs.aborted.put(new Partition("in", 0), 0L);
-        assertThat(check().findings()).extracting(Finding::kind).containsExactly(Finding.Kind.SURPLUS);
+        assertThat(run.check(scratch).findings()).extracting(Finding::kind).containsExactly(Finding.Kind.SURPLUS);
     }
 
     @Test
     void aRecordOfTheAddedPartitionWithoutACopyIsLost() throws InterruptedException {
         logs.appender(new Partition("in", 1), 4_000).append(Slice.of(new byte[1]), Slice.of(new byte[1]));
-        assertThat(check().findings()).extracting(Finding::kind).containsExactly(Finding.Kind.LOST);
+        assertThat(run.check(scratch).findings()).extracting(Finding::kind).containsExactly(Finding.Kind.LOST);
     }
 
     private void pass(int partition, long timeMs) {
@@ -109,11 +84,5 @@ class BridgeCheckTest {
     private void emit(byte[] text, long timeMs) {
         sink.add(new MemoryLogs.Entry(
                 COPIED_MS, text, text, FinishedRun.header(new OutputPosition(0, 0, 1, sink.size(), timeMs, 0))));
-    }
-
-    private Verdict check() throws InterruptedException {
-        try (Spool spool = new FileSpool(scratch)) {
-            return new Verifier(layout, logs, spool, Shard.ALL, Duration.ofMillis(300)).check();
-        }
     }
 }
