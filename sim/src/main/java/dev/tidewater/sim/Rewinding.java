@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.retention.RecoveryNeeds;
+import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.LaneId;
@@ -96,7 +97,8 @@ public final class Rewinding implements Invariant {
         long knownWithinNs = survivors == Survivors.ALL ? READ_WITHIN_NS : STORED_WITHIN_NS;
         long firstNs = dice.scale(SECOND, 12 * SECOND);
         long doomedNs = dice.scale(300 * MS, 15 * SECOND);
-        if (dice.chance(0.5)) {
+        boolean isOperated = dice.chance(0.5);
+        if (isOperated) {
             new Operator(cluster, false).start(firstNs + doomedNs);
         }
 
@@ -122,11 +124,15 @@ public final class Rewinding implements Invariant {
 
         awaitHalt(
                 victims.stream().filter(grown::contains).map(SimPartition::name).toList());
-        accept();
+        boolean isInterrupted = dice.chance(0.3);
+        accept(isInterrupted);
         long acceptedNs = scheduler.nowNs();
         scheduler.runFor(dice.scale(MS, 3 * SECOND));
         wake.run();
         await("the job goes on", this::isRunning);
+        if (!isOperated && !isInterrupted && survivors != Survivors.ALL_WITH_A_SLEEPER) {
+            demandSharedBins();
+        }
         if (dice.chance(0.5)) {
             restart(dice.pick(cluster.workers()));
         }
@@ -233,8 +239,8 @@ public final class Rewinding implements Invariant {
     }
 
     /// The leader may die while it carries the command out, which is then given again.
-    private void accept() {
-        if (dice.chance(0.3)) {
+    private void accept(boolean isInterrupted) {
+        if (isInterrupted) {
             command();
             scheduler.runFor(dice.scale(MS, 60 * MS));
             restartLeader();
@@ -254,6 +260,15 @@ public final class Rewinding implements Invariant {
                         scheduler.note(() -> "the acceptance is refused: " + e.getMessage());
                     }
                 }));
+    }
+
+    /// The writers that the acceptance evicts come back one by one, and the first must not get all the bins.
+    private void demandSharedBins() {
+        List<StatusView.WorkerView> workers =
+                requireNonNull(cluster.leader()).status().workers();
+        if (workers.stream().filter(worker -> worker.bins() > 0).count() < 2) {
+            throw broken("after the acceptance, one worker has all the bins: " + workers);
+        }
     }
 
     private void judge(List<Partition> lost, long lostNs, long acceptedNs) {

@@ -236,6 +236,7 @@ public final class Lane {
         String reason = "lane " + id + " is halted by a loss";
         for (Member holder : List.copyOf(holders())) {
             if (which.test(holder) && !ledger().isEvicted(holder.id())) {
+                roster.expectRestart(holder);
                 roster.doom(holder, reason);
                 evict(holder, reason);
             }

@@ -48,6 +48,8 @@ final class Acceptance {
             }
             case Recording(var accepted, var written)
             when written.isDone() -> {
+                // Every writer ends when it hears of this.
+                context.roster().responsive().forEach(context.roster()::expectRestart);
                 lookout.onAccepted(accepted);
                 return true;
             }

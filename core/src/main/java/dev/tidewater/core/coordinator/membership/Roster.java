@@ -7,7 +7,9 @@ import dev.tidewater.core.plan.Slot;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -26,6 +28,8 @@ public final class Roster {
     private static final long SLUGGISH_MS = 1_000;
 
     private static final long LATELY_MS = 60_000;
+    /// A living process replaces a writer well within this time.
+    private static final long RESTART_MS = 5_000;
 
     private final long silenceMs;
     private final Clock clock;
@@ -36,6 +40,9 @@ public final class Roster {
 
     private final SortedSet<String> drained = new TreeSet<>();
     private final Deque<Member> newlyDoomed = new ArrayDeque<>();
+    /// The writers that are about to be replaced on their threads, and since when.
+    private final Map<Member, Long> restartingMs = new HashMap<>();
+
     private long lastHeardMs = Member.NEVER;
     private long hearingSinceMs;
     private long lastArrivalMs;
@@ -177,6 +184,21 @@ public final class Roster {
             member.setDoom(reason);
             newlyDoomed.add(member);
         }
+    }
+
+    /// Notes that a writer has to end through no fault of its own. If it is alive, its thread will soon have another.
+    public void expectRestart(Member member) {
+        if (isResponsive(member) && !member.heartbeat().leaving()) {
+            restartingMs.put(member, clock.nowMs());
+        }
+    }
+
+    boolean awaitsRestarts() {
+        restartingMs
+                .entrySet()
+                .removeIf(each ->
+                        clock.nowMs() - each.getValue() >= RESTART_MS || !each.getKey().equals(find(each.getKey().slot())));
+        return !restartingMs.isEmpty();
     }
 
     public @Nullable Member pollDoomed() {

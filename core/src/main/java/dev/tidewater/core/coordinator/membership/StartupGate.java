@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Holds back evictions and placement while the job is not running, until the expected workers have come. Without
 /// it, the first worker to start would get every bin, and a coordinator that hears nobody would evict everybody.
+/// For the first of those reasons it also waits while writers start again after a loss.
 public final class StartupGate {
     /// For how long no new writer must have appeared, since a worker's threads come one by one.
     private static final long SETTLE_MS = 1_000;
@@ -31,11 +32,11 @@ public final class StartupGate {
     }
 
     public boolean isComplete() {
-        return waitingFor == null;
+        return waitingFor() == null;
     }
 
     public @Nullable String waitingFor() {
-        return waitingFor;
+        return waitingFor == null && roster.awaitsRestarts() ? "workers to start again after a loss" : waitingFor;
     }
 
     /// Whether the job is just starting, with no owner left from before.
