@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ public final class LaneLedger {
     ///
     /// @param parked null in a summary that was stored without them, as is `transfers`
     /// @param rejections likewise
+    /// @param firedMs likewise; see [#firedMs], which for all other bins is the time of their cut
     /// @param rewinds null unless a loss of input has been accepted
     /// @param bridged null unless a bridge has recorded any progress
     /// @param marks null in a summary that was stored without them
@@ -60,6 +62,7 @@ public final class LaneLedger {
             int generation,
             List<Group> groups,
             Map<Integer, Cut> cuts,
+            @Nullable Map<Integer, Long> firedMs,
             @Nullable Map<Integer, Cut> parked,
             BinSet unscanned,
             List<Long> evicted,
@@ -182,14 +185,14 @@ public final class LaneLedger {
                     ? null
                     : status.ended(head.writer().id(), head::equals);
         });
-        setCuts(released.bins(), released.cuts(), ended);
+        setCuts(released.bins(), released.cuts(), ended, cuts::setReleased);
         return Verdict.of(ended);
     }
 
     private Verdict onScanned(Scanned scanned) {
         BinSet started = BinSet.of(scanned.bins().stream()
                 .filter(bin -> unscanned.contains(bin) && liveHead(statuses.get(bin), scanned.generation()) != null));
-        setCuts(scanned.bins(), scanned.cuts(), started);
+        setCuts(scanned.bins(), scanned.cuts(), started, cuts::set);
         unscanned = unscanned.minus(started);
         return Verdict.of(started);
     }
@@ -216,11 +219,11 @@ public final class LaneLedger {
         return valid.isEmpty() ? Verdict.IGNORED : Verdict.NOTED;
     }
 
-    private void setCuts(BinSet named, List<Cut> theirCuts, BinSet valid) {
+    private void setCuts(BinSet named, List<Cut> theirCuts, BinSet valid, BiConsumer<Integer, Cut> setter) {
         int[] numbers = named.toArray();
         for (int i = 0; i < numbers.length; i++) {
             if (valid.contains(numbers[i])) {
-                cuts.set(numbers[i], theirCuts.get(i));
+                setter.accept(numbers[i], theirCuts.get(i));
                 parked.remove(numbers[i]);
             }
         }
@@ -361,6 +364,12 @@ public final class LaneLedger {
         return marks;
     }
 
+    /// The bin's owners have fired all of its timers before this time. It is that of the [#lastCut], unless that comes
+    /// from a scan.
+    public long firedMs(int bin) {
+        return cuts.firedMs(bin);
+    }
+
     /// How far the partitions have been copied that the lane merges, if it is a bridge's.
     public Progress bridged() {
         return bridged;
@@ -448,6 +457,7 @@ public final class LaneLedger {
                 generation,
                 groups(),
                 byBin,
+                cuts.storeFired(),
                 new TreeMap<>(parked),
                 unscanned,
                 List.copyOf(evicted),
@@ -468,7 +478,7 @@ public final class LaneLedger {
         generation = snapshot.generation();
         snapshot.groups().forEach(statuses::set);
         unscanned = snapshot.unscanned();
-        snapshot.cuts().forEach(cuts::set);
+        cuts.load(snapshot.cuts(), snapshot.firedMs());
         parked.clear();
         parked.putAll(Objects.requireNonNullElse(snapshot.parked(), Map.of()));
         evicted.addAll(snapshot.evicted());

@@ -102,7 +102,6 @@ public final class Rejecter implements AutoCloseable {
     /// Takes in all that the ledger knows, before any bin is loaded.
     public void onInformed() {
         sentCheck.onSuccession(lastRecordMs);
-        sentCheck.onScanned(lastRecordMs);
         ledger.rejections().kept().forEach(this::onRejected);
     }
 
@@ -114,11 +113,7 @@ public final class Rejecter implements AutoCloseable {
         }
         switch (entry.record()) {
             case LedgerRecord.Rejected rejected -> onRejected(rejected.rejection());
-            case LedgerRecord.Released _ -> sentCheck.onSuccession(lastRecordMs);
-            case LedgerRecord.Scanned scanned -> {
-                sentCheck.onSuccession(lastRecordMs);
-                scanned.cuts().forEach(cut -> sentCheck.onScanned(cut.timeMs()));
-            }
+            case LedgerRecord.Released _, LedgerRecord.Scanned _ -> sentCheck.onSuccession(lastRecordMs);
             default -> {}
         }
     }

@@ -5,7 +5,6 @@ import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.Suspect;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LaneLedger;
-import dev.tidewater.core.ledger.Transfer;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
@@ -38,8 +37,6 @@ final class SentCheck implements AutoCloseable {
 
     /// When the lane's latest tenure began, by the log's clock, or some time after that.
     private long successionMs;
-    /// No scan has given a later cut.
-    private long scannedMs;
 
     SentCheck(WriterContext context, LaneId lane, LaneLedger ledger, BinRunner runner) {
         this.context = context;
@@ -53,11 +50,6 @@ final class SentCheck implements AutoCloseable {
         successionMs = Math.max(successionMs, timeMs);
     }
 
-    /// Notes that a scan may have given a cut at this time.
-    void onScanned(long cutMs) {
-        scannedMs = Math.max(scannedMs, cutMs);
-    }
-
     /// Asks for a bin whose copy stands at the suspect, in a tenure that has started.
     Answer ask(Suspect suspect, Holding holding, Holding.Copy copy, Ownership ownership) {
         long timeMs = suspect.id.timeMs();
@@ -68,7 +60,7 @@ final class SentCheck implements AutoCloseable {
                 .toArray();
         if (copy.cursor.position() < holding.checkpointOffset()
                 || timeMs < holding.reachedMs()
-                || (timeMs < ledger.lastCut(suspect.bin).timeMs() && (!isPassable || hasFiredTimers(suspect.bin)))
+                || timeMs < (isPassable ? ledger.firedMs(suspect.bin) : ledger.lastCut(suspect.bin).timeMs())
                 || IntStream.of(channels)
                         .anyMatch(channel -> !ownership.hasReplayed(copy.bin, channel)
                                 || isWitnessedLater(suspect.bin, copy.bin, channel))) {
@@ -108,18 +100,6 @@ final class SentCheck implements AutoCloseable {
     private boolean isWitnessedLater(int number, Bin bin, int channel) {
         return ledger.lastCut(number).witnesses().stream()
                 .anyMatch(witness -> witness.channel() == channel && witness.count() > bin.produced(channel));
-    }
-
-    /// Whether an owner fired all the timers before a bin's cut. A scan's cut is only the time of the latest output,
-    /// and an owner that gets no further passes that on.
-    private boolean hasFiredTimers(int bin) {
-        long cutMs = ledger.lastCut(bin).timeMs();
-        Transfer move = ledger.transfer(bin);
-        return cutMs > scannedMs
-                || (move != null
-                        && move.fate() == Transfer.Fate.RELEASED
-                        && move.agreedMs() == cutMs
-                        && move.cutMs() == cutMs);
     }
 
     private List<ExchangeScan> open(Suspect suspect, int[] channels) {

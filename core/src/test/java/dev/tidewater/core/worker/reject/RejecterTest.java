@@ -24,6 +24,7 @@ import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.core.worker.WorkerRig;
@@ -133,6 +134,22 @@ class RejecterTest {
         assertThat(rig.decisions()).hasSize(rejects);
     }
 
+    @ParameterizedTest
+    @CsvSource({"15, 0", "40, 1"})
+    void aTimerBeforeAReleaseHasFiredUnlessItsOwnerOnlyPassedAScanOn(long scannedMs, int rejects) {
+        rig = new WorkerRig(new BrokenAlarm());
+        Writer third = new Writer(3, "third", 0);
+        Cut scanned = new Cut(scannedMs, List.of(0L, 1L, 0L, 0L), List.of(0, 0, 0, 0));
+        rig.time.wallMs = 50;
+        takeOver(third, scanned);
+        rig.assign(3, SELF, Tenure.AT_ONCE);
+        rig.record(new LedgerRecord.Released(2, BIN, 0, List.of(scanned.notBefore(40))));
+        send(rig, "sets it");
+        sendAt(60, "last");
+        rig.pass(10_000);
+        assertThat(rig.decisions()).hasSize(rejects);
+    }
+
     private void sendAt(long timeMs, String key) {
         rig.time.wallMs = timeMs;
         rig.log.appender(rig.layout.stage(0).partition(0)).append(Slice.of(key.getBytes(UTF_8)), Slice.of(new byte[1]));
@@ -205,9 +222,13 @@ class RejecterTest {
     }
 
     private void takeOver(Cut scanned) {
+        takeOver(SELF, scanned);
+    }
+
+    private void takeOver(Writer successor, Cut scanned) {
         follow();
         rig.record(new LedgerRecord.Evicted(1, OTHER.id(), "silent"));
-        rig.assign(2, SELF, Tenure.AT_ONCE);
+        rig.assign(2, successor, Tenure.AT_ONCE);
         rig.record(new LedgerRecord.Fenced(
                 OTHER.id(), Collections.nCopies(rig.layout.stage(0).sinks(0).size(), 0L)));
         rig.record(new LedgerRecord.Scanned(2, BIN, List.of(scanned), true));
