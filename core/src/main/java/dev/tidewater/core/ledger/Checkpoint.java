@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /// @param versions the upgrade in force at that time and those that are to follow it, with this lane's times
 /// @param landmark the last batch of the lane that had been fetched, or null if that is not known
 /// @param rejects for a bridge, how many its bin had sent, which is all of its state; null if that is not known
+/// @param takenMs when it was captured, by the log's clock, or 0 if that is not known
 public record Checkpoint(
         CheckpointId id,
         long offset,
@@ -22,13 +23,14 @@ public record Checkpoint(
         List<Long> sinkOffsets,
         List<JobVersion> versions,
         @Nullable Landmark landmark,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long rejects) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long rejects,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long takenMs) {
     public Checkpoint(CheckpointId id, long offset, long timeMs, List<Long> sinkOffsets, List<JobVersion> versions) {
-        this(id, offset, timeMs, sinkOffsets, versions, null, null);
+        this(id, offset, timeMs, sinkOffsets, versions, null, null, 0);
     }
 
     /// The same state, at other places in logs that have gone back.
     public Checkpoint with(long newOffset, List<Long> newSinkOffsets, @Nullable Landmark newLandmark) {
-        return new Checkpoint(id, newOffset, timeMs, newSinkOffsets, versions, newLandmark, rejects);
+        return new Checkpoint(id, newOffset, timeMs, newSinkOffsets, versions, newLandmark, rejects, takenMs);
     }
 }

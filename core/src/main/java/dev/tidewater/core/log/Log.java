@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Callers poll the futures, and attach nothing to them.
 public interface Log {
+    /// How far brokers' clocks may differ.
+    long SKEW_MS = 1_000;
+
     long producerId();
 
     /// Opens a reader at `offset`. Readers of one partition are independent.

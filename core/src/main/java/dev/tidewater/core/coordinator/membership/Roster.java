@@ -196,8 +196,8 @@ public final class Roster {
     boolean awaitsRestarts() {
         restartingMs
                 .entrySet()
-                .removeIf(each ->
-                        clock.nowMs() - each.getValue() >= RESTART_MS || !each.getKey().equals(find(each.getKey().slot())));
+                .removeIf(each -> clock.nowMs() - each.getValue() >= RESTART_MS
+                        || !each.getKey().equals(find(each.getKey().slot())));
         return !restartingMs.isEmpty();
     }
 

@@ -267,7 +267,14 @@ public final class Checkpointer {
                 ? requireNonNull(first.copy()).bin.produced(Stage.REJECTS)
                 : null;
         Checkpoint checkpoint = new Checkpoint(
-                id, cursor.position(), cursor.frontierMs(), sinkEnds, cursor.versions(), cursor.landmark(), rejects);
+                id,
+                cursor.position(),
+                cursor.frontierMs(),
+                sinkEnds,
+                cursor.versions(),
+                cursor.landmark(),
+                rejects,
+                context.presentMs());
         return new Storing(
                 new LedgerRecord.Published(checkpoint, parts),
                 copies,

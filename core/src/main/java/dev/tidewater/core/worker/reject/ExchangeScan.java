@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 ///
 /// It steps back from the lane's end until the records are older than the suspect, and reads forward from there.
 final class ExchangeScan implements AutoCloseable {
-    /// How far brokers' clocks may differ.
-    static final long SKEW_MS = 1_000;
-
     private static final byte[] CONTROL_HEADER = Control.HEADER.getBytes(UTF_8);
     private static final int FIRST_STEP_BACK = 256;
     private static final int MARKS = 1 << 15;
@@ -97,15 +94,15 @@ final class ExchangeScan implements AutoCloseable {
     private boolean read(LogReader records) {
         int count = 0;
         for (LogRecord record; count < context.settings().sliceItems() && (record = records.peek()) != null; count++) {
-            if (!isPlaced && record.timestampMs() >= suspect.id.timeMs() - SKEW_MS) {
+            if (!isPlaced && record.timestampMs() >= suspect.id.timeMs() - Log.SKEW_MS) {
                 goBack();
                 return true;
             }
             if (!isPlaced) {
                 isPlaced = true;
-                coveredFromMs = record.timestampMs() + SKEW_MS;
+                coveredFromMs = record.timestampMs() + Log.SKEW_MS;
             }
-            if (record.timestampMs() > untilMs + SKEW_MS) {
+            if (record.timestampMs() > untilMs + Log.SKEW_MS) {
                 finish(false);
                 return true;
             }

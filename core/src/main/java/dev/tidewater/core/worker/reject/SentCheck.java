@@ -5,6 +5,7 @@ import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.Suspect;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.log.Log;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
@@ -60,7 +61,10 @@ final class SentCheck implements AutoCloseable {
                 .toArray();
         if (copy.cursor.position() < holding.checkpointOffset()
                 || timeMs < holding.reachedMs()
-                || timeMs < (isPassable ? ledger.firedMs(suspect.bin) : ledger.lastCut(suspect.bin).timeMs())
+                || timeMs
+                        < (isPassable
+                                ? ledger.firedMs(suspect.bin)
+                                : ledger.lastCut(suspect.bin).timeMs())
                 || IntStream.of(channels)
                         .anyMatch(channel -> !ownership.hasReplayed(copy.bin, channel)
                                 || isWitnessedLater(suspect.bin, copy.bin, channel))) {
@@ -75,7 +79,7 @@ final class SentCheck implements AutoCloseable {
                 return scan.isFound() ? Answer.SENT : Answer.NOT_KNOWN_YET;
             }
         }
-        if (timeMs > successionMs + ExchangeScan.SKEW_MS) {
+        if (timeMs > successionMs + Log.SKEW_MS) {
             return Answer.NOT_SENT;
         }
         List<ExchangeScan> own = scans.computeIfAbsent(suspect, _ -> open(suspect, channels));

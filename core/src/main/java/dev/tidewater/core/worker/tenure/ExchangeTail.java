@@ -12,15 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /// Reads the end of an exchange's lane, in ever longer stretches backwards, until it has come to an earlier time.
 ///
-/// The lane holds every writer's records, so the whole read is bounded too.
+/// It keeps no record, so its length costs only time.
 final class ExchangeTail implements AutoCloseable {
     private static final int FIRST_STRETCH = 1024;
     private static final int GROWTH = 4;
+    /// It may read this many more than it has to.
+    private static final int LONGEST_STRETCH = 1 << 16;
 
     private final Log log;
     private final Partition partition;
     private final long sinceMs;
-    private final long mostRecords;
     private final Consumer<LogRecord> visitor;
     private final CompletableFuture<Long> end;
     private @Nullable LogReader reader;
@@ -31,11 +32,11 @@ final class ExchangeTail implements AutoCloseable {
     private long to;
     private boolean isDone;
 
-    ExchangeTail(Log log, Partition partition, long sinceMs, long mostRecords, Consumer<LogRecord> visitor) {
+    /// @param sinceMs by the log's clock
+    ExchangeTail(Log log, Partition partition, long sinceMs, Consumer<LogRecord> visitor) {
         this.log = log;
         this.partition = partition;
         this.sinceMs = sinceMs;
-        this.mostRecords = mostRecords;
         this.visitor = visitor;
         this.end = log.endOffset(partition);
     }
@@ -47,9 +48,8 @@ final class ExchangeTail implements AutoCloseable {
             return false;
         }
         if (lowest < 0) {
-            long last = end.isCompletedExceptionally() ? 0 : end.resultNow();
-            lowest = Math.max(0, last - mostRecords);
-            beginStretch(last, FIRST_STRETCH);
+            lowest = 0;
+            beginStretch(end.isCompletedExceptionally() ? 0 : end.resultNow(), FIRST_STRETCH);
             return true;
         }
         try {
@@ -76,7 +76,7 @@ final class ExchangeTail implements AutoCloseable {
         if (reader.position() < to) {
             return count > 0;
         }
-        beginStretch(from, GROWTH * (to - from));
+        beginStretch(from, Math.min(GROWTH * (to - from), LONGEST_STRETCH));
         return true;
     }
 

@@ -54,9 +54,6 @@ final class SinkScan implements AutoCloseable {
     /// A step ends only once its bins' tenures have begun, and only then can a stuck bin be moved again.
     static final long LONGEST_WAIT_MS = 30_000;
 
-    /// Of all the exchanges' lanes together. Reading them must not take longer than loading the bins does.
-    private static final int MOST_EXCHANGE_RECORDS = 1 << 19;
-
     private enum Count {
         AWAITED,
         EXACT,
@@ -86,7 +83,8 @@ final class SinkScan implements AutoCloseable {
             digests = new ArrayList<>(last.parked() ? last.digests() : Collections.nCopies(ordinals.size(), 0));
             sinkOffsets = last.sinkOffsets();
             timeMs = Math.max(last.timeMs(), current.timeMs());
-            from = new Mark.Place(current.offset(), current.timeMs(), current.sinkOffsets());
+            long takenMs = current.takenMs() == 0 ? current.timeMs() : current.takenMs();
+            from = new Mark.Place(current.offset(), takenMs, current.sinkOffsets());
             rejectsFrom = last.rejectsFrom() >= current.offset() ? last.rejectsFrom() : 0;
         }
 
@@ -214,22 +212,17 @@ final class SinkScan implements AutoCloseable {
 
     private void openTails(List<Channel> channels) {
         long sinceMs =
-                unreported.stream().mapToLong(bin -> bin.from.takenMs()).min().orElseThrow();
-        Map<Partition, Integer> lanes = new LinkedHashMap<>();
+                unreported.stream().mapToLong(bin -> bin.from.takenMs()).min().orElseThrow() - Log.SKEW_MS;
         for (int channel = 0; channel < channels.size(); channel++) {
+            int own = channel;
             if (channels.get(channel) instanceof Channel.Exchange(int to)) {
                 Stage exchange = context.layout().stage(to);
                 for (int index = 0; index < exchange.lanes(); index++) {
-                    lanes.put(exchange.partition(index), channel);
+                    tails.add(new ExchangeTail(
+                            context.log(), exchange.partition(index), sinceMs, record -> witness(own, record)));
                 }
             }
         }
-        lanes.forEach((partition, channel) -> tails.add(new ExchangeTail(
-                context.log(),
-                partition,
-                sinceMs,
-                MOST_EXCHANGE_RECORDS / lanes.size(),
-                record -> witness(channel, record))));
     }
 
     private void witness(int channel, LogRecord record) {

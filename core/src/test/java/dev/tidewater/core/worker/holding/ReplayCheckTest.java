@@ -15,8 +15,8 @@ import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Channel;
+import dev.tidewater.core.worker.Crowd;
 import dev.tidewater.core.worker.WorkerRig;
 import dev.tidewater.core.worker.context.WorkerSettings;
 import java.util.ArrayList;
@@ -56,6 +56,10 @@ class ReplayCheckTest {
     }
 
     private static WorkerRig succeed(Job first, Ending ending, Job second) {
+        return succeed(first, ending, second, _ -> {});
+    }
+
+    private static WorkerRig succeed(Job first, Ending ending, Job second, Consumer<WorkerRig> meanwhile) {
         WorkerRig owner = new WorkerRig(first);
         owner.assign(1, SELF, Tenure.AT_ONCE);
         owner.append(1, 5);
@@ -80,6 +84,7 @@ class ReplayCheckTest {
                             .map(sink -> (long) owner.topics.of(sink).size())
                             .toList()));
         }
+        meanwhile.accept(owner);
         WorkerRig successor = new WorkerRig(second, OTHER, owner.topics);
         successor.append(10, 3);
         for (int beats = 0; beats < 3; beats++) {
@@ -93,15 +98,9 @@ class ReplayCheckTest {
         return rig.topics.of(new Partition(topic, 0)).size();
     }
 
-    private static List<String> problems(WorkerRig rig) {
-        return rig.leader.heartbeats.getLast().problems().stream()
-                .map(WorkerMessage.Problem::text)
-                .toList();
-    }
-
     private static void assertStopped(WorkerRig rig, String topic) {
         assertThat(sent(rig, topic)).isEqualTo(5);
-        assertThat(problems(rig)).singleElement().asString().contains("not deterministic");
+        assertThat(rig.problems()).singleElement().asString().contains("not deterministic");
     }
 
     @ParameterizedTest
@@ -110,7 +109,7 @@ class ReplayCheckTest {
         WorkerRig successor = succeed(toSink(in -> in), ending, toSink(in -> in));
 
         assertThat(sent(successor, "out")).isEqualTo(8);
-        assertThat(problems(successor)).isEmpty();
+        assertThat(successor.problems()).isEmpty();
     }
 
     @ParameterizedTest
@@ -148,6 +147,16 @@ class ReplayCheckTest {
         WorkerRig successor = succeed(toExchange("a"), ending, toExchange("b"));
 
         assertStopped(successor, successor.layout.stage(1).topic());
+    }
+
+    @Test
+    void soItDoesHoweverMuchOthersHaveSentThereSince() {
+        int others = 600_000;
+        WorkerRig successor =
+                succeed(toExchange("a"), Ending.CRASH, toExchange("b"), owner -> Crowd.fillExchange(owner, others));
+
+        assertThat(sent(successor, successor.layout.stage(1).topic())).isEqualTo(5 + others);
+        assertThat(successor.problems()).singleElement().asString().contains("not deterministic");
     }
 
     @Test
@@ -205,6 +214,6 @@ class ReplayCheckTest {
         WorkerRig successor = succeed(toExchange("a"), Ending.CRASH, toExchange("a"));
 
         assertThat(sent(successor, successor.layout.stage(1).topic())).isEqualTo(5 + 8);
-        assertThat(problems(successor)).isEmpty();
+        assertThat(successor.problems()).isEmpty();
     }
 }

@@ -6,6 +6,10 @@ import static dev.tidewater.core.worker.WorkerRig.OTHER;
 import static dev.tidewater.core.worker.WorkerRig.SELF;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Params;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.ledger.History.Span;
@@ -14,9 +18,11 @@ import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.worker.Crowd;
 import dev.tidewater.core.worker.Echo;
 import dev.tidewater.core.worker.WorkerRig;
 import dev.tidewater.core.worker.context.WorkerSettings;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,10 +76,32 @@ class SinkScanTest {
         assertThat(tenures().getFirst().checkpointedMs()).isEqualTo(CHECKPOINT_MS);
     }
 
+    @Test
+    void aCheckpointInABacklogSparesItWhatAnExchangeGotBefore() {
+        WorkerRig behind = new WorkerRig(new Rekeying());
+        behind.time.wallMs = 10_000;
+        Crowd.fillExchange(behind, 600_000);
+        behind.time.wallMs = 20_000;
+        Crowd.fillExchange(behind, 10_000);
+        behind.assign(1, OTHER, Tenure.AT_ONCE);
+        takeOver(behind, 20_000);
+        behind.time.nowMs += SinkScan.LONGEST_WAIT_MS;
+        behind.worker.doWork();
+
+        assertThat(behind.topics.of(behind.layout.ledger(LANE)))
+                .map(record -> LedgerCodec.decode(record, LedgerRecord.class))
+                .hasAtLeastOneElementOfType(LedgerRecord.Scanned.class);
+    }
+
     private void takeOver() {
-        List<Long> sinkEnds = List.of(0L, 0L);
+        takeOver(rig, CHECKPOINT_MS);
+    }
+
+    private static void takeOver(WorkerRig rig, long takenMs) {
+        List<Long> sinkEnds = Collections.nCopies(rig.layout.stage(0).sinks(0).size(), 0L);
         rig.record(new LedgerRecord.Published(
-                new Checkpoint(new CheckpointId(OTHER.id(), 1), 5, CHECKPOINT_MS, sinkEnds, List.of()),
+                new Checkpoint(
+                        new CheckpointId(OTHER.id(), 1), 5, CHECKPOINT_MS, sinkEnds, List.of(), null, null, takenMs),
                 List.of(new LedgerRecord.Part(BIN, 1, CheckpointId.ORIGIN))));
         rig.record(new LedgerRecord.Evicted(1, OTHER.id(), "silent"));
         rig.assign(2, SELF, Tenure.AT_ONCE);
@@ -87,5 +115,19 @@ class SinkScanTest {
                 .of(rig.layout.ledger(LANE))
                 .forEach(record -> history.apply(LedgerCodec.decode(record, LedgerRecord.class)));
         return history.tenures();
+    }
+
+    private static final class Rekeying implements Job {
+        @Override
+        public String name() {
+            return "rekeying";
+        }
+
+        @Override
+        public void define(Flow flow, Params params) {
+            flow.source("in", Codecs.strings(), Codecs.strings())
+                    .keyBy("again", value -> value, Codecs.strings(), Codecs.strings())
+                    .sink("out", Codecs.strings());
+        }
     }
 }
