@@ -21,6 +21,7 @@ import dev.tidewater.sim.invariant.DiskIsOnlyACache;
 import dev.tidewater.sim.invariant.FirstStageWaitsForNobody;
 import dev.tidewater.sim.invariant.ForwardsHaveNoGap;
 import dev.tidewater.sim.invariant.FrontiersStopAtHandoffs;
+import dev.tidewater.sim.invariant.HandoffRecords;
 import dev.tidewater.sim.invariant.Invariant;
 import dev.tidewater.sim.invariant.KeysAreDecidedInOrder;
 import dev.tidewater.sim.invariant.Ledgers;
@@ -139,10 +140,11 @@ public final class Simulation {
         ledgers.watch(new CheckpointsCoverTheirPast(layout, world.brokers(), ledgers));
         ledgers.watch(new DiskIsOnlyACache(ledgers, world.store()));
         ledgers.watch(new CheckpointsKeepTheirFormat(ledgers, world.store()));
-        cluster.tap(new FrontiersStopAtHandoffs(layout, world.brokers(), ledgers)::onMessage);
+        HandoffRecords handoffs = new HandoffRecords(layout, world.brokers());
+        cluster.tap(new FrontiersStopAtHandoffs(handoffs, ledgers)::onMessage);
         StepsAccountForReleases steps = new StepsAccountForReleases(layout);
         ledgers.watch(steps);
-        AgreedTimeHolds agreedTime = new AgreedTimeHolds(layout);
+        AgreedTimeHolds agreedTime = new AgreedTimeHolds(layout, handoffs);
         if (calm) {
             ledgers.watch(agreedTime);
         }

@@ -7,19 +7,21 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /// Without faults or overload nobody is fenced, and every handoff cuts at its agreed time: the old owner has sent
-/// all that comes before, and nothing else. A time that an operator names is the agreed one, except in a bridge.
+/// all that comes before, and nothing else. A time that an operator names is the agreed one, except in a bridge,
+/// and where its source's timestamps have taken a lane past that time before the clock got there.
 public final class AgreedTimeHolds implements Invariant {
     private final Map<Bin, Long> lastOutputMs = new HashMap<>();
     private final Map<Bin, Long> lastCutMs = new HashMap<>();
     private final Map<Bin, Long> plannedMs = new HashMap<>();
     private final Layout layout;
+    private final HandoffRecords handoffs;
 
-    public AgreedTimeHolds(Layout layout) {
+    public AgreedTimeHolds(Layout layout, HandoffRecords handoffs) {
         this.layout = layout;
+        this.handoffs = handoffs;
     }
 
     @Override
@@ -34,13 +36,17 @@ public final class AgreedTimeHolds implements Invariant {
                             plannedMs.put(new Bin(lane, bin), assign.tenure().plannedMs()));
         }
         if (record instanceof LedgerRecord.Released released) {
-            long agreedMs = released.agreedMs();
             for (int index : bins.toArray()) {
                 Bin bin = new Bin(lane, index);
-                lastCutMs.put(bin, agreedMs);
-                if (released.cuts().stream().anyMatch(cut -> cut.timeMs() != agreedMs)
-                        || lastOutputMs.getOrDefault(bin, 0L) > agreedMs
-                        || !List.of(Tenure.AT_ONCE, agreedMs).contains(plannedMs.getOrDefault(bin, agreedMs))) {
+                long cutMs = released.cuts()
+                        .get(released.bins().intersect(BinSet.range(0, index)).size())
+                        .timeMs();
+                long namedMs = plannedMs.getOrDefault(bin, Tenure.AT_ONCE);
+                boolean isInTime = handoffs.wasOutrun(bin, released.generation())
+                        ? cutMs >= namedMs
+                        : cutMs == released.agreedMs() && (namedMs == Tenure.AT_ONCE || namedMs == cutMs);
+                lastCutMs.put(bin, cutMs);
+                if (!isInTime || lastOutputMs.getOrDefault(bin, 0L) > cutMs) {
                     throw broken(bin + " missed the time in " + released);
                 }
             }

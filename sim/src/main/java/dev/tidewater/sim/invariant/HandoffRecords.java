@@ -1,0 +1,61 @@
+package dev.tidewater.sim.invariant;
+
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.Signer;
+import dev.tidewater.sim.invariant.Invariant.Bin;
+import dev.tidewater.sim.log.Brokers;
+import dev.tidewater.sim.log.Stored;
+import java.util.HashMap;
+import java.util.Map;
+
+/// Where each tenure's first handoff record has landed in its lane's time.
+public final class HandoffRecords {
+    /// @param untouchedMs the lane's first time of which nothing was due yet
+    /// @param stampMs the log's clock
+    private record Landing(long askedMs, long untouchedMs, long stampMs) {}
+
+    private record Term(Bin bin, int generation) {}
+
+    private final Layout layout;
+    private final Signer signer;
+    private final Map<LaneId, Long> untouchedMs = new HashMap<>();
+    private final Map<Term, Landing> landings = new HashMap<>();
+
+    public HandoffRecords(Layout layout, Brokers brokers) {
+        this.layout = layout;
+        this.signer = new Signer(layout.spec());
+        for (LaneId lane : layout.lanes()) {
+            brokers.partition(layout.stage(lane.stage()).partition(lane.index()))
+                    .observe(stored -> onInput(lane, stored));
+        }
+    }
+
+    private void onInput(LaneId lane, Stored stored) {
+        Control control = stored.payload().control(signer, lane);
+        long byRecordMs = layout.stage(lane.stage()).kind() != Stage.Kind.EXCHANGE
+                ? stored.timeMs(layout, signer, lane) + 1
+                : control instanceof Control.Frontier(long timeMs) ? timeMs : 0;
+        long nowMs = untouchedMs.merge(lane, byRecordMs, Math::max);
+        if (control instanceof Control.Handoff(var bins, int generation, long timeMs)) {
+            Landing landing = new Landing(timeMs == Tenure.AT_ONCE ? nowMs : timeMs, nowMs, stored.timestampMs());
+            bins.stream().forEach(bin -> landings.putIfAbsent(new Term(new Bin(lane, bin), generation), landing));
+        }
+    }
+
+    /// The end that the record gave a tenure, or [Long#MAX_VALUE]. A time that has passed ends nothing, and the owner
+    /// then releases where it stands.
+    long endMs(Bin bin, int generation) {
+        Landing landing = landings.get(new Term(bin, generation));
+        return landing == null || landing.askedMs() < landing.untouchedMs() ? Long.MAX_VALUE : landing.askedMs();
+    }
+
+    /// Whether the record was in time by the log's clock, but its lane had run ahead of that and passed its time.
+    boolean wasOutrun(Bin bin, int generation) {
+        Landing landing = landings.get(new Term(bin, generation));
+        return landing != null && landing.stampMs() < landing.askedMs() && landing.askedMs() < landing.untouchedMs();
+    }
+}
