@@ -37,6 +37,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             UndrainCommand.class,
             MoveCommand.class,
             PlanCommand.class,
+            ScheduleCommand.class,
             AutopilotCommand.class,
             UpgradeCommand.class,
             VersionsCommand.class,

@@ -5,6 +5,7 @@ import static dev.tidewater.node.config.Values.word;
 
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.node.Operator;
+import dev.tidewater.node.config.Values;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -66,21 +67,26 @@ final class PlanCommand {
         }
     }
 
-    @Command(name = "apply", description = "Starts a saved plan.")
+    @Command(name = "apply", description = "Starts a saved plan, or the very plan that a dry run showed.")
     static final class Apply extends PlanningAction {
-        @Parameters(paramLabel = "ID")
-        long id;
+        @Parameters(paramLabel = "ID", description = "A plan's number, or a dry run's id, such as p1-2.")
+        String id = "";
 
         @Option(
                 names = "--start",
                 paramLabel = "TIME",
-                description = "Starts no step before then: " + Times.FORMS + ".")
+                description = "Copies ahead, and hands no bin over before then: " + Times.FORMS + ".")
         @Nullable
         String start;
 
         @Override
         void run(Operator operator) {
-            see(operator, operator.apply(id, start == null ? 0 : parse("--start", start, Times::parse)));
+            long atMs = start == null ? 0 : parse("--start", start, Times::parse);
+            see(
+                    operator,
+                    id.startsWith("p")
+                            ? operator.applyPreview(id, atMs)
+                            : operator.apply(parse("ID", id, Values::count), atMs));
         }
     }
 

@@ -2,6 +2,7 @@ package dev.tidewater.cli;
 
 import static dev.tidewater.node.config.Values.sizeText;
 import static dev.tidewater.node.config.Values.word;
+import static java.util.stream.Collectors.joining;
 
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.PlanView;
@@ -25,11 +26,12 @@ final class PlanText {
         }
         String title = plan.id() == 0 ? "Dry run" : "Plan %d (%s)".formatted(plan.id(), word(plan.state()));
         String start = plan.startAtMs() == 0 ? "" : ", from " + Times.text(plan.startAtMs());
+        String copied = plan.copyBytes() == plan.bytes() ? "" : " (" + sizeText(plan.copyBytes()) + " to copy)";
         String heading = "%s: %s, %s, in %s, about %s%s."
                 .formatted(
                         title,
                         count(plan.bins(), "bin"),
-                        sizeText(plan.bytes()),
+                        sizeText(plan.bytes()) + copied,
                         count(stepCount(plan), "step"),
                         seconds(plan.expectedMs()),
                         start);
@@ -43,15 +45,14 @@ final class PlanText {
                     sizeText(before.stateBytes()) + " -> " + sizeText(after.stateBytes()),
                     percent(before.busy()) + " -> " + percent(after.busy()));
         }
-        return plan.loads().isEmpty() ? heading : heading + "\n" + loads;
+        String warnings =
+                plan.warnings().stream().map(text -> "\nWarning: " + text + ".").collect(joining());
+        return plan.loads().isEmpty() ? heading : heading + "\n" + loads + warnings;
     }
 
     static String bar(PlanView plan) {
         int ended = plan.stepsCompleted() + plan.stepsRolledBack();
         int filled = BAR_WIDTH * ended / Math.max(1, stepCount(plan));
-        String rest = plan.state() == Plan.State.RUNNING
-                ? "about " + seconds(plan.expectedMs()) + " left"
-                : word(plan.state());
         String rolledBack = plan.stepsRolledBack() == 0 ? "" : " (" + plan.stepsRolledBack() + " rolled back)";
         return "[%s%s] %d of %s%s, %s of %s, %s"
                 .formatted(
@@ -62,7 +63,16 @@ final class PlanText {
                         rolledBack,
                         sizeText(plan.bytesDone()),
                         sizeText(plan.bytes()),
-                        rest);
+                        outlook(plan));
+    }
+
+    private static String outlook(PlanView plan) {
+        if (plan.state() != Plan.State.RUNNING) {
+            return word(plan.state());
+        }
+        return plan.startAtMs() > System.currentTimeMillis()
+                ? "hands over at " + Times.text(plan.startAtMs())
+                : "about " + seconds(plan.expectedMs()) + " left";
     }
 
     static Table steps(List<MoveView> steps) {

@@ -19,6 +19,9 @@ abstract class PlanningAction extends ClusterAction {
         if (!json && plan.state() == Plan.State.SAVED) {
             say("Start it with `tidewater plan apply " + plan.id() + "`.");
         }
+        if (!json && plan.preview() != null && PlanText.stepCount(plan) > 0) {
+            say("Start this very plan with `tidewater plan apply " + plan.preview() + "`.");
+        }
         PlanView latest = plan;
         if (waits && plan.id() != 0) {
             ProgressBar bar = new ProgressBar(progress());

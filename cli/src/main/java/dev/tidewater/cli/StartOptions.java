@@ -12,7 +12,10 @@ final class StartOptions {
     @Option(names = "--save", description = "Stores the plan, for `tidewater plan apply`.")
     boolean save;
 
-    @Option(names = "--start", paramLabel = "TIME", description = "Starts no step before then: " + Times.FORMS + ".")
+    @Option(
+            names = "--start",
+            paramLabel = "TIME",
+            description = "Copies ahead, and hands no bin over before then: " + Times.FORMS + ".")
     @Nullable
     String start;
 

@@ -7,11 +7,13 @@ import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.KeyView;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.PlanView;
+import dev.tidewater.core.coordinator.view.ScheduleView;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.plan.Daily;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.node.http.ApiClient;
 import dev.tidewater.node.http.Request;
@@ -116,6 +118,29 @@ public final class Operator {
 
     public PlanView apply(long id, long startAtMs) {
         return client.call(post("/api/plan/apply").with("id", id).with("startAtMs", startAtMs), PlanView.class);
+    }
+
+    /// Starts the very plan that a dry run showed.
+    public PlanView applyPreview(String preview, long startAtMs) {
+        return client.call(
+                post("/api/plan/apply").with("preview", preview).with("startAtMs", startAtMs), PlanView.class);
+    }
+
+    public List<ScheduleView> schedules() {
+        return List.of(client.call(get("/api/schedules"), ScheduleView[].class));
+    }
+
+    /// Adds a daily rebalance, and returns them all.
+    public List<ScheduleView> schedule(Daily daily) {
+        return scheduling(post("/api/schedule/add"), daily);
+    }
+
+    public List<ScheduleView> unschedule(Daily daily) {
+        return scheduling(post("/api/schedule/remove"), daily);
+    }
+
+    private List<ScheduleView> scheduling(Request request, Daily daily) {
+        return List.of(client.call(request.with("at", daily.time()).with("zone", daily.zone()), ScheduleView[].class));
     }
 
     public PlanView pause(long id) {

@@ -9,6 +9,7 @@ import dev.tidewater.core.coordinator.frontier.ExchangeBoard;
 import dev.tidewater.core.coordinator.lanes.FenceRepeater;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.planning.PlanViews;
+import dev.tidewater.core.coordinator.planning.Schedules;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.retention.LogbookCheckpoints;
 import dev.tidewater.core.coordinator.retention.StoreHealth;
@@ -193,6 +194,16 @@ public final class Coordinator implements AutoCloseable {
     /// Starts a saved plan at a wall-clock time, or now if that is 0.
     public CompletableFuture<PlanView> apply(long plan, long startAtMs) {
         return leading().plans().apply(plan, startAtMs);
+    }
+
+    /// Starts the very plan that a dry run showed, as [#apply] does, unless the cluster has changed since.
+    public CompletableFuture<PlanView> applyPreview(String preview, long startAtMs) {
+        return leading().planning().applyPreview(preview, startAtMs);
+    }
+
+    /// The rebalances that recur every day.
+    public Schedules schedules() {
+        return leading().plans().schedules();
     }
 
     /// Lets the steps under way finish, and starts no more.

@@ -41,6 +41,13 @@ final class Arrangement {
         return bins.get(bin).freedom() == Freedom.MUST_MOVE;
     }
 
+    /// The takers that have the bin already.
+    IntStream standbys(int bin) {
+        return bins.get(bin).standbys().stream()
+                .mapToInt(Integer::intValue)
+                .filter(host -> hosts.get(host).accepts());
+    }
+
     boolean fits(int bin, int to) {
         return disks.fits(bins.get(bin).bytes(), hostOf[bin], to);
     }

@@ -1,7 +1,9 @@
 package dev.tidewater.core.plan;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
 /// Finds a host for each bin that must move. One that fits on no disk stays.
@@ -30,7 +32,9 @@ final class Evacuation {
         }
     }
 
-    /// The heavy bins go first, each to the emptiest host. The rest go in runs, until a host has its share.
+    /// The heavy bins go first, each to its standby or else to the emptiest host. Standbys then take what they have
+    /// room
+    /// for, and the rest go in runs, until a host has its share.
     void toEmptiest() {
         if (draft.takers.length == 0) {
             return;
@@ -39,15 +43,35 @@ final class Evacuation {
                 .boxed()
                 .sorted(Comparator.comparingDouble(bin -> isHeavy(bin) ? -scales.weight(Scales.CPU, bin) : 0))
                 .toList();
+        evacuees.stream().filter(this::isHeavy).forEach(bin -> {
+            if (!toStandby(bin)) {
+                inRuns(List.of(bin));
+            }
+        });
+        List<Integer> rest = new ArrayList<>();
+        for (int bin : evacuees) {
+            if (!isHeavy(bin) && !toStandby(bin)) {
+                rest.add(bin);
+            }
+        }
+        inRuns(rest);
+    }
+
+    /// Moves the bin to a host that has it already, if that leaves one so even that no later plan would mind.
+    private boolean toStandby(int bin) {
+        OptionalInt standby = draft.standbys(bin)
+                .filter(host -> draft.fits(bin, host) && scales.peakWith(bin, host) <= 1 + Planner.TOLERANCE)
+                .findFirst();
+        standby.ifPresent(host -> draft.move(bin, host));
+        return standby.isPresent();
+    }
+
+    private void inRuns(List<Integer> evacuees) {
         int to = -1;
         double fullAt = 1;
         for (int bin : evacuees) {
             int lane = readers.laneOf(bin);
-            if (to < 0
-                    || isHeavy(bin)
-                    || scales.blend(to) >= fullAt
-                    || !readers.reads(to, lane)
-                    || !draft.fits(bin, to)) {
+            if (to < 0 || scales.blend(to) >= fullAt || !readers.reads(to, lane) || !draft.fits(bin, to)) {
                 to = draft.ranked(
                                 host -> draft.fits(bin, host)
                                         ? Arrangement.rank(scales.blend(host), readers.reads(host, lane))

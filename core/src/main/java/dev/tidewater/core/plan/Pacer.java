@@ -6,14 +6,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.DoubleUnaryOperator;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
 /// Sets how fast moves go, from what they do to latency. Each worker and the cluster have a share of their limits,
 /// which grows while latency stays as it was before the moves, and halves when it does not.
 ///
-/// A share never falls below a floor, so moves finish even when the latency that they are to cure stays bad.
+/// A lag that was there before the moves is no harm of theirs. A worker that relieves an overloaded one goes at the top
+/// pace, since it ends waits of seconds. A share never falls below a floor, so moves finish whatever they do.
 public final class Pacer {
     private static final double START = 0.25;
     private static final double FLOOR = 1 / 16.0;
@@ -28,14 +32,16 @@ public final class Pacer {
     /// By how much p99 may exceed its usual value: this share of it, or twice its usual swing, or a millisecond.
     private static final double ALLOWANCE = 0.25;
 
-    private static final long LAGGING_MS = 500;
+    /// A writer that is further behind than this lags.
+    public static final long LAGGING_MS = 500;
     /// About what a step takes besides its copy: chiefly replaying the few seconds that its checkpoint lacks.
     private static final double STEP_SECONDS = 1.3;
     /// The most that a step with little state counts against the limits on steps. Those that run together share a
     /// replay.
     public static final double SMALL_STEP = 0.25;
 
-    private static final double LIGHTEST_STEP = 1 / 16.0;
+    /// The least that a step counts, as one does that has only its handoff left.
+    public static final double LIGHTEST_STEP = 1 / 16.0;
     /// Replaying this share of a lane counts as much as copying the largest step.
     private static final double FULL_LANE_SHARE = 1 / 8.0;
     /// How quickly the usual latency follows the measured one: slowly during moves, lest it learn their harm.
@@ -53,8 +59,13 @@ public final class Pacer {
         boolean wasHurt;
         double usualUs;
         double swingUs;
+        /// Whether it has lagged without a break since before the moves.
+        boolean wasLagging;
 
         boolean isHurt(Reading reading) {
+            if (wasLagging) {
+                return false;
+            }
             double allowanceUs = Math.max(Math.max(usualUs * ALLOWANCE, 2 * swingUs), 1_000);
             return reading.lagMs() > LAGGING_MS || (usualUs > 0 && reading.p99Us() > usualUs + allowanceUs);
         }
@@ -86,6 +97,7 @@ public final class Pacer {
     private final Map<String, Gauge> gauges = new HashMap<>();
     private double clusterShare = START;
     private boolean wasMoving;
+    private Set<String> relieving = Set.of();
 
     public Pacer(PaceLimits limits, ToIntFunction<LaneId> binsPerLane) {
         this.binsPerLane = binsPerLane;
@@ -106,6 +118,7 @@ public final class Pacer {
         for (Map.Entry<String, Reading> entry : readings.entrySet()) {
             Gauge gauge = gauges.computeIfAbsent(entry.getKey(), _ -> new Gauge());
             typical.ifPresent(gauge::assume);
+            gauge.wasLagging = entry.getValue().lagMs() > LAGGING_MS && (gauge.wasLagging || !moving);
             boolean isHurt = gauge.isHurt(entry.getValue());
             hurt += isHurt ? 1 : 0;
             gauge.wasHurt = isHurt && moving;
@@ -129,9 +142,18 @@ public final class Pacer {
         return moving ? Math.clamp(hurt ? share / 2 : share * GROWTH, FLOOR, 1) : Math.min(share * RECOVERY, START);
     }
 
+    /// Says which workers are to be given bins of an overloaded one.
+    public void setRelieving(Set<String> workers) {
+        relieving = workers;
+    }
+
     private double share(String worker) {
         Gauge gauge = gauges.get(worker);
-        return Math.min(clusterShare, gauge == null ? START : gauge.share);
+        return relieving.contains(worker) ? 1 : Math.min(clusterShare, gauge == null ? START : gauge.share);
+    }
+
+    private double clusterShare(String worker) {
+        return relieving.contains(worker) ? 1 : clusterShare;
     }
 
     /// How fast a worker may copy.
@@ -140,7 +162,7 @@ public final class Pacer {
     public long bytesPerSecond(String worker, int copyingWorkers) {
         return (long) Math.min(
                 limits.workerBytesPerSecond() * share(worker),
-                limits.clusterBytesPerSecond() * clusterShare / Math.max(1, copyingWorkers));
+                limits.clusterBytesPerSecond() * clusterShare(worker) / Math.max(1, copyingWorkers));
     }
 
     /// How many steps may be copying to a worker.
@@ -158,38 +180,55 @@ public final class Pacer {
     }
 
     /// What a step counts as against the limits on steps.
-    public double weightOf(Step step) {
+    ///
+    /// @param isCopied whether its destination has its bins already
+    public double weightOf(Step step, boolean isCopied) {
+        if (isCopied) {
+            return LIGHTEST_STEP;
+        }
         double copy = step.bytes() / (double) Step.MAX_BYTES;
         double replay = step.bins().size() / (binsPerLane.applyAsInt(step.lane()) * FULL_LANE_SHARE);
         return copy >= SMALL_STEP ? 1 : Math.clamp(Math.max(copy, replay), LIGHTEST_STEP, SMALL_STEP);
     }
 
-    public int clusterSteps() {
-        return (int) Math.ceil(limits.clusterSteps() * clusterShare);
+    /// How many steps may be copying in the whole cluster, for one more to this worker to start.
+    public int clusterSteps(String worker) {
+        return (int) Math.ceil(limits.clusterSteps() * clusterShare(worker));
     }
 
     /// How long steps should take: as long as the destination with the most to do.
     public long expectedMs(List<Step> steps) {
+        return durationMs(steps, this::share, worker -> !gauges.getOrDefault(worker, new Gauge()).wasHurt);
+    }
+
+    /// How long they would take at the slowest pace.
+    public long longestMs(List<Step> steps) {
+        return durationMs(steps, _ -> FLOOR, _ -> false);
+    }
+
+    /// @param grows whether a worker's pace grows as [#adjust] would have it
+    private long durationMs(List<Step> steps, ToDoubleFunction<String> share, Predicate<String> grows) {
         Map<String, List<Step>> byWorker =
                 steps.stream().collect(Collectors.groupingBy(step -> step.to().worker()));
         long topRate =
                 Math.min(limits.workerBytesPerSecond(), limits.clusterBytesPerSecond() / Math.max(1, byWorker.size()));
         return byWorker.entrySet().stream()
-                .mapToLong(own -> Math.round(1000 * expectedSeconds(own.getKey(), own.getValue(), topRate)))
+                .mapToLong(own -> Math.round(1000
+                        * seconds(
+                                own.getValue(), topRate, share.applyAsDouble(own.getKey()), grows.test(own.getKey()))))
                 .max()
                 .orElse(0);
     }
 
-    /// The pace grows as [#adjust] would have it, unless moves are hurting the worker now.
-    private double expectedSeconds(String worker, List<Step> steps, long topRate) {
-        double copying = steps.stream().mapToLong(Step::bytes).sum() / (double) Math.max(1, topRate);
-        double weight = steps.stream().mapToDouble(this::weightOf).sum();
+    private double seconds(List<Step> steps, long topRate, double firstShare, boolean grows) {
+        double copying = steps.stream().mapToLong(Step::copyBytes).sum() / (double) Math.max(1, topRate);
+        double weight = steps.stream()
+                .mapToDouble(step -> weightOf(step, step.toStandby()))
+                .sum();
         double working = Math.max(copying, weight / limits.workerSteps() * STEP_SECONDS);
         DoubleUnaryOperator secondsAt = share -> Math.max(working / share, weight * fullGapMs(share) / 1000);
-        Gauge gauge = gauges.get(worker);
-        boolean grows = gauge == null || !gauge.wasHurt;
         double seconds = STEP_SECONDS;
-        double share = share(worker);
+        double share = firstShare;
         double left = 1;
         for (; grows && share < 1 && left * secondsAt.applyAsDouble(share) > 1; seconds++) {
             left -= 1 / secondsAt.applyAsDouble(share);

@@ -13,6 +13,8 @@ public record Plan(
     public enum Kind {
         REBALANCE,
         AUTOPILOT,
+        /// One day's rebalance of a schedule, which is its subject.
+        DAILY,
         /// Empties a worker that an operator has drained.
         DRAIN,
         /// Empties a worker that wants to stop.
@@ -25,7 +27,7 @@ public record Plan(
 
     /// Where a plan is in its life.
     public enum State {
-        /// A dry run, which is stored nowhere.
+        /// A dry run, which only the leader remembers.
         PREVIEW,
         /// Stored, and waiting to be applied.
         SAVED,

@@ -11,7 +11,8 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /// Decides which bins move where. It moves bins only off hosts that are well above their fair share or onto ones well
-/// below it, takes those that carry the most load for their bytes, and favours hosts that read the lane already.
+/// below it, first to hosts that have them already. Of the others it takes those that carry the most load for their
+/// bytes, and favours hosts that read the lane already.
 public final class Planner {
     /// How far from its fair share a host may be and still be left alone.
     public static final double TOLERANCE = 0.1;
@@ -73,30 +74,71 @@ public final class Planner {
     public Result rebalance() {
         new Evacuation(draft).toEmptiest();
         listBins();
-        fillEmptyOf(Arrays.stream(takers).boxed().toList());
+        List<Integer> empty = nearlyEmpty(Arrays.stream(takers).boxed().toList());
+        // Standbys decide how a cluster is evened out, but not whether, or a second plan might not be empty.
+        if (bins.stream().anyMatch(bin -> !bin.standbys().isEmpty()) && new Planner(hosts, bins).evenOut()) {
+            promote(_ -> true);
+        }
+        // Shedding first would give each of them a little of every lane.
+        empty.forEach(this::fill);
         boolean moved = true;
         for (int pass = 0; moved && pass < MAX_PASSES; pass++) {
-            moved = false;
-            for (int host : draft.ranked(other -> -scales.peak(other), takers.length)) {
-                moved |= shed(host, Scales.CPU);
-                moved |= shed(host, Scales.BYTES);
-            }
-            for (int host : takers) {
-                moved |= fill(host);
-            }
+            moved = evenOut();
         }
         return draft.result();
     }
 
+    /// One pass over the hosts. Returns whether any bin moved.
+    private boolean evenOut() {
+        boolean moved = false;
+        for (int host : draft.ranked(other -> -scales.peak(other), takers.length)) {
+            moved |= shed(host, Scales.CPU);
+            moved |= shed(host, Scales.BYTES);
+        }
+        for (int host : takers) {
+            moved |= fill(host);
+        }
+        return moved;
+    }
+
     /// Gives those of the hosts that have under half of their share the rest of it, and changes nothing else.
     public Result refill(List<Integer> targets) {
-        fillEmptyOf(targets);
+        List<Integer> empty = nearlyEmpty(targets);
+        promote(empty::contains);
+        empty.forEach(this::fill);
         return draft.result();
     }
 
-    /// This comes before any shedding, which would give each of them a little of every lane.
-    private void fillEmptyOf(List<Integer> targets) {
-        targets.stream().filter(host -> scales.peak(host) < 0.5).toList().forEach(this::fill);
+    /// Hands bins to those of their standbys that have room, from hosts with more than their share. As with any move,
+    /// one of the two has to be well off its share to begin with.
+    private void promote(IntPredicate targets) {
+        BitSet over = new BitSet();
+        BitSet under = new BitSet();
+        for (int host : takers) {
+            over.set(host, scales.peak(host) > 1 + TOLERANCE);
+            under.set(host, scales.peak(host) < 1 - TOLERANCE);
+        }
+        for (int each = 0; each < bins.size(); each++) {
+            int bin = each;
+            int from = draft.hostOf(bin);
+            if (!bins.get(bin).standbys().isEmpty()
+                    && bins.get(bin).freedom() == Freedom.FREE
+                    && !scales.isTooHot(bin)
+                    && scales.peak(from) > 1) {
+                draft.standbys(bin)
+                        .filter(to -> targets.test(to)
+                                && (over.get(from) || under.get(to))
+                                && scales.peakWith(bin, to) <= 1 + TOLERANCE
+                                && helps(bin, from, to))
+                        .findFirst()
+                        .ifPresent(to -> draft.move(bin, to));
+            }
+        }
+        listBins();
+    }
+
+    private List<Integer> nearlyEmpty(List<Integer> targets) {
+        return targets.stream().filter(host -> scales.peak(host) < 0.5).toList();
     }
 
     /// Moves the bins that must move to the given hosts, in equal ranges.
@@ -107,6 +149,7 @@ public final class Planner {
 
     private boolean helps(int bin, int from, int to) {
         return draft.fits(bin, to)
+                && !hosts.get(to).overloaded()
                 && (draft.disks.relieves(bins.get(bin).bytes(), from, to)
                         || scales.improves(bin, from, to, TOLERANCE / 2));
     }
@@ -119,7 +162,9 @@ public final class Planner {
         for (boolean progress = true; progress && scales.level(dimension, from) > 1 + TOLERANCE / 2; ) {
             progress = false;
             for (int to : draft.ranked(
-                    host -> Arrangement.rank(scales.level(dimension, host), readers.shareALane(from, host)),
+                    host -> hosts.get(host).overloaded()
+                            ? Double.MAX_VALUE
+                            : Arrangement.rank(scales.level(dimension, host), readers.shareALane(from, host)),
                     PARTNERS)) {
                 BooleanSupplier wanted = () -> scales.level(dimension, from) > 1 && scales.level(dimension, to) < 1;
                 progress |= transfer(from, to, dimension, lane -> readers.reads(to, lane), wanted)
@@ -197,7 +242,7 @@ public final class Planner {
                         && bins.get(bin).freedom() != Freedom.FIXED
                         && !(keepHot && scales.isTooHot(bin))
                         && helps(bin, from, to))
-                .mapToLong(bin -> (long) cost(bin, dimension) << Integer.SIZE | bin)
+                .mapToLong(bin -> (long) cost(bin, to, dimension) << Integer.SIZE | bin)
                 .sorted()
                 .toArray();
         for (int i = 0; i < order.length && wanted.getAsBoolean(); i++) {
@@ -211,11 +256,14 @@ public final class Planner {
     }
 
     /// What moving a bin costs for what it sheds, in powers of four. It is coarse so that bins of about the same cost
-    /// go in runs, lane by lane. One that the plan moves anyway costs no more bytes.
-    private int cost(int bin, int dimension) {
+    /// go in runs, lane by lane. One that the plan copies anyway, or that the host has, costs no more bytes.
+    private int cost(int bin, int to, int dimension) {
         double unwanted =
                 scales.weight(dimension == Scales.CPU ? Scales.BYTES : Scales.CPU, bin) + PER_BIN * scales.meanWeight();
         int cost = Math.clamp(Math.round(Math.log(unwanted / scales.weight(dimension, bin)) / Math.log(4)), -8, 8);
-        return cost - (draft.hostOf(bin) == bins.get(bin).host() ? 0 : 2);
+        BinLoad load = bins.get(bin);
+        int at = draft.hostOf(bin);
+        boolean isCopied = at != load.host() && !load.standbys().contains(at);
+        return cost - (isCopied || load.standbys().contains(to) ? 2 : 0);
     }
 }

@@ -116,6 +116,13 @@ final class Scales {
         return Math.max(levels[CPU][host], levels[BYTES][host]);
     }
 
+    /// What the host's peak would be with one more bin.
+    double peakWith(int bin, int host) {
+        return Math.max(
+                levels[CPU][host] + weights[CPU][bin] / speeds[host],
+                levels[BYTES][host] + weights[BYTES][bin] / speeds[host]);
+    }
+
     double blend(int host) {
         return IMPORTANCE[CPU] * levels[CPU][host] + IMPORTANCE[BYTES] * levels[BYTES][host];
     }

@@ -16,11 +16,11 @@ import java.util.stream.IntStream;
 
 /// Turns a new placement into steps, and into figures for an operator.
 final class Steps {
-    private record Route(LaneId lane, int from, int to) {}
+    private record Route(LaneId lane, int from, int to, boolean toStandby) {}
 
     private Steps() {}
 
-    /// Steps off the busiest hosts come first.
+    /// Steps with nothing to copy come first, and then those off the busiest hosts.
     ///
     /// @param hostOf where each bin is to be
     static List<Step> between(List<Host> hosts, List<BinLoad> bins, int[] hostOf) {
@@ -30,13 +30,15 @@ final class Steps {
             BinLoad bin = bins.get(i);
             busy[bin.host()] += bin.cpu() / hosts.get(bin.host()).speed();
             if (hostOf[i] != bin.host()) {
-                routes.computeIfAbsent(new Route(bin.lane(), bin.host(), hostOf[i]), _ -> new ArrayList<>())
-                        .add(bin);
+                Route route = new Route(
+                        bin.lane(), bin.host(), hostOf[i], bin.standbys().contains(hostOf[i]));
+                routes.computeIfAbsent(route, _ -> new ArrayList<>()).add(bin);
             }
         }
-        return routes.entrySet().stream()
-                .sorted(Comparator.comparingDouble(route -> -busy[route.getKey().from()]))
-                .flatMap(route -> split(hosts, route.getKey(), route.getValue()).stream())
+        return routes.keySet().stream()
+                .sorted(Comparator.comparing((Route route) -> !route.toStandby())
+                        .thenComparingDouble(route -> -busy[route.from()]))
+                .flatMap(route -> split(hosts, route, requireNonNull(routes.get(route))).stream())
                 .toList();
     }
 
@@ -47,7 +49,7 @@ final class Steps {
             long bytes = bins.get(first).bytes();
             while (end < bins.size()
                     && end - first < Step.MAX_BINS
-                    && bytes + bins.get(end).bytes() <= Step.MAX_BYTES) {
+                    && (route.toStandby() || bytes + bins.get(end).bytes() <= Step.MAX_BYTES)) {
                 bytes += bins.get(end++).bytes();
             }
             steps.add(new Step(
@@ -55,7 +57,8 @@ final class Steps {
                     BinSet.of(bins.subList(first, end).stream().mapToInt(BinLoad::bin)),
                     hosts.get(route.from()).slot(),
                     hosts.get(route.to()).slot(),
-                    bytes));
+                    bytes,
+                    route.toStandby()));
             first = end;
         }
         return steps;

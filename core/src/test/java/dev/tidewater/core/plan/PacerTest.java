@@ -7,6 +7,7 @@ import dev.tidewater.core.model.LaneId;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class PacerTest {
@@ -60,6 +61,32 @@ class PacerTest {
     }
 
     @Test
+    void lagThatWasThereBeforeIsNoHarmButNewLagIs() {
+        lag(3, false, 2_000);
+        lag(4, true, 9_000);
+        assertThat(pacer.bytesPerSecond("a", 1)).isEqualTo(LIMIT);
+
+        lag(1, true, 0);
+        lag(4, true, 2_000);
+        assertThat(pacer.bytesPerSecond("a", 1)).isEqualTo(LIMIT / 16);
+    }
+
+    private void lag(int seconds, boolean moving, long lagMs) {
+        for (int second = 0; second < seconds; second++) {
+            pacer.adjust(Map.of("a", new Pacer.Reading(10_000 + lagMs * 1000, lagMs)), moving);
+        }
+    }
+
+    @Test
+    void onlyTheWorkerThatRelievesAnotherIsSparedThePace() {
+        seconds(10, false, 10, 10, 10);
+        seconds(10, true, 100, 100, 10);
+        pacer.setRelieving(Set.of("a"));
+        assertThat(pacer.bytesPerSecond("a", 2)).isEqualTo(LIMIT);
+        assertThat(pacer.bytesPerSecond("b", 2)).isEqualTo(LIMIT / 16);
+    }
+
+    @Test
     void aStepWeighsByItsBytesOrItsShareOfTheLane() {
         assertThat(weight(0, 64, 1 << 20)).isEqualTo(0.25);
         assertThat(weight(1, 64, 1 << 20)).isEqualTo(1 / 16.0);
@@ -69,12 +96,13 @@ class PacerTest {
 
     private double weight(int stage, int bins, long bytes) {
         return pacer.weightOf(
-                new Step(new LaneId(stage, 0), BinSet.range(0, bins), new Slot("b", 0), new Slot("a", 0), bytes));
+                new Step(new LaneId(stage, 0), BinSet.range(0, bins), new Slot("b", 0), new Slot("a", 0), bytes, false),
+                false);
     }
 
     @Test
     void expectedTimeCountsOnThePaceGrowingUnlessMovesHurt() {
-        Step step = new Step(new LaneId(0, 0), BinSet.of(0), new Slot("b", 0), new Slot("a", 0), Step.MAX_BYTES);
+        Step step = new Step(new LaneId(0, 0), BinSet.of(0), new Slot("b", 0), new Slot("a", 0), Step.MAX_BYTES, false);
         List<Step> gibibyte = Collections.nCopies(8, step);
         seconds(10, false, 10, 10, 10);
         assertThat(pacer.expectedMs(gibibyte)).isBetween(7_000L, 7_500L);
@@ -84,7 +112,7 @@ class PacerTest {
 
     @Test
     void expectedTimeCountsTheGapsBetweenSmallSteps() {
-        Step step = new Step(new LaneId(0, 0), BinSet.range(0, 64), new Slot("b", 0), new Slot("a", 0), 1 << 20);
+        Step step = new Step(new LaneId(0, 0), BinSet.range(0, 64), new Slot("b", 0), new Slot("a", 0), 1 << 20, false);
         seconds(10, false, 10, 10, 10);
         seconds(4, true, 10, 10, 10);
         assertThat(pacer.expectedMs(Collections.nCopies(100, step))).isBetween(10_000L, 12_000L);

@@ -47,7 +47,8 @@ final class PlannerBenchmark {
     }
 
     private static BinLoad binLoad(int bin, int host, double cpu, long bytes) {
-        return new BinLoad(new LaneId(0, bin / BINS_PER_LANE), bin % BINS_PER_LANE, host, cpu, bytes, Freedom.FREE);
+        return new BinLoad(
+                new LaneId(0, bin / BINS_PER_LANE), bin % BINS_PER_LANE, host, cpu, bytes, Freedom.FREE, List.of());
     }
 
     private static void run(String name, int owners, int hotBins, int seed) {

@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,43 @@ class PlannerTest {
     }
 
     @Test
+    void aDrainToStandbysThatAreSpreadCopiesNothing() {
+        cluster(4, 4, 4, 1_200, _ -> 0.001, _ -> 1L << 20);
+        standBy(bin -> (bin / 300 + 1 + bin % 3) % 4);
+        assertThat(copyBytes(drain(0))).isZero();
+        assertThat(sums(_ -> 1)).containsExactly(0, 400, 400, 400);
+    }
+
+    @Test
+    void aStandbyTakesNoMoreThanItsShareOfADrainAndGoesFirst() {
+        cluster(4, 4, 4, 1_200, _ -> 0.001, _ -> 1L << 20);
+        standBy(bin -> (bin / 300 + 1) % 4);
+        List<Step> steps = drain(0);
+        assertThat(steps.getFirst().toStandby()).isTrue();
+        assertThat(copyBytes(steps)).isBetween(155L << 20, 165L << 20);
+        assertThat(sums(_ -> 1)[1]).isBetween(435.0, 440.0);
+    }
+
+    @Test
+    void aHotWorkerHandsBinsToTheirStandbys() {
+        cluster(4, 4, 4, 1_200, _ -> 0.001, _ -> 1L << 20);
+        hosts.set(0, new Host(hosts.getFirst().slot(), 0.25, true, Host.UNKNOWN_DISK, true));
+        standBy(bin -> (bin / 300 + 1 + bin % 3) % 4);
+        assertThat(copyBytes(rebalance())).isZero();
+        assertThat(sums(_ -> 1)[0]).isBetween(85.0, 102.0);
+        assertThat(rebalance()).isEmpty();
+    }
+
+    @Test
+    void anOverloadedWorkerIsGivenNothingToEvenOutState() {
+        cluster(3, 3, 3, 900, bin -> bin < 30 ? 0.05 : 0.0001, bin -> bin < 300 ? 1L << 10 : 1L << 20);
+        hosts.set(0, new Host(hosts.getFirst().slot(), 1, true, Host.UNKNOWN_DISK, true));
+        assertThat(rebalance())
+                .isNotEmpty()
+                .noneMatch(step -> step.to().worker().equals("w0"));
+    }
+
+    @Test
     void secondPlanIsEmptyForUnevenClustersOfAnyShape() {
         for (int seed = 0; seed < 300; seed++) {
             Random random = new Random(seed);
@@ -143,10 +181,7 @@ class PlannerTest {
         Random random = new Random(1);
         cluster(400, 400, 128, 32_768, _ -> uneven(random) / 1e3, _ -> (long) (uneven(random) * 1e6));
         for (int host = 2; host < 400; host += 10) {
-            int drained = host;
-            hosts.set(host, new Host(hosts.get(host).slot(), 1, false, Host.UNKNOWN_DISK));
-            bins.replaceAll(bin -> bin.host() == drained ? on(bin, drained, Freedom.MUST_MOVE) : bin);
-            carryOut(new Planner(hosts, bins).evacuate().steps());
+            drain(host);
         }
 
         assertThat(lanesPerHost().getMax()).isLessThanOrEqualTo(5);
@@ -183,7 +218,8 @@ class PlannerTest {
                     bin * owners / total,
                     cpu.applyAsDouble(bin),
                     bytes.applyAsLong(bin),
-                    Freedom.FREE));
+                    Freedom.FREE,
+                    List.of()));
         }
     }
 
@@ -204,7 +240,40 @@ class PlannerTest {
     }
 
     private static BinLoad on(BinLoad bin, int host, Freedom freedom) {
-        return new BinLoad(bin.lane(), bin.bin(), host, bin.cpu(), bin.bytes(), freedom);
+        return new BinLoad(
+                bin.lane(),
+                bin.bin(),
+                host,
+                bin.cpu(),
+                bin.bytes(),
+                freedom,
+                host == bin.host() ? bin.standbys() : List.of(bin.host()));
+    }
+
+    private void standBy(IntUnaryOperator hostByIndex) {
+        for (int i = 0; i < bins.size(); i++) {
+            BinLoad bin = bins.get(i);
+            bins.set(
+                    i,
+                    new BinLoad(
+                            bin.lane(),
+                            bin.bin(),
+                            bin.host(),
+                            bin.cpu(),
+                            bin.bytes(),
+                            bin.freedom(),
+                            List.of(hostByIndex.applyAsInt(i))));
+        }
+    }
+
+    private List<Step> drain(int host) {
+        hosts.set(host, new Host(hosts.get(host).slot(), 1, false, Host.UNKNOWN_DISK));
+        bins.replaceAll(bin -> bin.host() == host ? on(bin, host, Freedom.MUST_MOVE) : bin);
+        return carryOut(new Planner(hosts, bins).evacuate().steps());
+    }
+
+    private static long copyBytes(List<Step> steps) {
+        return steps.stream().mapToLong(Step::copyBytes).sum();
     }
 
     private static int movedBins(List<Step> steps) {

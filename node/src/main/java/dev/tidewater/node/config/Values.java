@@ -3,7 +3,11 @@ package dev.tidewater.node.config;
 import dev.tidewater.core.model.BinSet;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -74,6 +78,22 @@ public final class Values {
                     match(Pattern.compile("\\d[\\d, -]*+"), text, what).group());
         } catch (NumberFormatException e) {
             throw expected(what, text);
+        }
+    }
+
+    public static LocalTime timeOfDay(String text) {
+        try {
+            return LocalTime.parse(text.strip(), DateTimeFormatter.ofPattern("H:mm[:ss]"));
+        } catch (DateTimeException e) {
+            throw expected("a time of day such as 02:00 or 14:30", text);
+        }
+    }
+
+    public static ZoneId zone(String text) {
+        try {
+            return ZoneId.of(text.strip());
+        } catch (DateTimeException e) {
+            throw expected("a time zone such as Europe/Berlin, UTC or +02:00", text);
         }
     }
 

@@ -7,10 +7,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
+import dev.tidewater.core.coordinator.planning.Schedules;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.plan.Daily;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.config.Values;
@@ -56,10 +58,15 @@ final class Endpoints {
                 get("/api/key", this::key, "stage", "key", "keyBase64"),
                 get("/api/plans", _ -> loop.view(Coordinator::plans)),
                 get("/api/plan", onPlan((leader, id) -> CompletableFuture.completedFuture(leader.plan(id))), "id"),
-                post("/api/plan/apply", this::apply, "id", "startAtMs"),
+                post("/api/plan/apply", this::apply, "id", "preview", "startAtMs"),
                 post("/api/plan/pause", onPlan(Coordinator::pause), "id"),
                 post("/api/plan/resume", onPlan(Coordinator::resume), "id"),
                 post("/api/plan/cancel", onPlan(Coordinator::cancel), "id"),
+                get(
+                        "/api/schedules",
+                        _ -> loop.view(leader -> leader.schedules().list())),
+                post("/api/schedule/add", onSchedule(Schedules::add), "at", "zone"),
+                post("/api/schedule/remove", onSchedule(Schedules::remove), "at", "zone"),
                 post("/api/rebalance", this::rebalance, "dryRun", "save", "startAtMs"),
                 post("/api/move", this::move, "stage", "bins", "worker", "plannedMs", "dryRun", "save", "startAtMs"),
                 post("/api/drain", this::drain, "worker", "dryRun"),
@@ -151,7 +158,21 @@ final class Endpoints {
 
     private Object apply(Request request) {
         long startAtMs = time(request, "startAtMs");
-        return onPlan((leader, id) -> leader.apply(id, startAtMs)).apply(request);
+        String preview = request.query().get("preview");
+        if (preview == null) {
+            return onPlan((leader, id) -> leader.apply(id, startAtMs)).apply(request);
+        }
+        if (request.query().containsKey("id")) {
+            throw new UserError("Give the id of a saved plan or a preview, not both.");
+        }
+        return loop.command(leader -> leader.applyPreview(preview, startAtMs));
+    }
+
+    private <T> Function<Request, Object> onSchedule(BiFunction<Schedules, Daily, CompletableFuture<T>> command) {
+        return request -> {
+            Daily daily = new Daily(request.need("at", Values::timeOfDay), request.need("zone", Values::zone));
+            return loop.command(leader -> command.apply(leader.schedules(), daily));
+        };
     }
 
     private <T> Function<Request, Object> onPlan(BiFunction<Coordinator, Long, CompletableFuture<T>> command) {

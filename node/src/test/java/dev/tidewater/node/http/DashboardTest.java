@@ -75,7 +75,8 @@ class DashboardTest {
         assertThat(browser.driver.getCurrentUrl()).isEqualTo(address + "/");
         browser.click("[data-worker=worker-3]");
         browser.click("#drain");
-        browser.expect("#preview", "300 bins with 3 GiB", "42 s", "300 → 0", "95% → 0%");
+        browser.expect("#preview", "300 bins with 3 GiB", "42 s", "300 → 0", "95% → 0%", "2 GiB to copy");
+        browser.expect("#preview-warnings", "worker-2 (130% busy) could not keep up");
         assertThat(leader.commands).containsExactly("drain {dryRun=true, worker=worker-3}");
 
         browser.click("#preview-start");
@@ -94,7 +95,7 @@ class DashboardTest {
         assertThat(leader.commands)
                 .containsExactly(
                         "drain {dryRun=true, worker=worker-3}",
-                        "drain {worker=worker-3}",
+                        "plan/apply {preview=p1-4}",
                         "plan/pause {id=7}",
                         "plan/resume {id=7}",
                         "plan/cancel {id=7}",
@@ -123,7 +124,7 @@ class DashboardTest {
                         "plan/apply {id=7}",
                         "autopilot {on=true}",
                         "rebalance {dryRun=true}",
-                        "rebalance {}",
+                        "plan/apply {preview=p1-4}",
                         "autopilot {on=false}");
     }
 

@@ -32,6 +32,7 @@ final class ScriptedLeader {
     volatile boolean refuses;
     volatile Plan.State planState = Plan.State.PREVIEW;
     private volatile String drained = "";
+    private volatile String previewedWorker = "";
     private volatile boolean autopilot;
 
     List<Route> routes() {
@@ -41,11 +42,11 @@ final class ScriptedLeader {
                 get("plans", _ -> planState == Plan.State.PREVIEW ? List.of() : List.of(plan())),
                 get("plan", _ -> plan(), "id"),
                 get("key", this::key, "key", "stage"),
-                post("rebalance", this::start, "dryRun"),
-                post("drain", this::start, "worker", "dryRun"),
+                post("rebalance", this::preview, "dryRun"),
+                post("drain", this::preview, "worker", "dryRun"),
                 post("undrain", _ -> statusAfter(() -> drained = ""), "worker"),
                 post("autopilot", call -> statusAfter(() -> autopilot = call.need("on", Boolean::valueOf)), "on"),
-                post("plan/apply", _ -> become(Plan.State.RUNNING), "id"),
+                post("plan/apply", this::apply, "id", "preview"),
                 post("plan/pause", _ -> become(Plan.State.PAUSED), "id"),
                 post("plan/resume", _ -> become(Plan.State.RUNNING), "id"),
                 post("plan/cancel", _ -> become(Plan.State.CANCELLED), "id"));
@@ -128,11 +129,13 @@ final class ScriptedLeader {
                 Map.of(usersText, call.query().get("key")));
     }
 
-    private PlanView start(Request call) {
-        if (call.query().containsKey("dryRun")) {
-            return plan();
-        }
-        drained = call.query().getOrDefault("worker", drained);
+    private PlanView preview(Request call) {
+        previewedWorker = call.query().getOrDefault("worker", "");
+        return plan();
+    }
+
+    private PlanView apply(Request call) {
+        drained = call.query().containsKey("preview") ? previewedWorker : drained;
         return become(Plan.State.RUNNING);
     }
 
@@ -146,6 +149,7 @@ final class ScriptedLeader {
                 new Plan.LoadChange("worker-3", new Plan.Load(300, 3L << 30, 0.95), new Plan.Load(0, 0, 0));
         return new PlanView(
                 7,
+                "p1-4",
                 drained.isEmpty() ? Plan.Kind.REBALANCE : Plan.Kind.DRAIN,
                 drained,
                 planState,
@@ -154,12 +158,14 @@ final class ScriptedLeader {
                 0,
                 STEPS,
                 3L << 30,
+                2L << 30,
                 1L << 30,
                 42_000,
                 STEPS - 100,
                 100,
                 0,
                 List.of(change),
+                List.of("worker-2 (130% busy) could not keep up"),
                 IntStream.range(0, STEPS).mapToObj(this::step).toList());
     }
 

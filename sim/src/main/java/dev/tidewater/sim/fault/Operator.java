@@ -3,6 +3,7 @@ package dev.tidewater.sim.fault;
 import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
@@ -13,13 +14,20 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.plan.Daily;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.CoordinatorNode;
 import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.cluster.World;
+import dev.tidewater.sim.invariant.PreviewsAreWhatRuns;
+import dev.tidewater.sim.invariant.SchedulesRunOnce;
 import dev.tidewater.sim.world.Dice;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneId;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 
@@ -31,6 +39,7 @@ public final class Operator {
     private final World world;
     private final Dice dice;
     private final boolean reckless;
+    private final PreviewsAreWhatRuns previews = new PreviewsAreWhatRuns();
     private long namedMs;
 
     /// A `reckless` one also stops workers, and names times that cannot be kept.
@@ -42,6 +51,7 @@ public final class Operator {
     }
 
     public void start(long durationNs) {
+        SchedulesRunOnce.watch(world.layout(), world.brokers());
         long gapNs = dice.scale(100 * MS, SECOND);
         for (long atNs = 0; (atNs += dice.between(0, 200) * gapNs / 100) < durationNs; ) {
             world.scheduler().after(atNs, this::act);
@@ -70,7 +80,7 @@ public final class Operator {
     private void act() {
         WorkerNode node = dice.pick(cluster.workers());
         String worker = node.machine().name();
-        switch (dice.below(16)) {
+        switch (dice.below(18)) {
             case 0 -> command("drain " + worker, leader -> leader.drain(worker));
             case 1, 2 -> command("undrain " + worker, leader -> leader.undrain(worker));
             case 3 -> command("rebalance", leader -> leader.rebalance(anyStart()));
@@ -78,7 +88,48 @@ public final class Operator {
             case 5, 6 -> command("steer a plan", this::steerAnyPlan);
             case 7 -> addOrStop(node);
             case 8 -> command("look", this::look);
+            case 9 -> previewAndApply(worker);
+            case 10 -> schedule();
             default -> move();
+        }
+    }
+
+    /// Anything may have happened between the two.
+    private void previewAndApply(String worker) {
+        boolean isDrain = dice.chance(0.5);
+        command(isDrain ? "preview a drain of " + worker : "preview a rebalance", leader -> {
+            CompletableFuture<PlanView> shown = isDrain ? leader.previewDrain(worker) : leader.rebalance(Start.DRY_RUN);
+            return shown.thenAccept(plan -> {
+                List<PlanView> before = leader.plans();
+                world.scheduler()
+                        .after(
+                                dice.scale(5 * MS, SECOND),
+                                () -> command("apply " + plan.preview(), later -> applyPreview(later, plan, before)));
+            });
+        });
+    }
+
+    private Future<?> applyPreview(Coordinator leader, PlanView shown, List<PlanView> before) {
+        List<PlanView> now = leader.plans();
+        CompletableFuture<PlanView> started = leader.applyPreview(requireNonNull(shown.preview()), 0);
+        previews.onAccepted(shown, before, now);
+        // A future would keep a violation to itself.
+        return started.thenAccept(plan -> world.scheduler().after(0, () -> previews.onStarted(shown, plan)));
+    }
+
+    /// Adds a daily rebalance whose time is near, or removes one.
+    private void schedule() {
+        ZoneId zone = ZoneId.of(dice.pick(List.of("UTC", "Asia/Kathmandu", "America/St_Johns")));
+        Instant soon = Instant.ofEpochMilli(world.scheduler().wallMs() + dice.between(1_000, 3_000));
+        Daily daily = new Daily(LocalTime.ofInstant(soon, zone).withNano(0), zone);
+        command("schedule " + daily, leader -> leader.schedules().add(daily));
+        if (dice.chance(0.3)) {
+            world.scheduler()
+                    .after(
+                            dice.scale(5 * MS, 2 * SECOND),
+                            () -> command(
+                                    "unschedule " + daily,
+                                    leader -> leader.schedules().remove(daily)));
         }
     }
 

@@ -17,10 +17,11 @@ import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.world.Scheduler;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.ToLongFunction;
+import java.util.function.BiPredicate;
 
-/// Without faults, bins move only as an applied plan says: no step starts before its plan's time, while it is paused or
-/// once it is cancelled, none is committed after a cancellation, and the autopilot plans only while it is on.
+/// Without faults, bins move only as an applied plan says: no step starts while it is paused or
+/// once it is cancelled, none is committed before its plan's time or after a cancellation, and the autopilot plans only
+/// while it is on.
 ///
 /// It reads the cluster's ledger as plain JSON, and so shares none of the coordinator's rules.
 public final class PlansAreObeyed implements Invariant {
@@ -43,8 +44,10 @@ public final class PlansAreObeyed implements Invariant {
             if (state == Plan.State.CANCELLED) {
                 return;
             }
-            if (isDue(nowMs)) {
+            if (state == Plan.State.RUNNING) {
                 startsUntilMs = nowMs + IN_FLIGHT_MS;
+            }
+            if (isDue(nowMs)) {
                 commitsUntilMs = Long.MAX_VALUE;
             }
             if (next == Plan.State.CANCELLED) {
@@ -52,6 +55,14 @@ public final class PlansAreObeyed implements Invariant {
             }
             state = next;
             startAtMs = nextStartAtMs;
+        }
+
+        boolean mayCopy(long nowMs) {
+            return state == Plan.State.RUNNING || nowMs <= startsUntilMs;
+        }
+
+        boolean mayCommit(long nowMs) {
+            return isDue(nowMs) || nowMs <= commitsUntilMs;
         }
 
         boolean isDue(long nowMs) {
@@ -113,18 +124,18 @@ public final class PlansAreObeyed implements Invariant {
     @Override
     public void onDecision(LaneId lane, LedgerRecord record, BinSet bins) {
         if (isChecking && record instanceof LedgerRecord.Follow follow) {
-            check("followed", lane, bins, follow.writer(), known -> known.startsUntilMs);
+            check("followed", lane, bins, follow.writer(), Known::mayCopy);
         } else if (isChecking && record instanceof LedgerRecord.Assign assign) {
             BinSet owned = BinSet.of(bins.stream()
                     .filter(bin -> ledgers.of(lane).status(bin).tenures().size() > 1));
-            check("assigned", lane, owned, assign.tenure().writer(), known -> known.commitsUntilMs);
+            check("assigned", lane, owned, assign.tenure().writer(), Known::mayCommit);
         }
     }
 
-    private void check(String verb, LaneId lane, BinSet bins, Writer to, ToLongFunction<Known> allowedUntilMs) {
+    private void check(String verb, LaneId lane, BinSet bins, Writer to, BiPredicate<Known, Long> allows) {
         long nowMs = scheduler.wallMs();
         BinSet unplanned = plans.values().stream()
-                .filter(known -> known.isDue(nowMs) || nowMs <= allowedUntilMs.applyAsLong(known))
+                .filter(known -> allows.test(known, nowMs))
                 .flatMap(known -> known.plan.steps().stream())
                 .filter(step -> step.lane().equals(lane) && step.to().equals(Slot.of(to)))
                 .map(Step::bins)

@@ -19,7 +19,11 @@ public sealed interface ClusterRecord {
     record Decided(long term, Decision decision) implements ClusterRecord, Versioned {
         @Override
         public int format() {
-            return decision instanceof FormatRaised(int raised) ? raised : Formats.FIRST;
+            return switch (decision) {
+                case FormatRaised(int raised) -> raised;
+                case Scheduled _, Unscheduled _ -> Formats.THIRD;
+                default -> Formats.FIRST;
+            };
         }
     }
 
@@ -39,6 +43,14 @@ public sealed interface ClusterRecord {
     record Drained(String worker, boolean drained) implements Decision {}
 
     record AutopilotSwitched(boolean on) implements Decision {}
+
+    /// Adds a daily rebalance.
+    ///
+    /// @param schedule as [dev.tidewater.core.plan.Daily#toString] has it
+    /// @param fromMs its first turn is the next after this time
+    record Scheduled(String schedule, long fromMs) implements Decision {}
+
+    record Unscheduled(String schedule) implements Decision {}
 
     record FormatRaised(int format) implements Decision {}
 

@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator.cluster;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
@@ -7,10 +9,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /// What a prefix of the cluster's ledger adds up to: who leads, and what operators have asked for.
 public final class ClusterState {
@@ -29,10 +33,12 @@ public final class ClusterState {
             long lastPlan,
             long handoffs,
             long fellBack,
-            List<JobVersion> upgrades) {}
+            List<JobVersion> upgrades,
+            @Nullable Map<String, Long> schedules) {}
 
     private final SortedSet<String> drained = new TreeSet<>();
     private final SortedMap<Long, StoredPlan> plans = new TreeMap<>();
+    private final SortedMap<String, Long> schedules = new TreeMap<>();
     private final List<JobVersion> upgrades = new ArrayList<>();
     private ClusterRecord.Claim leader = new ClusterRecord.Claim(0, "", -1);
     private boolean autopilot;
@@ -63,12 +69,17 @@ public final class ClusterState {
             case ClusterRecord.Drained(String worker, boolean on) when on -> drained.add(worker);
             case ClusterRecord.Drained undrained -> drained.remove(undrained.worker());
             case ClusterRecord.AutopilotSwitched(boolean on) -> autopilot = on;
+            case ClusterRecord.Scheduled(String schedule, long fromMs) -> schedules.putIfAbsent(schedule, fromMs);
+            case ClusterRecord.Unscheduled(String schedule) -> schedules.remove(schedule);
             case ClusterRecord.FormatRaised(int raised) -> format = Math.max(format, raised);
             case ClusterRecord.Upgraded(JobVersion version) -> upgrades.add(version);
             case ClusterRecord.Planned(long id, Plan plan, Plan.State state, long startAtMs) -> {
                 forgetOldPlans();
                 plans.put(id, new StoredPlan(id, plan, state, startAtMs, new TreeMap<>()));
                 lastPlan = id;
+                if (plan.kind() == Plan.Kind.DAILY) {
+                    schedules.replace(plan.subject(), startAtMs);
+                }
             }
             case ClusterRecord.PlanChanged(long id, Plan.State state, long startAtMs) ->
                 plans.computeIfPresent(
@@ -123,6 +134,11 @@ public final class ClusterState {
         return autopilot;
     }
 
+    /// For each daily rebalance, the time up to which its turns have been planned.
+    public SortedMap<String, Long> schedules() {
+        return Collections.unmodifiableSortedMap(schedules);
+    }
+
     /// Oldest first.
     public Collection<StoredPlan> plans() {
         return Collections.unmodifiableCollection(plans.values());
@@ -170,7 +186,8 @@ public final class ClusterState {
                 lastPlan,
                 handoffs,
                 fellBack,
-                upgrades());
+                upgrades(),
+                new TreeMap<>(schedules));
     }
 
     /// Jumps from any earlier state to a summary's.
@@ -187,5 +204,7 @@ public final class ClusterState {
         fellBack = snapshot.fellBack();
         upgrades.clear();
         upgrades.addAll(snapshot.upgrades());
+        schedules.clear();
+        schedules.putAll(requireNonNullElse(snapshot.schedules(), Map.of()));
     }
 }

@@ -12,58 +12,19 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.plan.BinLoad;
 import dev.tidewater.core.plan.Host;
+import dev.tidewater.core.plan.Pacer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /// What the writers have measured: each one's last second, and smoothed figures for each bin.
 ///
 /// A bin's work is kept in events of average cost, so that the figure holds when the bin moves to another machine.
 public final class Loads {
-    private static final float SMOOTHING = 0.4f;
     /// A report older than this says nothing about now.
     private static final long FRESH_MS = 3_000;
-
-    private static final long LAGGING_MS = 500;
-    /// A writer's speed shows only when it is this busy. With less to do, it just works in smaller batches.
-    private static final double TELLING_BUSY = 0.5;
-    /// How much more its events must cost than others' for a writer to count as slow.
-    private static final double SLOW = 1.5;
-
-    private static final class Meter {
-        WorkerMessage.Load last;
-        long timeMs;
-        /// What it is asked to do over what it does. Above 1 while its lag grows.
-        double demand = 1;
-
-        double slowness = 1;
-        final double[] events;
-        final double[] busyMicros;
-
-        Meter(WorkerMessage.Load last, int stages) {
-            this.last = last;
-            this.events = new double[stages];
-            this.busyMicros = new double[stages];
-        }
-    }
-
-    private static final class Bins {
-        /// Negative until first reported.
-        final float[] work;
-
-        final long[] bytes;
-        /// How far the lane's time was ahead of the clock when it was last reported.
-        long aheadMs;
-
-        Bins(int count) {
-            work = new float[count];
-            bytes = new long[count];
-            Arrays.fill(work, -1);
-        }
-    }
 
     /// A copy of one lane's figures, which any thread may read.
     public static final class Figures {
@@ -83,59 +44,54 @@ public final class Loads {
             return work.length;
         }
 
-        public BinLoad of(int bin, int host, BinLoad.Freedom freedom) {
-            return new BinLoad(lane, bin, host, Math.max(0, work[bin]) * eventMicros / 1e6, bytes[bin], freedom);
+        public BinLoad of(int bin, int host, BinLoad.Freedom freedom, List<Integer> standbys) {
+            return new BinLoad(lane, bin, host, work[bin] * eventMicros / 1e6, bytes[bin], freedom, standbys);
         }
     }
 
     private final Clock clock;
-    private final SortedMap<Long, Meter> meters = new TreeMap<>();
-    private final SortedMap<LaneId, Bins> lanes = new TreeMap<>();
+    private final SortedMap<Long, WriterMeter> meters = new TreeMap<>();
+    private final SortedMap<LaneId, LaneFigures> lanes = new TreeMap<>();
     /// For each stage, what an event costs on the faster writers.
     private final double[] eventMicros;
 
     public Loads(Layout layout, Clock clock) {
         this.clock = clock;
         this.eventMicros = new double[layout.stages().size()];
-        layout.lanes()
-                .forEach(lane ->
-                        lanes.put(lane, new Bins(layout.stage(lane.stage()).binsPerLane())));
+        layout.lanes().forEach(lane -> lanes.put(lane, new LaneFigures(layout.stage(lane.stage()))));
     }
 
     public void onLoad(WorkerMessage.Load load) {
         long nowMs = clock.nowMs();
-        Meter meter = meters.computeIfAbsent(load.writer(), _ -> new Meter(load, eventMicros.length));
-        double growth = (load.lagMs() - meter.last.lagMs()) / (double) Math.max(1_000, nowMs - meter.timeMs);
-        double demand = load.lagMs() > LAGGING_MS ? 1 / (1 - Math.clamp(growth, 0, 0.9)) : 1;
-        meter.demand += (demand - meter.demand) * SMOOTHING;
-        meter.last = load;
-        meter.timeMs = nowMs;
+        WriterMeter meter =
+                meters.computeIfAbsent(load.writer(), _ -> new WriterMeter(load, eventMicros.length, nowMs));
+        meter.onLoad(load, nowMs);
         if (load.bins() != null) {
-            onBins(meter, load.bins());
+            onBins(load.writer(), meter, load.bins());
         }
     }
 
-    private void onBins(Meter meter, List<LaneLoad> reports) {
-        Arrays.fill(meter.events, 0);
-        Arrays.fill(meter.busyMicros, 0);
+    private void onBins(long writer, WriterMeter meter, List<LaneLoad> reports) {
+        double[] events = new double[eventMicros.length];
+        double[] busyMicros = new double[eventMicros.length];
         for (LaneLoad report : reports) {
-            report.eventsPerSecond()
-                    .forEach(events -> meter.events[report.lane().stage()] += events);
-            report.busyMicros().forEach(micros -> meter.busyMicros[report.lane().stage()] += micros);
+            report.eventsPerSecond().forEach(some -> events[report.lane().stage()] += some);
+            report.busyMicros().forEach(micros -> busyMicros[report.lane().stage()] += micros);
         }
+        meter.onCosts(events, busyMicros);
+        double demand = meter.demand();
+        boolean isOverloaded = meter.isOverloaded();
         for (LaneLoad report : reports) {
-            Bins bins = bins(report.lane());
+            LaneFigures bins = bins(report.lane());
             int stage = report.lane().stage();
             bins.aheadMs = report.timeMs() - clock.wallMs();
             int[] numbers = report.bins().toArray();
             for (int i = 0; i < numbers.length; i++) {
-                double events = meter.busyMicros[stage] > 0
-                        ? meter.events[stage] * report.busyMicros().get(i) / meter.busyMicros[stage]
+                double work = busyMicros[stage] > 0
+                        ? events[stage] * report.busyMicros().get(i) / busyMicros[stage]
                         : report.eventsPerSecond().get(i);
-                float work = (float) (events * meter.demand);
-                float before = bins.work[numbers[i]];
-                bins.work[numbers[i]] = before < 0 ? work : before + (work - before) * SMOOTHING;
-                bins.bytes[numbers[i]] = report.stateBytes().get(i);
+                bins.onReport(
+                        numbers[i], writer, work * demand, report.stateBytes().get(i), isOverloaded, meter.timeMs());
             }
         }
     }
@@ -148,45 +104,57 @@ public final class Loads {
         });
         Arrays.setAll(eventMicros, stage -> {
             double[] costs = meters.values().stream()
-                    .filter(meter -> meter.events[stage] > 0)
-                    .mapToDouble(meter -> meter.busyMicros[stage] / meter.events[stage])
+                    .mapToDouble(meter -> meter.eventMicros(stage))
+                    .filter(Double::isFinite)
                     .sorted()
                     .toArray();
             return costs.length == 0 ? eventMicros[stage] : costs[costs.length / 4];
         });
-        for (Meter meter : meters.values()) {
-            double usual = IntStream.range(0, eventMicros.length)
-                    .mapToDouble(stage -> meter.events[stage] * eventMicros[stage])
-                    .sum();
-            if (usual > 0) {
-                double measured = Math.clamp(Arrays.stream(meter.busyMicros).sum() / usual, 1, 100);
-                if (meter.last.busy() >= TELLING_BUSY || measured < meter.slowness) {
-                    meter.slowness += (measured - meter.slowness) * SMOOTHING;
-                }
-            }
-        }
+        meters.values().forEach(meter -> meter.calibrate(eventMicros));
+    }
+
+    private Optional<WriterMeter> fresh(Member member) {
+        return Optional.ofNullable(meters.get(member.id())).filter(meter -> clock.nowMs() - meter.timeMs() <= FRESH_MS);
     }
 
     /// The writer's last second, if it has reported lately.
     public Optional<WorkerMessage.Load> last(Member member) {
-        Meter meter = meters.get(member.id());
-        return meter == null || clock.nowMs() - meter.timeMs > FRESH_MS ? Optional.empty() : Optional.of(meter.last);
+        return fresh(member).map(WriterMeter::last);
     }
 
     public boolean isLagging(Member member) {
-        return last(member).filter(load -> load.lagMs() > LAGGING_MS).isPresent();
+        return last(member).filter(load -> load.lagMs() > Pacer.LAGGING_MS).isPresent();
     }
 
-    /// See [dev.tidewater.core.plan.Host#speed].
+    /// How far an overloaded writer lags, or else 0. It is overloaded if it has lagged for some seconds, and will not
+    /// soon catch up by itself.
+    public long overloadLagMs(Member member) {
+        return fresh(member)
+                .filter(WriterMeter::isOverloaded)
+                .map(meter -> meter.last().lagMs())
+                .orElse(0L);
+    }
+
+    /// The share of its time that an overloaded writer's bins would take, going by its lag alone, or else 0.
+    public double overloadBusy(Member member) {
+        return fresh(member)
+                .filter(WriterMeter::isOverloaded)
+                .map(meter -> Host.SATURATED * meter.demand())
+                .orElse(0.0);
+    }
+
+    /// See [Host#speed].
     public double speed(Member member) {
-        Meter meter = meters.get(member.id());
-        return meter == null || meter.slowness < SLOW ? 1 : 1 / meter.slowness;
+        WriterMeter meter = meters.get(member.id());
+        return meter == null ? 1 : meter.speed();
     }
 
     /// See [Host#diskBytes].
     public long diskBytes(Member member) {
-        Meter meter = meters.get(member.id());
-        return meter == null || meter.last.diskBytes() == 0 ? Host.UNKNOWN_DISK : meter.last.diskBytes();
+        WriterMeter meter = meters.get(member.id());
+        return meter == null || meter.last().diskBytes() == 0
+                ? Host.UNKNOWN_DISK
+                : meter.last().diskBytes();
     }
 
     public Figures figures(LaneId lane) {
@@ -194,15 +162,14 @@ public final class Loads {
     }
 
     public long bytes(LaneId lane, BinSet which) {
-        long[] bytes = bins(lane).bytes;
-        return which.stream().mapToLong(bin -> bytes[bin]).sum();
+        return bins(lane).bytes(which);
     }
 
     public long aheadMs(LaneId lane) {
         return bins(lane).aheadMs;
     }
 
-    private Bins bins(LaneId lane) {
+    private LaneFigures bins(LaneId lane) {
         return requireNonNull(lanes.get(lane));
     }
 }

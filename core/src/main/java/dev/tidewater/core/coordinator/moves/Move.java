@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.core.coordinator.cluster.ClusterState;
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
 import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.load.Loads;
 import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
@@ -26,6 +27,11 @@ public final class Move {
     private static final long LEAD_MS = 500;
     /// For how long a destination may report a problem with the bins before the step is rolled back.
     private static final long TROUBLE_MS = 10_000;
+
+    /// For how long a destination may take to get ready before its own overload is no longer waited out.
+    private static final long OVERLOAD_MS = 10_000;
+    /// How often a step that has copied ahead is looked at. A plan may have thousands, and wait for minutes.
+    private static final long RESTING_MS = 1_000;
 
     private static final long SHUN_MS = 60_000;
     /// For how long an owner may fail to release before it is evicted. It is less if it says that it cannot.
@@ -49,15 +55,19 @@ public final class Move {
     private final Step step;
     private final Lane lane;
     private final Roster roster;
+    private final Loads loads;
     private final Clock clock;
     private Phase phase = Phase.QUEUED;
+    /// Whether its plan's time has come for it. Until then it only copies ahead.
+    private boolean mayCommit;
     private long phaseSinceMs;
+    private long advancedMs;
     private String waitingFor = "its turn";
     private @Nullable Member destination;
     private @Nullable Long startedMs;
     private StoredPlan.@Nullable Outcome outcome;
 
-    Move(ClusterState cluster, long planId, int index, Lane lane, Roster roster, Clock clock) {
+    Move(ClusterState cluster, long planId, int index, Lane lane, Roster roster, Loads loads, Clock clock) {
         this.cluster = cluster;
         this.planId = planId;
         this.plan = cluster.plan(planId).plan();
@@ -65,6 +75,7 @@ public final class Move {
         this.step = plan.steps().get(index);
         this.lane = lane;
         this.roster = roster;
+        this.loads = loads;
         this.clock = clock;
     }
 
@@ -120,10 +131,35 @@ public final class Move {
         return member == null ? LaneShare.NONE : member.holding(lane.id());
     }
 
+    /// Whether the destination has the bins already.
+    boolean hasStandby() {
+        Member member = destination == null ? roster.find(step.to()) : destination;
+        return member != null && member.followed(lane.id()).ready().containsAll(step.bins());
+    }
+
     void start() {
         destination = roster.find(step.to());
         startedMs = clock.wallMs();
         enter(Phase.COPYING, "the ledger");
+    }
+
+    boolean mayCommit() {
+        return mayCommit;
+    }
+
+    /// Whether it has copied ahead, and has been looked at lately.
+    boolean isResting() {
+        return !mayCommit && phase == Phase.READY && clock.nowMs() - advancedMs < RESTING_MS;
+    }
+
+    /// How far its source lags if that is overloaded, or else 0.
+    long sourceLagMs() {
+        Member source = roster.find(step.from());
+        return source == null ? 0 : loads.overloadLagMs(source);
+    }
+
+    void allowCommit() {
+        mayCommit = true;
     }
 
     /// Goes on from where an earlier leader left it, if that one had committed it. Returns whether it had.
@@ -131,6 +167,7 @@ public final class Move {
         Transfer.Cause cause = progress().cause();
         if (cause != null) {
             startedMs = cause.startedMs();
+            mayCommit = true;
             enter(Phase.ASSIGNED, "the ledger");
         }
         return cause != null;
@@ -150,6 +187,7 @@ public final class Move {
     ///
     /// @param mayEvict whether an owner that does not release is itself to blame
     void advance(boolean mayEvict) {
+        advancedMs = clock.nowMs();
         StepProgress progress = progress();
         BinSet awaited = progress.awaited();
         BinSet remaining = progress.cause() == null ? remaining(awaited.union(progress.arrived())) : BinSet.EMPTY;
@@ -197,6 +235,8 @@ public final class Move {
         } else if (trouble != null && Math.min(phaseMs(), clock.nowMs() - trouble.sinceMs()) > TROUBLE_MS) {
             to.shunUntil(clock.nowMs() + SHUN_MS);
             rollBack(to.worker() + " cannot take the bins: " + trouble.text());
+        } else if (isOptional() && destinationLagMs(to) > sourceLagMs()) {
+            rollBack(to.worker() + " is overloaded");
         } else if (!unfollowed.isEmpty()) {
             lane.follow(unfollowed, to);
             enter(Phase.COPYING, to.worker() + " to start copying");
@@ -205,6 +245,8 @@ public final class Move {
         } else if (!followed.ready().containsAll(bins) || !roster.isResponsive(to)) {
             long missingMb = Math.ceilDiv(followed.missingBytes(), 1 << 20);
             enter(Phase.COPYING, to.worker() + (missingMb > 0 ? " to copy " + missingMb + " MiB" : " to catch up"));
+        } else if (!mayCommit) {
+            enter(Phase.READY, whyNotDue() + ", with its bins copied");
         } else if (clock.wallMs() < plan.plannedMs() - LEAD_MS) {
             enter(Phase.READY, "its planned time, " + Instant.ofEpochMilli(plan.plannedMs()));
         } else if (bins.stream().anyMatch(this::isChangingHands)) {
@@ -213,6 +255,23 @@ public final class Move {
             lane.assign(bins, to, plan.plannedMs(), new Transfer.Cause(planId, index, requireNonNull(startedMs)));
             enter(Phase.ASSIGNED, step.from().worker() + " to release the bins");
         }
+    }
+
+    /// Whether it only evens out load.
+    private boolean isOptional() {
+        return switch (plan.kind()) {
+            case REBALANCE, AUTOPILOT, DAILY -> true;
+            case DRAIN, LEAVE, RELIEF, MOVE -> false;
+        };
+    }
+
+    /// How far the destination lags if it is overloaded and has kept the step waiting, or else 0.
+    private long destinationLagMs(Member to) {
+        return phase == Phase.COPYING && phaseMs() > OVERLOAD_MS ? loads.overloadLagMs(to) : 0;
+    }
+
+    String whyNotDue() {
+        return cluster.plan(planId).state() == Plan.State.PAUSED ? "the plan to be resumed" : "the plan's start time";
     }
 
     /// The lane's ledger keeps one transfer for each bin, which is needed until that step's end has been recorded.

@@ -29,6 +29,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 public final class Mover {
     /// After this long a step no longer counts against the cluster's limit, which stuck workers could otherwise fill.
     private static final long PATIENCE_MS = 10_000;
+    /// A plan with a start time begins to copy so long before the slowest pace would have to.
+    private static final long SPARE_MS = 60_000;
 
     private final ClusterLedger ledger;
     private final Function<LaneId, Lane> lanes;
@@ -49,6 +52,9 @@ public final class Mover {
     private final Clock clock;
     /// By plan and step, until each one's end has been read back.
     private final SortedMap<Long, SortedMap<Integer, Move>> moves = new TreeMap<>();
+
+    /// By plan, how long before its start time it begins to copy.
+    private final Map<Long, Long> leadsMs = new HashMap<>();
 
     private final List<Move> queued = new ArrayList<>();
     private final List<Move> active = new ArrayList<>();
@@ -84,6 +90,7 @@ public final class Mover {
             }
         }
         moves.keySet().retainAll(live);
+        leadsMs.keySet().retainAll(live);
     }
 
     private SortedMap<Integer, Move> enqueue(StoredPlan plan) {
@@ -91,10 +98,11 @@ public final class Mover {
         for (int index = 0; index < plan.plan().steps().size(); index++) {
             if (!plan.outcomes().containsKey(index)) {
                 Lane lane = lanes.apply(plan.plan().steps().get(index).lane());
-                own.put(index, new Move(ledger.state(), plan.id(), index, lane, roster, clock));
+                own.put(index, new Move(ledger.state(), plan.id(), index, lane, roster, loads, clock));
             }
         }
         queued.addAll(own.values());
+        leadsMs.put(plan.id(), pacer.longestMs(plan.plan().steps()) + SPARE_MS);
         return own;
     }
 
@@ -110,40 +118,66 @@ public final class Mover {
 
     /// Starts what may start. It looks at every queued step, so it is not for every duty cycle.
     public void schedule() {
+        long wallMs = clock.wallMs();
+        pacer.setRelieving(relieving(wallMs));
         Map<String, Double> counts = new HashMap<>();
         double total = 0;
         for (Move move : active) {
             if (move.phase() == Move.Phase.COPYING) {
-                counts.merge(move.step().to().worker(), pacer.weightOf(move.step()), Double::sum);
-                total += move.phaseMs() < PATIENCE_MS ? pacer.weightOf(move.step()) : 0;
+                counts.merge(move.step().to().worker(), weightOf(move), Double::sum);
+                total += move.phaseMs() < PATIENCE_MS ? weightOf(move) : 0;
+            }
+            if (!move.mayCommit() && planOf(move).isDue(wallMs) && !mustRest(move)) {
+                move.allowCommit();
+                spacer.pass(move.step().to().worker(), Pacer.LIGHTEST_STEP);
             }
         }
-        long wallMs = clock.wallMs();
         for (Move move : mostUrgentFirst()) {
-            StoredPlan plan = ledger.state().plan(move.planId());
+            StoredPlan plan = planOf(move);
             String worker = move.step().to().worker();
+            boolean mayCopy = plan.isDue(wallMs + leadsMs.getOrDefault(plan.id(), 0L));
             if (!move.lane().isOpen()) {
                 move.waitFor("the lane's ledger");
-            } else if (isUnderWay(move, plan.isDue(wallMs))) {
-                start(move);
+            } else if (isUnderWay(move, mayCopy)) {
+                start(move, Pacer.LIGHTEST_STEP, plan.isDue(wallMs));
             } else if (plan.state() == Plan.State.CANCELLED) {
                 move.rollBack("the plan was cancelled");
                 record(move);
-            } else if (!plan.isDue(wallMs)) {
-                move.waitFor(plan.state() == Plan.State.PAUSED ? "the plan to be resumed" : "the plan's start time");
+            } else if (!mayCopy) {
+                move.waitFor(move.whyNotDue());
             } else if (counts.getOrDefault(worker, 0.0) >= pacer.steps(worker)) {
                 move.waitFor("earlier steps to the same worker");
-            } else if (total >= pacer.clusterSteps()) {
+            } else if (total >= pacer.clusterSteps(worker)) {
                 move.waitFor("room under the cluster's limit on steps");
-            } else if (!spacer.admits(worker) && mayRest(move, plan.plan())) {
+            } else if (mustRest(move)) {
                 move.waitFor("a rest between steps to the same worker");
             } else {
-                start(move);
-                counts.merge(worker, pacer.weightOf(move.step()), Double::sum);
-                total += pacer.weightOf(move.step());
+                double weight = weightOf(move);
+                start(move, weight, plan.isDue(wallMs));
+                counts.merge(worker, weight, Double::sum);
+                total += weight;
             }
         }
         queued.removeIf(move -> move.phase() != Move.Phase.QUEUED);
+    }
+
+    private StoredPlan planOf(Move move) {
+        return ledger.state().plan(move.planId());
+    }
+
+    /// A standby may have gone since the step was planned.
+    private double weightOf(Move move) {
+        return pacer.weightOf(move.step(), move.step().toStandby() && move.hasStandby());
+    }
+
+    /// The workers to which steps that are due take the bins of overloaded ones.
+    private Set<String> relieving(long wallMs) {
+        Map<Slot, Long> lagsMs = new HashMap<>();
+        return pending()
+                .filter(move -> lagsMs.computeIfAbsent(move.step().from(), _ -> move.sourceLagMs()) > 0
+                        && planOf(move).isDue(wallMs))
+                .map(move -> move.step().to().worker())
+                .collect(Collectors.toSet());
     }
 
     /// How long to leave between calls of [#schedule], so that a long queue takes no more of the leader's time.
@@ -163,8 +197,10 @@ public final class Mover {
         return first;
     }
 
-    private boolean mayRest(Move move, Plan plan) {
-        return plan.plannedMs() == Tenure.AT_ONCE && !isUrgent(move.step().from());
+    private boolean mustRest(Move move) {
+        return !spacer.admits(move.step().to().worker())
+                && planOf(move).plan().plannedMs() == Tenure.AT_ONCE
+                && !isUrgent(move.step().from());
     }
 
     private boolean isUrgent(Slot source) {
@@ -172,16 +208,20 @@ public final class Mover {
         return member != null && (member.heartbeat().leaving() || loads.isLagging(member));
     }
 
-    /// Whether an earlier leader has begun the step, or a standby has spared it the copy.
-    private static boolean isUnderWay(Move move, boolean due) {
+    /// Whether an earlier leader has begun the step. Its follower would be dropped if it had to wait, as a standby is
+    /// not.
+    private static boolean isUnderWay(Move move, boolean mayCopy) {
         LaneShare holding = move.destinationHolding();
-        return (due ? holding.pinned() : holding.newest())
+        return (mayCopy && !move.step().toStandby() ? holding.pinned() : holding.newest())
                 .containsAll(move.step().bins());
     }
 
-    private void start(Move move) {
+    private void start(Move move, double weight, boolean isDue) {
         move.start();
-        spacer.pass(move.step().to().worker(), pacer.weightOf(move.step()));
+        if (isDue) {
+            move.allowCommit();
+        }
+        spacer.pass(move.step().to().worker(), weight);
         active.add(move);
         stirred++;
     }
@@ -191,7 +231,7 @@ public final class Mover {
         List<Lane> ended = new ArrayList<>();
         copying.clear();
         for (Move move : active) {
-            if (move.lane().isSettled()) {
+            if (move.lane().isSettled() && !move.isResting()) {
                 move.advance(mayEvict);
             }
             if (move.phase() == Move.Phase.ENDED) {
@@ -248,7 +288,9 @@ public final class Mover {
     /// How many steps have been under way since the last call.
     public int takeStirred() {
         int count = stirred;
-        stirred = active.size();
+        stirred = (int) active.stream()
+                .filter(move -> move.mayCommit() || move.phase() == Move.Phase.COPYING)
+                .count();
         return count;
     }
 

@@ -1,6 +1,7 @@
 package dev.tidewater.core.coordinator.planning;
 
 import dev.tidewater.core.coordinator.cluster.ClusterLedger;
+import dev.tidewater.core.coordinator.cluster.StoredPlan;
 import dev.tidewater.core.coordinator.load.Loads;
 import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
@@ -17,13 +18,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /// Makes the plans that nobody has to ask for: it empties drained and leaving workers of whatever is still on them,
-/// takes bins from writers on which they are stuck, gives workers that come back their share, and runs the autopilot.
+/// takes bins from writers on which they are stuck, gives workers that come back their share, and runs the
+/// schedules and the autopilot.
 public final class AutoPlanner {
     /// For how long bins must be stuck before they are moved. A bin gets one try in each round, and a lane's rounds
     /// come four times further apart each time, so that bins that fail everywhere come to rest.
@@ -45,7 +48,7 @@ public final class AutoPlanner {
     private final RejoinDelay rejoinDelay;
     private final Clock clock;
     private final Autopilot autopilot;
-    private final Every autopilotChecks = new Every(2_000);
+    private final Every autopilotChecks = new Every(1_000);
     private final Map<LaneId, Round> rounds = new HashMap<>();
     private final Map<String, Long> emptiedMs = new HashMap<>();
     private long nextSurveyMs;
@@ -76,7 +79,8 @@ public final class AutoPlanner {
                 && !emptyWorkers()
                 && !relieveStuckBins()
                 && autopilotChecks.isDue(clock.nowMs())
-                && !refillWorkers()) {
+                && !refillWorkers()
+                && !plans.startDaily()) {
             steer();
         }
     }
@@ -208,12 +212,12 @@ public final class AutoPlanner {
             return;
         }
         List<Member> takers = survey.takers("");
-        if (takers.isEmpty() || isOwnPlanRunning()) {
+        Autopilot.Need need = need(takers);
+        if (takers.isEmpty() || awaitsOwnPlan(need)) {
             autopilot.rest(nowMs);
             return;
         }
-        boolean lagging = takers.stream().anyMatch(loads::isLagging);
-        if (!lagging && nowMs < nextSurveyMs) {
+        if (need != Autopilot.Need.RELIEF && nowMs < nextSurveyMs) {
             return;
         }
         nextSurveyMs = nowMs
@@ -221,11 +225,10 @@ public final class AutoPlanner {
                                 .mapToInt(taker -> taker.count(LaneShare::newest))
                                 .sum()
                         / SURVEY_BINS_PER_MS;
-        Supplier<ClusterSnapshot> surveyed = () -> survey.take(takers, Survey.Evacuees.NONE, true);
-        boolean urgent =
-                lagging || takers.stream().anyMatch(taker -> taker.holdings().isEmpty());
+        Supplier<ClusterSnapshot> surveyed = () ->
+                survey.take(takers, Survey.Evacuees.NONE, true, need == Autopilot.Need.NONE ? latelyMoved() : Map.of());
         planningQueue.start(surveyed, picture -> picture.planner().imbalance(), imbalance -> {
-            if (autopilot.observe(imbalance, urgent, nowMs)) {
+            if (autopilot.observe(imbalance, need, nowMs)) {
                 plans.start(
                         Plan.Kind.AUTOPILOT,
                         "",
@@ -235,8 +238,35 @@ public final class AutoPlanner {
         });
     }
 
-    private boolean isOwnPlanRunning() {
+    private Autopilot.Need need(List<Member> takers) {
+        if (takers.stream().anyMatch(taker -> loads.overloadLagMs(taker) > 0)) {
+            return Autopilot.Need.RELIEF;
+        }
+        Set<String> owners = takers.stream()
+                .filter(taker -> taker.count(LaneShare::newest) > 0)
+                .map(Member::worker)
+                .collect(Collectors.toSet());
+        return takers.stream().allMatch(taker -> owners.contains(taker.worker()))
+                ? Autopilot.Need.NONE
+                : Autopilot.Need.IDLE_WORKER;
+    }
+
+    /// By the autopilot, under any leader.
+    private Map<LaneId, BinSet> latelyMoved() {
         return ledger.state().plans().stream()
-                .anyMatch(plan -> plan.plan().kind() == Plan.Kind.AUTOPILOT && plan.pendingSteps() > 0);
+                .map(StoredPlan::plan)
+                .filter(plan ->
+                        plan.kind() == Plan.Kind.AUTOPILOT && clock.wallMs() - plan.createdMs() < Autopilot.SETTLED_MS)
+                .flatMap(plan -> plan.steps().stream())
+                .collect(Collectors.toMap(Step::lane, Step::bins, BinSet::union));
+    }
+
+    /// Relief does not wait for a slow step. The next plan counts on it.
+    private boolean awaitsOwnPlan(Autopilot.Need need) {
+        return ledger.state().plans().stream()
+                .anyMatch(plan -> plan.plan().kind() == Plan.Kind.AUTOPILOT
+                        && plan.pendingSteps() > 0
+                        && (need != Autopilot.Need.RELIEF
+                                || clock.wallMs() - plan.plan().createdMs() < STUCK_MS));
     }
 }

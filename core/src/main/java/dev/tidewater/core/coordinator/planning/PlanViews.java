@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// Shows plans and their steps.
 public final class PlanViews {
@@ -29,12 +30,20 @@ public final class PlanViews {
         this.pacer = pacer;
     }
 
-    /// A plan that is not stored.
-    PlanView preview(Plan plan, Plan.State state) {
-        return of(new StoredPlan(0, plan, state, 0, new TreeMap<>()), true);
+    PlanView preview(Plan plan, String id) {
+        return of(new StoredPlan(0, plan, Plan.State.PREVIEW, 0, new TreeMap<>()), id, true);
+    }
+
+    /// A plan with no steps, which is not stored.
+    PlanView empty(Plan plan) {
+        return of(new StoredPlan(0, plan, Plan.State.FINISHED, 0, new TreeMap<>()), true);
     }
 
     public PlanView of(StoredPlan stored, boolean withSteps) {
+        return of(stored, null, withSteps);
+    }
+
+    private PlanView of(StoredPlan stored, @Nullable String preview, boolean withSteps) {
         Plan plan = stored.plan();
         List<Step> pending = IntStream.range(0, plan.steps().size())
                 .filter(index -> !stored.outcomes().containsKey(index))
@@ -46,6 +55,7 @@ public final class PlanViews {
                 .count();
         return new PlanView(
                 stored.id(),
+                preview,
                 plan.kind(),
                 plan.subject(),
                 stored.state(),
@@ -54,12 +64,14 @@ public final class PlanViews {
                 plan.plannedMs(),
                 plan.steps().stream().mapToInt(step -> step.bins().size()).sum(),
                 bytes,
+                plan.steps().stream().mapToLong(Step::copyBytes).sum(),
                 bytes - pending.stream().mapToLong(Step::bytes).sum(),
                 pacer.expectedMs(pending),
                 pending.size(),
                 completed,
                 stored.outcomes().size() - completed,
                 plan.loads(),
+                pending.isEmpty() ? List.of() : LoadWarnings.of(plan.loads()),
                 withSteps ? steps(stored).toList() : List.of());
     }
 

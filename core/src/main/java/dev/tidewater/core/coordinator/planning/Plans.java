@@ -18,6 +18,7 @@ import dev.tidewater.core.plan.Planner;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -34,6 +35,8 @@ public final class Plans {
     private final Survey survey;
     private final PlanningQueue planningQueue;
     private final PlanViews views;
+    private final Previews previews;
+    private final Schedules schedules;
     private final Clock clock;
     private long lastId;
 
@@ -52,7 +55,13 @@ public final class Plans {
         this.planningQueue = planningQueue;
         this.views = views;
         this.clock = clock;
+        this.previews = new Previews(ledger.state(), roster, clock);
+        this.schedules = new Schedules(ledger, clock);
         this.lastId = ledger.state().lastPlan();
+    }
+
+    public Schedules schedules() {
+        return schedules;
     }
 
     public CompletableFuture<PlanView> rebalance(Start start) {
@@ -127,7 +136,7 @@ public final class Plans {
                     () -> drainsOf(worker)
                             .findFirst()
                             .map(earlier -> views.of(earlier, true))
-                            .orElseGet(() -> views.preview(plan, Plan.State.FINISHED)));
+                            .orElseGet(() -> views.empty(plan)));
         }
         ledger.decide(drained);
         return submit(plan, Start.NOW);
@@ -159,11 +168,29 @@ public final class Plans {
 
     public CompletableFuture<PlanView> apply(long id, long startAtMs) {
         StoredPlan plan = ledger.state().plan(id);
-        if (plan.plan().plannedMs() != Tenure.AT_ONCE
-                && plan.plan().plannedMs() <= Math.max(clock.wallMs(), startAtMs)) {
-            throw invalid("plan " + id + " would start after the time of its handoffs; make it again");
+        checkInTime(plan.plan(), "plan " + id, startAtMs);
+        CompletableFuture<PlanView> applied =
+                change(plan, "applied", Set.of(Plan.State.SAVED), Plan.State.RUNNING, startAtMs);
+        previews.onPlanApplied();
+        return applied;
+    }
+
+    public CompletableFuture<PlanView> applyPreview(String id, long startAtMs) {
+        Plan plan = previews.current(id);
+        checkInTime(plan, "preview " + id, startAtMs);
+        if (plan.kind() != Plan.Kind.DRAIN) {
+            return submit(plan, Start.at(startAtMs));
         }
-        return change(plan, "applied", Set.of(Plan.State.SAVED), Plan.State.RUNNING, startAtMs);
+        if (startAtMs != 0) {
+            throw invalid("a drain starts at once, so give it no start time");
+        }
+        return startDrain(plan.subject(), plan);
+    }
+
+    private void checkInTime(Plan plan, String name, long startAtMs) {
+        if (plan.plannedMs() != Tenure.AT_ONCE && plan.plannedMs() <= Math.max(clock.wallMs(), startAtMs)) {
+            throw invalid(name + " would start after the time of its handoffs; make it again");
+        }
     }
 
     public CompletableFuture<PlanView> pause(long id) {
@@ -208,9 +235,32 @@ public final class Plans {
         planningQueue.start(surveyed, planning, result -> {
             if (!result.steps().isEmpty() && isStillWanted(kind, subject)) {
                 Plan plan = plan(kind, subject, Tenure.AT_ONCE, result);
-                ledger.decide(new ClusterRecord.Planned(++lastId, plan, Plan.State.RUNNING, 0));
+                ledger.decide(planned(plan, Start.NOW));
             }
         });
+    }
+
+    /// Makes a day's plan if it is time to, and returns whether it was. An empty one is stored too, to mark the day.
+    boolean startDaily() {
+        Optional<Schedules.Turn> due = schedules.due();
+        due.ifPresent(turn -> planningQueue.start(
+                () -> survey.take(takers(""), Survey.Evacuees.NONE, true),
+                picture -> picture.planner().rebalance(),
+                result -> {
+                    if (schedules.isStillWanted(turn)) {
+                        Plan.State state = result.steps().isEmpty() ? Plan.State.FINISHED : Plan.State.RUNNING;
+                        Plan plan = plan(Plan.Kind.DAILY, turn.schedule(), Tenure.AT_ONCE, result);
+                        ledger.decide(planned(plan, new Start(state, turn.atMs())));
+                    }
+                }));
+        return due.isPresent();
+    }
+
+    private ClusterRecord.Planned planned(Plan plan, Start start) {
+        if (start.state() == Plan.State.RUNNING) {
+            previews.onPlanApplied();
+        }
+        return new ClusterRecord.Planned(++lastId, plan, start.state(), start.atMs());
     }
 
     /// An operator may have said otherwise while the plan was worked out.
@@ -218,7 +268,7 @@ public final class Plans {
         return switch (kind) {
             case DRAIN -> roster.drained().contains(subject);
             case AUTOPILOT -> ledger.state().autopilot() && !ledger.hasUnread(ClusterRecord.AutopilotSwitched.class);
-            case REBALANCE, LEAVE, RELIEF, MOVE -> true;
+            case REBALANCE, DAILY, LEAVE, RELIEF, MOVE -> true;
         };
     }
 
@@ -227,9 +277,11 @@ public final class Plans {
     }
 
     private CompletableFuture<PlanView> submit(Plan plan, Start start) {
-        if (start.state() == Plan.State.PREVIEW || plan.steps().isEmpty()) {
-            Plan.State state = start.state() == Plan.State.PREVIEW ? Plan.State.PREVIEW : Plan.State.FINISHED;
-            return CompletableFuture.completedFuture(views.preview(plan, state));
+        if (start.state() == Plan.State.PREVIEW) {
+            return CompletableFuture.completedFuture(views.preview(plan, previews.keep(plan)));
+        }
+        if (plan.steps().isEmpty()) {
+            return CompletableFuture.completedFuture(views.empty(plan));
         }
         long waiting = ledger.state().plans().stream()
                 .filter(each -> each.pendingSteps() > 0 && !each.isDue(clock.wallMs()))
@@ -237,10 +289,8 @@ public final class Plans {
         if (waiting >= MAX_SAVED && !start.equals(Start.NOW)) {
             throw invalid(MAX_SAVED + " plans are waiting already; apply or cancel some");
         }
-        long id = ++lastId;
-        return ledger.decide(
-                new ClusterRecord.Planned(id, plan, start.state(), start.atMs()),
-                () -> views.of(ledger.state().plan(id), true));
+        ClusterRecord.Planned planned = planned(plan, start);
+        return ledger.decide(planned, () -> views.of(ledger.state().plan(planned.id()), true));
     }
 
     private List<Member> takers(String except) {

@@ -4,7 +4,7 @@ import dev.tidewater.core.plan.Plan;
 
 /// What to do with a plan once it is made.
 ///
-/// @param atMs the wall-clock time before which no step starts, or 0
+/// @param atMs the wall-clock time before which no bin is handed over, or 0
 public record Start(Plan.State state, long atMs) {
     /// Only show it.
     public static final Start DRY_RUN = new Start(Plan.State.PREVIEW, 0);

@@ -4,6 +4,7 @@ import dev.tidewater.core.coordinator.cluster.ClusterState;
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.load.Loads;
+import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.moves.Move;
@@ -82,6 +83,11 @@ public final class Survey {
 
     /// @param expect whether to count bins where their pending steps will put them
     ClusterSnapshot take(List<Member> takers, Evacuees evacuees, boolean expect) {
+        return take(takers, evacuees, expect, Map.of());
+    }
+
+    /// @param staying the bins that may not move
+    ClusterSnapshot take(List<Member> takers, Evacuees evacuees, boolean expect, Map<LaneId, BinSet> staying) {
         Set<Member> accepting = Set.copyOf(takers);
         List<Member> owners =
                 roster.latest().stream().filter(member -> !member.isDoomed()).toList();
@@ -95,11 +101,20 @@ public final class Survey {
         List<ClusterSnapshot.OfLane> pictured = new ArrayList<>();
         for (Lane lane : lanes) {
             List<ClusterSnapshot.Owned> owned = new ArrayList<>();
+            List<ClusterSnapshot.Standby> standbys = new ArrayList<>();
             for (Member holder : lane.holders()) {
                 Integer host = hostOf.get(holder.slot());
                 if (host != null && !holder.isDoomed()) {
+                    LaneShare share = holder.holding(lane.id());
                     owned.add(new ClusterSnapshot.Owned(
-                            host, holder.holding(lane.id()).newest(), evacuees.of(holder, lane)));
+                            host,
+                            share.newest(),
+                            evacuees.of(holder, lane),
+                            staying.getOrDefault(lane.id(), BinSet.EMPTY)));
+                    standbys.add(new ClusterSnapshot.Standby(
+                            host,
+                            share.followed()
+                                    .intersect(holder.followed(lane.id()).ready())));
                 }
             }
             List<ClusterSnapshot.Promised> promised = new ArrayList<>();
@@ -109,8 +124,9 @@ public final class Survey {
                     promised.add(new ClusterSnapshot.Promised(step.bins(), step.from(), to));
                 }
             }
-            pictured.add(new ClusterSnapshot.OfLane(loads.figures(lane.id()), owned, promised));
+            pictured.add(new ClusterSnapshot.OfLane(loads.figures(lane.id()), owned, standbys, promised));
         }
-        return new ClusterSnapshot(hosts, pictured);
+        return new ClusterSnapshot(
+                hosts, owners.stream().map(loads::overloadBusy).toList(), pictured);
     }
 }

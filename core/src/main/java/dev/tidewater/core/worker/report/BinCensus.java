@@ -22,28 +22,29 @@ final class BinCensus {
     private static final class Tally {
         final LaneWorker lane;
         final IntStream.Builder bins = IntStream.builder();
-        final LongStream.Builder events = LongStream.builder();
-        final LongStream.Builder items = LongStream.builder();
+        final WorkTotals.OfLane totals;
         final LongStream.Builder bytes = LongStream.builder();
         long timeMs;
 
-        Tally(LaneWorker lane) {
+        Tally(LaneWorker lane, WorkTotals.OfLane totals) {
             this.lane = lane;
+            this.totals = totals;
         }
     }
 
     private final List<Tally> tallies;
+    private final WorkTotals totals;
     private int tallying;
     private int nextBin;
     private int ownedBins;
-    /// Of followed bins too, since they take the thread's time as well.
-    private long allItems;
-
     private long sourceEvents;
     private long stateBytes;
 
-    BinCensus(List<LaneWorker> lanes) {
-        this.tallies = lanes.stream().map(Tally::new).toList();
+    /// @param totals which it adds to
+    BinCensus(List<LaneWorker> lanes, WorkTotals totals) {
+        this.totals = totals;
+        this.tallies =
+                lanes.stream().map(lane -> new Tally(lane, totals.of(lane))).toList();
     }
 
     /// Counts some more bins, and returns whether all have been counted.
@@ -69,14 +70,14 @@ final class BinCensus {
             long size = holding.copy() == null ? 0 : holding.copy().bin.cells().sizeBytes();
             ownedBins++;
             tally.bins.add(holding.number);
-            tally.events.add(events);
-            tally.items.add(items);
+            tally.totals.events()[holding.number] += events;
+            tally.totals.items()[holding.number] += items;
             tally.bytes.add(size);
             tally.timeMs = Math.max(tally.timeMs, holding.frontierMs());
             stateBytes += size;
             sourceEvents += tally.lane.stage.kind() == Stage.Kind.SOURCE ? events : 0;
         }
-        allItems += items;
+        totals.addItems(items);
     }
 
     long sourceEvents() {
@@ -91,14 +92,14 @@ final class BinCensus {
         return ownedBins;
     }
 
-    /// Each bin's figures, with the thread's time since the last census shared out by events and timers.
+    /// Each bin's figures, with the thread's time during the totals shared out by events and timers.
     List<Piece> detail(float seconds, long busyNs, int mostBins) {
-        float microsPerItem = busyNs / 1e3f / Math.max(allItems, 1);
+        float microsPerItem = busyNs / 1e3f / Math.max(totals.allItems(), 1);
         List<Piece> pieces = new ArrayList<>();
         for (Tally tally : tallies) {
             int[] bins = tally.bins.build().toArray();
-            long[] events = tally.events.build().toArray();
-            long[] items = tally.items.build().toArray();
+            long[] events = tally.totals.events();
+            long[] items = tally.totals.items();
             long[] bytes = tally.bytes.build().toArray();
             for (int start = 0; start < bins.length; start += mostBins) {
                 int from = start;
@@ -109,11 +110,11 @@ final class BinCensus {
                                 tally.lane.id,
                                 tally.timeMs,
                                 BinSet.of(Arrays.stream(bins, from, to)),
-                                Arrays.stream(events, from, to)
-                                        .mapToObj(count -> count / seconds)
+                                Arrays.stream(bins, from, to)
+                                        .mapToObj(bin -> events[bin] / seconds)
                                         .toList(),
-                                Arrays.stream(items, from, to)
-                                        .mapToObj(count -> count * microsPerItem / seconds)
+                                Arrays.stream(bins, from, to)
+                                        .mapToObj(bin -> items[bin] * microsPerItem / seconds)
                                         .toList(),
                                 Arrays.stream(bytes, from, to).boxed().toList())));
             }

@@ -42,22 +42,24 @@ public final class LoadMeter {
 
     private @Nullable BinCensus census;
     private long countedMs;
-    private long busyNsSinceCount;
+    private WorkTotals totals = new WorkTotals();
+    private long busyNsSinceDetail;
     private double eventsPerSecond;
     private long stateBytes;
     private final ArrayDeque<BinCensus.Piece> detail = new ArrayDeque<>();
-    private long detailedMs = Long.MIN_VALUE / 2;
+    private long detailedMs;
     private int detailedBins;
 
     public LoadMeter(WriterContext context) {
         this.context = context;
         this.reportedMs = context.clock().nowMs();
         this.countedMs = reportedMs;
+        this.detailedMs = reportedMs;
     }
 
     public void addBusy(long ns) {
         busyNs += ns;
-        busyNsSinceCount += ns;
+        busyNsSinceDetail += ns;
     }
 
     /// Follows the latest record of each source lane until its output is acknowledged.
@@ -107,7 +109,7 @@ public final class LoadMeter {
     public WorkerMessage.@Nullable Load report(List<LaneWorker> lanes, long nowMs) {
         long elapsedMs = nowMs - reportedMs;
         if (census == null && elapsedMs >= REPORT_MS && (detail.isEmpty() || nowMs - countedMs >= DETAIL_MS)) {
-            census = new BinCensus(lanes);
+            census = new BinCensus(lanes, totals);
         }
         if (census != null && census.advance()) {
             takeIn(census, nowMs);
@@ -151,11 +153,13 @@ public final class LoadMeter {
         stateBytes = done.stateBytes();
         int bins = done.ownedBins();
         if (detail.isEmpty() && (bins != detailedBins || nowMs - detailedMs >= DETAIL_MS)) {
-            detail.addAll(done.detail(seconds, busyNsSinceCount, DETAILED_BINS_PER_REPORT));
+            detail.addAll(
+                    done.detail(Math.max(1, nowMs - detailedMs) / 1e3f, busyNsSinceDetail, DETAILED_BINS_PER_REPORT));
+            totals = new WorkTotals();
+            busyNsSinceDetail = 0;
             detailedMs = nowMs;
             detailedBins = bins;
         }
-        busyNsSinceCount = 0;
         countedMs = nowMs;
     }
 

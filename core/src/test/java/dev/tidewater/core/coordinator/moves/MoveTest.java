@@ -166,13 +166,14 @@ class MoveTest {
         long id = rig.await(rig.leader().rebalance(Start.SAVE)).id();
         rig.run(2_000);
         assertThat(rig.leader().plan(id).steps()).allMatch(move -> move.detail().endsWith("to be applied"));
+        assertThat(rig.records(Follow.class)).isEmpty();
 
         rig.await(rig.leader().apply(id, rig.clock.wallMs() + 3_000));
         rig.run(2_000);
-        assertThat(rig.leader().plan(id).steps()).allMatch(move -> move.detail().endsWith("start time"));
+        assertThat(rig.leader().plan(id).steps()).allMatch(move -> move.detail().contains("start time"));
         rig.await(rig.leader().pause(id));
         rig.run(3_000);
-        assertThat(rig.records(Follow.class)).isEmpty();
+        assertThat(rig.records(Assign.class)).allMatch(assign -> assign.cause() == null);
 
         rig.await(rig.leader().resume(id));
         rig.run(3_000);

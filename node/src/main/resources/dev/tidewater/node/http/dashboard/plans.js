@@ -11,7 +11,7 @@ const TONES = {SAVED: '', RUNNING: 'busy', PAUSED: 'warn', CANCELLED: 'warn', FI
 // The page follows the newest plan that is under way until the operator chooses one.
 let chosenId = null;
 let shownId = null;
-let startPreviewed = null;
+let previewId = null;
 
 export async function fetchPlans() {
   const all = (await get('plans')).toReversed();
@@ -44,6 +44,7 @@ function drawPlan(plan) {
     html('span', {class: 'bins', title: `Bins ${step.bins}, ${size(step.bytes)}`}, `${step.stage}: ${step.bins}`),
     outcome(step),
   ]));
+  show($('plan-warnings'), ...warnings(plan));
   show($('plan-loads'), loads(plan));
 }
 
@@ -56,8 +57,8 @@ const progress = plan => [
   `${count(plan.stepsCompleted)} of ${plural(plan.steps.length, 'step')} done`,
   plan.stepsRolledBack > 0 && `${count(plan.stepsRolledBack)} rolled back`,
   `${plural(plan.bins, 'bin')}, ${size(plan.bytes)}`,
-  plan.startAtMs > 0 && `starts at ${new Date(plan.startAtMs).toLocaleString('en-GB')}`,
-  plan.state === 'RUNNING' && `about ${millis(plan.expectedMs)} left`,
+  plan.startAtMs > 0 && `hands over from ${new Date(plan.startAtMs).toLocaleString('en-GB', {timeZoneName: 'short'})}`,
+  plan.state === 'RUNNING' && plan.startAtMs <= Date.now() && `about ${millis(plan.expectedMs)} left`,
 ].filter(Boolean).join(' · ');
 
 function outcome(step) {
@@ -74,17 +75,21 @@ const loads = plan => table(['Worker', 'Bins', 'State', 'Busy'], plan.loads, ({w
   `${percent(before.busy)} → ${percent(after.busy)}`,
 ]);
 
-// Shows a command's dry run, and lets the operator start it. A drain with nothing to move still keeps a worker empty.
+const warnings = plan => plan.warnings.map(text => html('p', {class: 'warn'}, `Warning: ${text}.`));
+
+// Shows a command's dry run, and lets the operator start that very plan. A drain with nothing to move still keeps a worker empty.
 export async function preview(command, query) {
   const plan = await post(command, {...query, dryRun: true});
   const isEmpty = plan.steps.length === 0;
   show($('preview-title'), title(plan));
   show($('preview-summary'), isEmpty ? 'No bin would move.'
     : `Moves ${plural(plan.bins, 'bin')} with ${size(plan.bytes)} of state in ${plural(plan.steps.length, 'step')},`
-      + ` in about ${millis(plan.expectedMs)}.`);
+      + ` in about ${millis(plan.expectedMs)}.`
+      + (plan.copyBytes < plan.bytes ? ` Standbys have some already, which leaves ${size(plan.copyBytes)} to copy.` : ''));
+  show($('preview-warnings'), ...warnings(plan));
   show($('preview-loads'), isEmpty ? '' : loads(plan));
   $('preview-start').hidden = isEmpty && command !== 'drain';
-  startPreviewed = () => post(command, query);
+  previewId = plan.preview;
   $('preview').showModal();
 }
 
@@ -92,7 +97,7 @@ onCommand($('rebalance'), () => preview('rebalance', {}));
 onCommand($('preview-start'), () => {
   $('preview').close();
   chosenId = null;
-  return startPreviewed();
+  return post('plan/apply', {preview: previewId});
 });
 Object.keys(COMMANDS).forEach(command =>
   onCommand($(command), async () => drawPlan(await post(`plan/${command}`, {id: shownId}))));

@@ -1,0 +1,168 @@
+package dev.tidewater.core.coordinator.planning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.core.coordinator.Rig;
+import dev.tidewater.core.coordinator.view.MoveView;
+import dev.tidewater.core.coordinator.view.PlanView;
+import dev.tidewater.core.coordinator.view.ScheduleView;
+import dev.tidewater.core.ledger.LedgerRecord.Follow;
+import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.plan.Daily;
+import dev.tidewater.core.plan.Plan;
+import dev.tidewater.core.plan.Step;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PlanningTest {
+    private static final long DAY_MS = 86_400_000;
+
+    @Test
+    void aPreviewRunsAsItWasShownAndOnlyOnce() {
+        Rig rig = Rig.running(4, 0);
+        PlanView shown = rig.await(rig.leader().previewDrain("w0"));
+        assertThat(shown.id()).isZero();
+        assertThat(rig.worker("w0").draining()).isFalse();
+
+        PlanView started = rig.await(rig.leader().applyPreview(shown.preview(), 0));
+        assertThat(started.steps())
+                .usingRecursiveFieldByFieldElementComparatorOnFields("stage", "bins", "from", "to")
+                .isEqualTo(shown.steps());
+        assertThat(rig.worker("w0").draining()).isTrue();
+        assertThatThrownBy(() -> rig.leader().applyPreview(shown.preview(), 0)).hasMessageContaining("preview again");
+    }
+
+    @Test
+    void aStalePreviewIsRefusedAndMovesNothing() {
+        Rig rig = Rig.running(3, 0);
+        String first = rig.await(rig.leader().previewDrain("w0")).preview();
+        rig.startWriter("w3");
+        rig.run(500);
+        assertThatThrownBy(() -> rig.leader().applyPreview(first, 0)).hasMessageContaining("a worker has come");
+
+        rig.await(rig.leader().move(0, BinSet.of(0), "w1", 0, Start.at(rig.clock.wallMs() + 2_000)));
+        String second = rig.await(rig.leader().previewDrain("w0")).preview();
+        rig.run(4_000);
+        assertThatThrownBy(() -> rig.leader().applyPreview(second, 0)).hasMessageContaining("bins have left w0");
+
+        String third = rig.await(rig.leader().previewDrain("w0")).preview();
+        rig.coordinators.remove(rig.leader());
+        rig.run(4_000);
+        rig.await(rig.leader().rebalance(Start.DRY_RUN));
+        assertThatThrownBy(() -> rig.leader().applyPreview(third, 0)).hasMessageContaining("the leader changes");
+        assertThat(rig.worker("w0").draining()).isFalse();
+        assertThat(rig.leader().plans()).hasSize(1);
+    }
+
+    @Test
+    void aScheduledPlanCopiesShortlyAheadAndKeepsItsCopiesThroughAChangeOfLeader() {
+        Rig rig = withAnEmptyWorker();
+        long atMs = rig.clock.wallMs() + 90_000;
+        long id = rig.await(rig.leader().rebalance(Start.at(atMs))).id();
+        rig.run(15_000);
+        assertThat(rig.records(Follow.class)).isEmpty();
+
+        rig.run(30_000);
+        assertThat(rig.leader().plan(id).steps()).allMatch(step -> step.detail().endsWith("with its bins copied"));
+        int follows = rig.records(Follow.class).size();
+        rig.coordinators.remove(rig.leader());
+        rig.run(atMs - rig.clock.wallMs() - 100);
+        assertThat(rig.worker("w2").bins()).isZero();
+
+        rig.run(1_500);
+        assertThat(rig.leader().plan(id).steps())
+                .allMatch(step -> step.state() == Step.State.COMPLETED && step.cutMs() >= atMs);
+        assertThat(rig.records(Follow.class)).hasSize(follows);
+        assertThat(rig.records(Unfollow.class))
+                .noneMatch(record -> record.writer() == rig.writer("w2").writer.id());
+    }
+
+    @Test
+    void aDailyRebalanceIsPlannedOnceADayWhoeverLeads() {
+        Rig rig = withAnEmptyWorker();
+        long atMs = rig.clock.wallMs() / 1_000 * 1_000 + 20_000;
+        Daily daily = dailyAt(atMs);
+        assertThat(rig.await(rig.leader().schedules().add(daily)))
+                .extracting(ScheduleView::nextMs)
+                .containsExactly(atMs);
+        rig.run(5_000);
+        rig.coordinators.remove(rig.leader());
+        rig.run(20_000);
+        assertThat(rig.leader().moves())
+                .extracting(MoveView::cutMs)
+                .isNotEmpty()
+                .allMatch(cutMs -> cutMs >= atMs);
+        assertThat(rig.worker("w2").bins()).isGreaterThan(74);
+
+        rig.clock.elapsedMs += DAY_MS;
+        rig.run(20_000);
+        assertThat(rig.leader().plans())
+                .filteredOn(plan -> plan.kind() == Plan.Kind.DAILY)
+                .extracting(PlanView::startAtMs)
+                .containsExactly(atMs, atMs + DAY_MS);
+
+        rig.clock.elapsedMs += DAY_MS + 2 * 3_600_000;
+        rig.run(20_000);
+        assertThat(rig.leader().plans())
+                .as("after a turn that was missed by hours")
+                .hasSize(2);
+    }
+
+    @Test
+    void removingAScheduleCancelsItsWaitingPlan() {
+        Rig rig = withAnEmptyWorker();
+        Daily daily = dailyAt(rig.clock.wallMs() / 1_000 * 1_000 + 10_000);
+        rig.await(rig.leader().schedules().add(daily));
+        rig.run(4_000);
+        assertThat(rig.await(rig.leader().schedules().remove(daily))).isEmpty();
+        rig.run(10_000);
+
+        assertThat(rig.leader().plans()).extracting(PlanView::state).containsExactly(Plan.State.CANCELLED);
+        assertThat(rig.worker("w2").bins() + rig.worker("w2").followedBins()).isZero();
+        assertThatThrownBy(() -> rig.leader().schedules().remove(daily)).hasMessageContaining("no schedule");
+    }
+
+    @Test
+    void aTimeOfDayComesOnceOnTheDaysWhenClocksChange() {
+        Daily daily = Daily.of("02:30 Europe/Berlin");
+        assertThat(next(daily, "2027-03-27T12:00:00Z")).isEqualTo("2027-03-28T01:30:00Z");
+        assertThat(next(daily, "2027-03-28T01:30:00Z")).isEqualTo("2027-03-29T00:30:00Z");
+        assertThat(next(daily, "2027-10-30T12:00:00Z")).isEqualTo("2027-10-31T00:30:00Z");
+        assertThat(next(daily, "2027-10-31T00:30:00Z")).isEqualTo("2027-11-01T01:30:00Z");
+    }
+
+    @Test
+    void workersThatWouldHaveTooMuchAreNamed() {
+        Plan.Load idle = new Plan.Load(1, 1, 0);
+        List<Plan.LoadChange> loads = List.of(0.5, 0.8, 0.95, 2.0, 1.0, 1.3).stream()
+                .map(busy -> new Plan.LoadChange("w" + busy, idle, new Plan.Load(1, 1, busy)))
+                .toList();
+        assertThat(LoadWarnings.of(loads))
+                .containsExactly(
+                        "w2.0 (200% busy), w1.3 (130% busy), w1.0 (100% busy) and 1 more could not keep up,"
+                                + " so add workers first",
+                        "w0.8 (80% busy) would have little room for a burst");
+    }
+
+    private static String next(Daily daily, String after) {
+        return Instant.ofEpochMilli(daily.nextMs(Instant.parse(after).toEpochMilli()))
+                .toString();
+    }
+
+    private static Daily dailyAt(long timeMs) {
+        ZoneId zone = ZoneId.of("Asia/Kathmandu");
+        return new Daily(LocalTime.ofInstant(Instant.ofEpochMilli(timeMs), zone), zone);
+    }
+
+    private static Rig withAnEmptyWorker() {
+        Rig rig = Rig.running(2, 0);
+        rig.startWriter("w2");
+        rig.run(500);
+        return rig;
+    }
+}
