@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -56,6 +57,21 @@ final class AccountLog implements AutoCloseable {
                         .limit(SECONDS_SHOWN)
                         .map(entry -> line(entry, phase))
                         .collect(Collectors.joining());
+    }
+
+    /// Each worker's lag and bins, for the seconds in which some worker is a second behind.
+    String lags(Phase phase) {
+        return entries.stream()
+                .collect(Collectors.groupingBy(
+                        Entry::second, TreeMap::new, Collectors.mapping(Entry::worker, Collectors.toList())))
+                .subMap(phase.from(), phase.to())
+                .entrySet()
+                .stream()
+                .filter(second -> second.getValue().stream().anyMatch(worker -> worker.lagMs() >= 1000))
+                .map(second -> second.getValue().stream()
+                        .map(worker -> "%.1f/%d".formatted(worker.lagMs() / 1e3, worker.bins()))
+                        .collect(Collectors.joining(" ", second.getKey() - phase.from() + " s, lag/bins: ", "\n")))
+                .collect(Collectors.joining());
     }
 
     private static String line(Entry entry, Phase phase) {

@@ -100,8 +100,23 @@ final class Cases {
                 of("M5", "Autopilot relieves a worker that is slowed to two thirds of its load", c -> {
                     c.disturbance = Disturbance.OVERLOAD;
                     c.rate = 200_000;
+                    c.atMost("done_s", 15);
+                }),
+                of("M5-add", "All four are slowed to half of their load, and two that are not slowed are added", c -> {
+                    c.disturbance = Disturbance.OVERLOAD_ALL_AND_ADD;
+                    c.rate = 200_000;
                     c.atMost("done_s", 60);
                 }),
+                of("M5-drain", "Drain one of four workers that are all slowed to half of their load", c -> {
+                    c.disturbance = Disturbance.OVERLOAD_ALL_AND_DRAIN;
+                    c.rate = 200_000;
+                    c.atMost("done_s", 60);
+                }),
+                of(
+                        "M6",
+                        "The rush hour moves to another time zone every minute, with the autopilot on",
+                        c -> hasRushHours(c, Disturbance.RUSH_HOURS_WITH_AUTOPILOT)),
+                of("M6-off", "The same without the autopilot", c -> hasRushHours(c, Disturbance.RUSH_HOURS)),
                 of("F1", "Kill a worker that holds 1 GiB", c -> fails(c, Disturbance.KILL_WORKER, 4 * GIB)),
                 of("F1-pause", "Pause a worker that holds 1 GiB", c -> fails(c, Disturbance.PAUSE_WORKER, 4 * GIB)),
                 of("F1-10g", "Kill one of two workers, which holds 10 GiB", c -> {
@@ -192,6 +207,13 @@ final class Cases {
         c.spare = true;
         c.lanes = 1;
         c.bins = 1;
+    }
+
+    private static void hasRushHours(Case c, Disturbance how) {
+        c.disturbance = how;
+        c.rate = 200_000;
+        c.atMost("p99_ratio", 1.25);
+        c.atMost("bins_moved_back", 0);
     }
 
     private static void bystanders(Case c, Disturbance how) {

@@ -8,6 +8,10 @@ enum Disturbance {
     MOVE_BESIDE_SLOW(true),
     MOVE_BESIDE_PAUSED_AND_SLOW(true),
     OVERLOAD(true),
+    OVERLOAD_ALL_AND_ADD(false),
+    OVERLOAD_ALL_AND_DRAIN(false),
+    RUSH_HOURS(false),
+    RUSH_HOURS_WITH_AUTOPILOT(false),
     KILL_WORKER(true),
     PAUSE_WORKER(true),
     KILL_LEADER(false),
@@ -18,5 +22,9 @@ enum Disturbance {
 
     Disturbance(boolean hurtsVictim) {
         this.hurtsVictim = hurtsVictim;
+    }
+
+    boolean hasRushHours() {
+        return this == RUSH_HOURS || this == RUSH_HOURS_WITH_AUTOPILOT;
     }
 }

@@ -16,8 +16,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Carries out a [Disturbance] on Tidewater, as an operator or a fault would.
@@ -30,6 +32,11 @@ final class Disturber {
 
     private static final double SLOW_SHARE = 0.1;
     private static final double OVERLOAD = 1.5;
+    private static final double OVERLOAD_OF_ALL = 2;
+    private static final int ADDED_WORKERS = 2;
+    /// With the time after it, each of the four zones has had its rush hour, and the first a second one.
+    private static final Duration RUSH_HOURS = Duration.ofMinutes(4);
+
     private static final long NO_LAG_MS = 250;
 
     private final LocalCluster nodes;
@@ -59,10 +66,7 @@ final class Disturber {
     /// Returns when the move is complete or the fault has been dealt with.
     Map<String, Double> apply(Disturbance disturbance) {
         switch (disturbance) {
-            case DRAIN -> {
-                operator.drain(victim);
-                await("the drain", status -> victim(status).bins() == 0);
-            }
+            case DRAIN -> drain();
             case REBALANCE -> {
                 operator.rebalance(Start.NOW);
                 await("the rebalance", status -> status.movesPending() == 0);
@@ -79,7 +83,20 @@ final class Disturber {
                 return moveBesideBoth();
             }
             case OVERLOAD -> {
-                return overload();
+                return overload(List.of(victim), OVERLOAD, this::relieve);
+            }
+            case OVERLOAD_ALL_AND_ADD -> {
+                return overload(workers(), OVERLOAD_OF_ALL, this::addAndRelieve);
+            }
+            case OVERLOAD_ALL_AND_DRAIN -> {
+                Map<String, Double> figures = overload(workers(), OVERLOAD_OF_ALL, this::drain);
+                heal();
+                return figures;
+            }
+            case RUSH_HOURS, RUSH_HOURS_WITH_AUTOPILOT -> {
+                operator.autopilot(disturbance == Disturbance.RUSH_HOURS_WITH_AUTOPILOT);
+                Waits.sleep(RUSH_HOURS);
+                return new PlanLog(operator.moves()).figures();
             }
             case KILL_WORKER -> {
                 nodes.kill(victim);
@@ -104,6 +121,11 @@ final class Disturber {
         cures.clear();
     }
 
+    private void drain() {
+        operator.drain(victim);
+        await("the drain", status -> victim(status).bins() == 0);
+    }
+
     private void pause() {
         nodes.pause(victim);
         cures.add(() -> nodes.resume(victim));
@@ -120,12 +142,16 @@ final class Disturber {
         return throttle;
     }
 
-    private List<String> others(int least) {
-        List<String> others = operator.status().workers().stream()
+    private List<String> workers() {
+        return operator.status().workers().stream()
                 .map(WorkerView::name)
-                .filter(name -> !name.equals(victim))
                 .sorted()
                 .toList();
+    }
+
+    private List<String> others(int least) {
+        List<String> others =
+                workers().stream().filter(name -> !name.equals(victim)).toList();
         if (others.size() < least) {
             throw new IllegalArgumentException("This case needs at least " + (least + 1) + " workers.");
         }
@@ -171,23 +197,27 @@ final class Disturber {
                 "undisturbed_move_s", undisturbed, "move_s", disturbed, "move_time_ratio", disturbed / undisturbed);
     }
 
-    /// A worker's cost per event falls as its batches grow, so its capacity has to be found by slowing it down.
-    private Map<String, Double> overload() {
-        double offered = victim(operator.status()).eventsPerSecond();
-        Throttle throttle = throttle(victim, 0.3);
-        double done = offered;
-        for (int round = 0; round < 12 && done > offered / OVERLOAD * 1.1; round++) {
-            throttle.setShare(throttle.share() * Math.min(1, offered / OVERLOAD / done));
-            Waits.sleep(Duration.ofSeconds(3));
-            done = victim(operator.status()).eventsPerSecond();
-        }
+    private Map<String, Double> overload(List<String> workers, double ratio, Runnable remedy) {
+        Map<String, Double> figures =
+                new TreeMap<>(Overload.cause(operator, workers, ratio, name -> throttle(name, Overload.FIRST_SHARE)));
         long startNs = System.nanoTime();
+        remedy.run();
+        figures.put("done_s", (System.nanoTime() - startNs) / 1e9);
+        return figures;
+    }
+
+    private void addAndRelieve() {
+        int first = workers().size();
+        IntStream.range(first, first + ADDED_WORKERS).forEach(number -> nodes.start("worker-" + number));
+        relieve();
+    }
+
+    private void relieve() {
         operator.autopilot(true);
         await(
                 "relief",
                 status -> status.movesPending() == 0
                         && status.workers().stream().allMatch(worker -> worker.lagMs() < NO_LAG_MS));
-        return Map.of("overload_ratio", offered / done, "done_s", (System.nanoTime() - startNs) / 1e9);
     }
 
     private void awaitTakeover() {

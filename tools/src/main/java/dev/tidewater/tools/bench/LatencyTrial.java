@@ -90,6 +90,9 @@ final class LatencyTrial {
         phases.add(steady);
         if (spec.disturbance != null) {
             Rig.progress(spec.meaning);
+            if (spec.disturbance.hasRushHours()) {
+                run.beginRushHours();
+            }
             long startNs = System.nanoTime();
             Map<String, Double> own = engine.disturb(spec.disturbance);
             figures.put("done_s", (System.nanoTime() - startNs) / 1e9);

@@ -105,7 +105,9 @@ final class Tidewater implements Engine {
 
     @Override
     public String explain(Latencies.Phase phase) {
-        return accounts == null ? "" : accounts.table(phase);
+        return accounts == null
+                ? ""
+                : accounts.table(phase) + accounts.lags(phase) + new PlanLog(operator.moves()).table(phase);
     }
 
     @Override

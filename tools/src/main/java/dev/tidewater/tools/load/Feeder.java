@@ -19,7 +19,7 @@ record Feeder(List<LaneTraffic> lanes, Client.Sender sender) {
 
     /// Sends every event that falls due before `endUs`. The loop is open: an event that is held up, here or by
     /// Kafka, keeps the time at which it was due, so the delay counts as latency.
-    long pace(double eventsPerSecond, long lingerUs, LongSupplier endUs) {
+    long pace(double eventsPerSecond, RushHours rushHours, long lingerUs, LongSupplier endUs) {
         try (sender) {
             long startUs = WallClock.nowUs();
             double[] nextUs = lanes.stream()
@@ -35,7 +35,7 @@ record Feeder(List<LaneTraffic> lanes, Client.Sender sender) {
                     LaneTraffic lane = lanes.get(i);
                     for (int burst = 0; !full && burst < BURST && nextUs[i] < dueBeforeUs; burst++, sent++) {
                         lane.sendNext(startUs + (long) nextUs[i], sender);
-                        nextUs[i] += lane.nextGapUs(eventsPerSecond);
+                        nextUs[i] += lane.nextGapUs(eventsPerSecond * rushHours.factor(lane.index(), nowUs));
                     }
                     behind |= nextUs[i] < dueBeforeUs;
                 }

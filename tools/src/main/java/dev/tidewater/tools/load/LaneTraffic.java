@@ -78,6 +78,10 @@ public final class LaneTraffic {
                 .toList();
     }
 
+    int index() {
+        return lane;
+    }
+
     /// This lane's part of all events.
     double share() {
         return share;

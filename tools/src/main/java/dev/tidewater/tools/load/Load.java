@@ -125,6 +125,7 @@ public final class Load {
         private final long sinceUs = WallClock.nowUs();
         private final List<Listener> ofScores = new ArrayList<>();
         private final List<Listener> all = new ArrayList<>();
+        private final RushHours rushHours = new RushHours();
         private final Tasks<Long> listeners;
         private final Tasks<Long> feeders;
         private volatile long endUs = Long.MAX_VALUE;
@@ -137,7 +138,7 @@ public final class Load {
             ofScores.addAll(all);
             route.others().forEach(output -> listen(output, null));
             long lingerUs = settings.linger().toNanos() / 1000;
-            feeders = startFeeders(feeder -> feeder.pace(eventsPerSecond, lingerUs, () -> endUs));
+            feeders = startFeeders(feeder -> feeder.pace(eventsPerSecond, rushHours, lingerUs, () -> endUs));
         }
 
         private void listen(Output output, @Nullable Cohorts cohorts) {
@@ -147,6 +148,11 @@ public final class Load {
                 all.add(listener);
                 listeners.start(() -> listener.run(settings.consumer().receiver(offsets)));
             }
+        }
+
+        /// From now on, most of the events go to a quarter of the lanes, which changes every minute.
+        public void beginRushHours() {
+            rushHours.begin(WallClock.nowUs());
         }
 
         public long scoresReceived() {

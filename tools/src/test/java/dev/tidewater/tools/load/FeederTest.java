@@ -40,7 +40,7 @@ class FeederTest {
         };
 
         long sent = new Feeder(LaneTraffic.of(new Traffic(1, 100, 5, 2, Set.of()), 1, List.of(0)), stalled)
-                .pace(50_000, 1000, endUs::get);
+                .pace(50_000, new RushHours(), 1000, endUs::get);
 
         assertThat(dueUs).hasSize((int) sent).hasSizeGreaterThan(4500).isSorted();
         assertThat(dueUs.getLast()).isLessThanOrEqualTo(endUs.get());
