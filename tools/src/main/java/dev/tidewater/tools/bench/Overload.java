@@ -28,7 +28,7 @@ final class Overload {
                 .collect(Collectors.toMap(WorkerView::name, WorkerView::eventsPerSecond));
         Map<String, Throttle> throttles = workers.stream().collect(Collectors.toMap(name -> name, throttle));
         Map<String, Double> reached = new HashMap<>();
-        double lagMs = 0;
+        long lagMs = 0;
         for (int round = 0; round < MOST_ROUNDS && (round == 0 || mean(reached) * 1.1 < ratio); round++) {
             throttles.forEach((name, each) ->
                     each.setShare(each.share() * Math.min(1, reached.getOrDefault(name, 1.0) / ratio)));

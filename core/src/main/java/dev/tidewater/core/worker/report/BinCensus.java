@@ -70,8 +70,8 @@ final class BinCensus {
             long size = holding.copy() == null ? 0 : holding.copy().bin.cells().sizeBytes();
             ownedBins++;
             tally.bins.add(holding.number);
-            tally.totals.events()[holding.number] += events;
-            tally.totals.items()[holding.number] += items;
+            tally.totals.events[holding.number] += events;
+            tally.totals.items[holding.number] += items;
             tally.bytes.add(size);
             tally.timeMs = Math.max(tally.timeMs, holding.frontierMs());
             stateBytes += size;
@@ -98,8 +98,8 @@ final class BinCensus {
         List<Piece> pieces = new ArrayList<>();
         for (Tally tally : tallies) {
             int[] bins = tally.bins.build().toArray();
-            long[] events = tally.totals.events();
-            long[] items = tally.totals.items();
+            long[] events = tally.totals.events;
+            long[] items = tally.totals.items;
             long[] bytes = tally.bytes.build().toArray();
             for (int start = 0; start < bins.length; start += mostBins) {
                 int from = start;

@@ -9,14 +9,21 @@ import java.util.Map;
 /// do: a closing would be in some writers' figures, and not in others'.
 final class WorkTotals {
     /// By bin.
-    record OfLane(long[] events, long[] items) {}
+    static final class OfLane {
+        final long[] events;
+        final long[] items;
+
+        OfLane(int bins) {
+            events = new long[bins];
+            items = new long[bins];
+        }
+    }
 
     private final Map<LaneId, OfLane> lanes = new HashMap<>();
     private long allItems;
 
     OfLane of(LaneWorker lane) {
-        int bins = lane.stage.binsPerLane();
-        return lanes.computeIfAbsent(lane.id, _ -> new OfLane(new long[bins], new long[bins]));
+        return lanes.computeIfAbsent(lane.id, _ -> new OfLane(lane.stage.binsPerLane()));
     }
 
     void addItems(long items) {
