@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {ScheduleCommand.ListAll.class, ScheduleCommand.Add.class, ScheduleCommand.Remove.class})
 final class ScheduleCommand {
-    private abstract static class Listing extends ClusterAction {
+    abstract static class Listing extends ClusterAction {
         final void list(List<ScheduleView> schedules) {
             if (json) {
                 sayJsonLines(schedules);
@@ -29,7 +29,7 @@ final class ScheduleCommand {
         }
     }
 
-    private abstract static class Change extends Listing {
+    abstract static class Change extends Listing {
         @Parameters(paramLabel = "TIME", description = "The time of day, such as 02:00.")
         String time = "";
 
