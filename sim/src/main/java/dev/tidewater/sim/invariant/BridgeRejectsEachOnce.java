@@ -1,6 +1,9 @@
 package dev.tidewater.sim.invariant;
 
+import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.OutputPosition;
@@ -21,6 +24,7 @@ final class BridgeRejectsEachOnce implements Invariant {
     private final SimPartition partition;
     private final Queue<Owed> owed = new ArrayDeque<>();
     private long timeMs;
+    private long releasedMs;
 
     BridgeRejectsEachOnce(SimPartition partition) {
         this.partition = partition;
@@ -32,6 +36,13 @@ final class BridgeRejectsEachOnce implements Invariant {
         byte[] key = stored.payload().key();
         if (key == null ? !stored.payload().headers().containsKey(Control.HEADER) : key.length == 0) {
             owed.add(new Owed(stored, timeMs));
+        }
+    }
+
+    @Override
+    public void onDecision(LaneId lane, LedgerRecord record, BinSet bins) {
+        if (record instanceof LedgerRecord.Released released) {
+            releasedMs = released.cuts().getFirst().timeMs();
         }
     }
 
@@ -54,9 +65,11 @@ final class BridgeRejectsEachOnce implements Invariant {
         }
     }
 
-    /// The record with the latest timestamp may have gone before it was read.
+    /// The record with the latest timestamp may have gone before it was read. And a follower may hold the reject of a
+    /// record that had gone before the owner came to it, which then bears the time of the release.
     private boolean isTimeOf(Owed reject, long sentMs) {
         return sentMs == reject.timeMs()
+                || (sentMs > reject.timeMs() && sentMs == releasedMs && isRemoved(reject.original()))
                 || (sentMs < reject.timeMs()
                         && sentMs >= reject.original().timestampMs()
                         && partition.records().stream()

@@ -113,6 +113,10 @@ public final class OutputEqualsReference implements Invariant {
     /// The reference runs ahead of the workers, so it may have got through an input that they then reject.
     @Override
     public void onDecision(LaneId lane, LedgerRecord record, BinSet bins) {
+        BridgeRejectsEachOnce bridge = bridges.get(lane);
+        if (bridge != null) {
+            bridge.onDecision(lane, record, bins);
+        }
         if (record instanceof LedgerRecord.Rejected(int _, Rejection rejection)) {
             decisions.add(lane.stage(), rejection.input(), rejection.reason());
             if (!rejection.reason().contains(Poison.ALWAYS)) {
