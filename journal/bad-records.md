@@ -74,6 +74,8 @@ input removes the digests, and an event that fails while it passes its key's tim
   stop still began a thread. The watchdog now does it itself, and looks every 2 ms at a call that takes memory fast. It is still a race.
 - **That a cut's time says nothing about timers,** since events pass them. It does if an owner released the bin there, and three seeds showed a
   timer that had fired being rejected by the successor. Another showed that what timers can feed must be asked of the timer's own version.
+- **That a writer could tell from the lane's records which cuts were scans'.** It kept one time for the whole lane, and forgot it at a summary, so in
+  seeds 301047 and 347548 a successor rejected a timer from before its tenure. The ledger now keeps, for each bin, the last release that moved its cut on.
 - **That an input's own records and the frontier are evidence enough.** One seed in 700 rejected an input that had only changed state, although a later
   record in an exchange counted on it. The check of replays stopped the bin. The witnesses in a takeover's cut now count as sent too.
 - **That repeating a stop would get through any `catch`.** A loop that catches `Throwable` and goes round again survived five seconds of stops.

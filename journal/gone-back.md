@@ -70,6 +70,9 @@ checkpoint is moved to the offset at which its input grew again. Three things be
   "not deterministic" after the acceptance. The ledger now says which generations and times to disregard, which also repeats less output.
 - **Expecting a source to repeat no more than a millisecond's output.** A lost copy from another lane is sent again by that lane's next owner. State
   counts it once, but its first output was already out. The invariant now leaves copies out.
+- **Placing bins as soon as the loss was accepted.** Every writer ends at that news, and on a real cluster the first one back got all the bins. Waiting
+  only for the writers that the acceptance evicts was not enough, since the others resign a moment later. Placement now waits for all, for 5 s at most.
+  A leader that takes over in that moment does not know to wait, and the empty workers then get their shares as any that has restarted does.
 - `up` would have waited for owners that never come, and then stopped the nodes that accepting needs.
 
 ## Runs

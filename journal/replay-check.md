@@ -40,9 +40,23 @@ This was the hard choice. None of the losers was built, so their costs are arith
 | Trust the sinks' digests, where a stage has a sink | None | The random `keyBy`, which is the likeliest mistake | Rejected |
 | **The successor reads the exchanges' ends** | About 20 bytes a record | See below | Chosen |
 
-Every writer's records share an exchange's lanes, so at 400 workers the read could be hundreds of megabytes. It is bounded at
-524,288 records in all, and runs while the checkpoint loads. A bin whose last record lies further back than that is compared by its
-sinks alone. Exchanges are not fenced either, so what a paused writer adds after that read is not compared.
+Every writer's records share an exchange's lanes, so at 400 workers the read could be hundreds of megabytes. In 0.2.0 it was bounded at
+524,288 records in all. A bin whose last record lay further back was compared by its sinks alone, so in a job that re-keys a million
+records a second, the second that it takes to notice a crash hid every difference.
+
+| Way to close that gap (reasoning) | Verdict |
+|---|---|
+| Start the tenure, and finish the read meanwhile | The bin would send on a replay that is not yet known to agree, and would have to keep a digest for each record. |
+| Read on only if the replay has produced records that nothing was compared with | It misses a replay that produces none. |
+| Stop at each bin's last record | One quiet bin takes the read all the way back anyway. |
+| **No bound, and a later start** | Chosen. The read keeps no record, and marks put its start a few seconds back at most. |
+
+The read used to go back to the checkpoint's logical time. Without the bound, that is the whole exchange in a backlog or a backfill, whose
+logical time is hours or years old. Checkpoints and marks now say when they were taken by the log's clock, and the read goes one second
+further, for the brokers' clocks. Its stretches grow to 65,536 records and no more, which bounds what it reads in vain. The price is that a
+takeover waits for the read wherever those seconds hold more than the old bound. We did not time that case.
+
+Exchanges are not fenced, so what a paused writer adds after that read is still not compared.
 
 ## A wrong guess
 

@@ -181,9 +181,9 @@ The 300 seeds of the test suite passed throughout. Longer sweeps found what they
 | | 114288 | A new leader was still waiting for workers | The test was wrong, and now waits for it. We first blamed a drained worker, without looking, and loosened the count for one commit |
 | 60,000 seeds from 300000, at 94cb35c | 345286 | A timer failed on a successor after an event of its key had run it on the owner. It was rejected, and the bin stopped as not deterministic | Fixed in c5afae5 |
 | | 317239, 318059 | A parking writer that had been evicted waited for output that it could not send | Fixed in c5afae5 |
-| | 301047, 347548 | A timer succeeded on the owner with no output, and failed on its successor after a handoff. Its reject is dated before that tenure | **Open.** The ledger does not say whether a cut was passed on from a scan, and so whether its timers have fired |
+| | 301047, 347548 | A timer succeeded on the owner with no output, and failed on its successor after a handoff. Its reject is dated before that tenure | Fixed: the ledger keeps the time before which each bin's timers have fired |
 | | 316719 | A bridged lane's time was half a second ahead of the clock, so a planned time had passed and the handoff fell back | **Open.** The engine did as designed, but `AgreedTimeHolds` does not know of source time |
 | 40,000 seeds from 400000, at c5afae5 | 401168 | The same as 316719 | **Open** |
 | | 436113 | An accepted loss took checkpoints of different times back to one offset. Whether their cursors had merged then decided which records were repeats, so a later replay differed and its bin stopped | Fixed: such a cursor merges only once the lane has moved its time on |
 | 25,000 seeds from 500000, at 9572bf9 | 505303 | An event failed and waited. A replay then failed on an earlier event of its key, which was rejected. The first would now have succeeded, but was rejected too, without running again | Fixed: [a key's inputs are decided in order](bad-records.md#a-keys-inputs-are-decided-in-order) |
-| | 511819 | A bin was released, and no listed step accounts for it. The [outside check](outside-check.md#failures) met the same | **Open.** The cause is not known |
+| | 511819 | A bin was released, and no listed step accounts for it. The [outside check](outside-check.md#failures) met the same | The check was wrong. It guessed each release's step from times, and spent a later release's step on an earlier one. It now follows the `cause` of the `Assign` that superseded the tenure |

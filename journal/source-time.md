@@ -87,7 +87,7 @@ The first attempt repeated rejects in 5 of 300 seeds. The scan kept one header's
 
 On a real cluster, `37ff8eb` created a job and rejected five records. The topic was emptied during the upgrade, and again after
 a kill, with five more records at each step and a checkpoint interval of ten minutes. All 20 were rejected once and in order. `verify`
-still fails such a job, as it cannot match a reject whose original is gone.
+failed that job, as it could not match a reject whose original was gone. It now lets each such reject stand for one offset that the topic no longer holds.
 
 That count made the bridge depend on the store. With a damaged checkpoint it [waited for a repair](store-repair.md#what-the-simulator-found)
 if the records before it had been removed. Four seeds between 103479 and 110486 then stopped for good, since the only other copy was on
