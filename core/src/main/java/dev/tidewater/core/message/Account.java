@@ -1,5 +1,6 @@
 package dev.tidewater.core.message;
 
+import dev.tidewater.core.log.Cost;
 import dev.tidewater.core.state.StoreUse;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,13 +13,15 @@ import org.jspecify.annotations.Nullable;
 /// @param applyP99Us from an event's log time until it has been applied: the broker, the fetch and the queue
 /// @param sendP99Us from then until its output is acknowledged
 /// @param store what its whole process has asked of the store since it started; null from older releases
+/// @param costs counts of its requests to the log and its wake-ups; null from older releases
 public record Account(
         Map<Activity, Long> spentUs,
         Map<Activity, Long> longestUs,
         Map<Hold, Long> heldUs,
         long applyP99Us,
         long sendP99Us,
-        @Nullable Map<StoreUse, StoreUse.Totals> store) {
+        @Nullable Map<StoreUse, StoreUse.Totals> store,
+        @Nullable Map<Cost, Long> costs) {
     /// What a thread does.
     public enum Activity {
         /// Applying the events of sources.

@@ -76,6 +76,13 @@ final class Metrics {
                 "part",
                 "The two parts of its latency.",
                 account -> new TreeMap<>(Map.of("apply", account.applyP99Us(), "send", account.sendP99Us())));
+        labelled(
+                all,
+                "log_costs_per_second",
+                "kind",
+                "That thread's requests to Kafka, and its wake-ups.",
+                account -> requireNonNullElse(account.costs(), Map.of()),
+                count -> count);
         store(all, "store_requests_total", "Requests that it has made of the store.", StoreUse.Totals::requests);
         store(
                 all,

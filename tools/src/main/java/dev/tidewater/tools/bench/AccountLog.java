@@ -76,14 +76,15 @@ final class AccountLog implements AutoCloseable {
 
     private static String line(Entry entry, Phase phase) {
         Account account = entry.account();
-        return "%d s %s: apply %d, send %d; %s; held by %s%n"
+        return "%d s %s: apply %d, send %d; %s; held by %s; %s%n"
                 .formatted(
                         entry.second() - phase.from(),
                         entry.worker().name(),
                         account.applyP99Us() / 1000,
                         account.sendP99Us() / 1000,
                         shares(account.spentUs(), account.longestUs()),
-                        shares(account.heldUs(), Map.of()));
+                        shares(account.heldUs(), Map.of()),
+                        String.valueOf(account.costs()).toLowerCase(Locale.ROOT));
     }
 
     private static <K extends Enum<K>> String shares(Map<K, Long> us, Map<K, Long> longestUs) {

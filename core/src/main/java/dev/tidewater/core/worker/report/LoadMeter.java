@@ -131,7 +131,8 @@ public final class LoadMeter {
                         .take(
                                 takeP99Us(applyMs),
                                 takeP99Us(sendMs),
-                                context.state().storeTotals()),
+                                context.state().storeTotals(),
+                                context.log().takeCosts()),
                 takeDetail());
         busyNs = 0;
         reportedMs = nowMs;

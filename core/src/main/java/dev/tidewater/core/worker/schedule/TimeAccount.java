@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker.schedule;
 
+import dev.tidewater.core.log.Cost;
 import dev.tidewater.core.message.Account;
 import dev.tidewater.core.message.Account.Activity;
 import dev.tidewater.core.message.Account.Hold;
@@ -56,14 +57,15 @@ final class TimeAccount {
     }
 
     /// All since the last call.
-    public Account take(long applyP99Us, long sendP99Us, Map<StoreUse, StoreUse.Totals> store) {
+    public Account take(long applyP99Us, long sendP99Us, Map<StoreUse, StoreUse.Totals> store, Map<Cost, Long> costs) {
         return new Account(
                 take(Activity.class, spentNs),
                 take(Activity.class, longestNs),
                 take(Hold.class, heldNs),
                 applyP99Us,
                 sendP99Us,
-                store);
+                store,
+                costs);
     }
 
     private static <K extends Enum<K>> Map<K, Long> take(Class<K> kind, long[] ns) {
