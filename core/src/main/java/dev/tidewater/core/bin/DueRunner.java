@@ -199,7 +199,10 @@ final class DueRunner {
                 return true;
             }
             long timer = moment.firstWaiting(prefix);
-            if (!fire(bin, moment, timer, kept)) {
+            step.passesRows = bin.windows.nextMs() <= moment.timeMs;
+            boolean hasFired = fire(bin, moment, timer, kept);
+            step.passesRows = false;
+            if (!hasFired) {
                 return false;
             }
             moment.setEarlyOutput(timer, kept.toArray());

@@ -38,6 +38,8 @@ final class Step {
 
     /// Whether it runs although its key may have timers due. It is cleared if one of them turns out to matter.
     boolean ignoresTimers;
+    /// Whether it is a timer that runs early, although its key may have an earlier window to close.
+    boolean passesRows;
 
     /// Whether it has met a cold cell, or is a [Suspect] that has to wait.
     boolean isCold;

@@ -137,9 +137,11 @@ public final class Suspects {
         return holdUp(suspect);
     }
 
-    /// An event that is passing its key's timers has them run first, since they must be decided before it.
+    /// An input that is passing its key's timers or rows waits for its turn, since they must be decided before it.
     private @Nullable String holdUp(Suspect suspect) {
-        suspect.metBy = step.ignoresTimers ? null : step.cells.bin();
+        if (!step.ignoresTimers && !step.passesRows) {
+            suspect.metBy = step.cells.bin();
+        }
         step.ignoresTimers = false;
         step.isCold = true;
         return null;

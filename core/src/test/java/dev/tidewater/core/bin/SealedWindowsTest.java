@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.KeyedStream;
+import dev.tidewater.api.State;
 import dev.tidewater.api.Windowed;
 import dev.tidewater.api.Windows;
 import dev.tidewater.core.bin.OneBin.Event;
@@ -67,6 +70,43 @@ class SealedWindowsTest {
                 .filteredOn(suspect -> suspect.holdsUp(one.bin))
                 .singleElement()
                 .matches(Suspect::isTimer);
+    }
+
+    @Test
+    void norIsATimerThatFailsAheadOfItsKeysRow() {
+        OneBin one = new OneBin(0, ROOMY, in -> {
+            counts(in, 10).map(_ -> fail()).sink("out", Codecs.strings());
+            in.process("alarm", new BrokenAlarm()).sink("rings", Codecs.strings());
+        });
+        one.runner.setFormat(Formats.NEWEST);
+        one.applyInTurn(Event.of(1, "a", "1"));
+
+        assertThat(one.applyAhead(Event.of(16, "a", "16"))).isEqualTo(Passing.WAITS_FOR_CELL);
+        while (one.runner.applyDue(one.bin, 0, 100) > 0) {
+            Thread.onSpinWait();
+        }
+        assertThat(one.runner.suspects().waiting())
+                .hasSize(2)
+                .filteredOn(suspect -> suspect.holdsUp(one.bin))
+                .extracting(suspect -> suspect.id.timeMs())
+                .containsExactly(12L);
+    }
+
+    private static final class BrokenAlarm implements KeyedFunction<String, String, String> {
+        @Override
+        public List<State> states() {
+            return List.of();
+        }
+
+        @Override
+        public void onEvent(String value, Context<String, String> context) {
+            context.setTimer(context.timeMs() + 14, 0);
+        }
+
+        @Override
+        public void onTimer(long tag, Context<String, String> context) {
+            fail();
+        }
     }
 
     private static String fail() {
