@@ -55,6 +55,11 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers {
     }
 
     @Override
+    public boolean emitsOnTimers() {
+        return OwnTimers.hasOnTimer(function);
+    }
+
+    @Override
     public void onTimer(long tag, Context<K, O> context) {
         if (!isOwnTimer(tag)) {
             function.onTimer(tag, new View(context));

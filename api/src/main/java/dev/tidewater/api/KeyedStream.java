@@ -3,6 +3,7 @@ package dev.tidewater.api;
 import static dev.tidewater.api.Erasure.erase;
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.api.graph.CausedBy;
 import dev.tidewater.api.graph.Node;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +36,17 @@ public final class KeyedStream<K, V> {
     /// Keeps the values that pass.
     public KeyedStream<K, V> filter(Predicate<V> test) {
         return transform((_, value) -> test.test(value) ? value : null);
+    }
+
+    /// Keeps the values that events caused, and drops those that this stage's timers did. What is written from the
+    /// result never waits for other keys' timers, however many fall due together.
+    public KeyedStream<K, V> fromEvents() {
+        return flow.add(id -> new Node.Transform(id, node, CausedBy.EVENTS));
+    }
+
+    /// Keeps the values that [#fromEvents] drops.
+    public KeyedStream<K, V> fromTimers() {
+        return flow.add(id -> new Node.Transform(id, node, CausedBy.TIMERS));
     }
 
     private <R> KeyedStream<K, R> transform(BiFunction<K, V, @Nullable R> function) {

@@ -43,6 +43,11 @@ final class Repeats<K, V, I> implements KeyedFunction<K, V, V>, OwnTimers {
     }
 
     @Override
+    public boolean emitsOnTimers() {
+        return false;
+    }
+
+    @Override
     public void onTimer(long ticket, Context<K, V> context) {
         I id = ids.get(context, ticket);
         long untilMs = requireNonNull(context.get(passedMs, id)) + withinMs;

@@ -47,8 +47,8 @@ public final class FleetJob implements Job {
         if (hasOwnTimers(params)) {
             KeyedStream<String, Object> both =
                     scored.process("vehicle-timers", new TimerWindows(window.toMillis(), grace.toMillis()));
-            scored = both.filter(Scored.class::isInstance).map(Scored.class::cast);
-            closed = both.filter(TimerWindows.Closed.class::isInstance)
+            scored = both.fromEvents().map(Scored.class::cast);
+            closed = both.fromTimers()
                     .map(total -> ((TimerWindows.Closed) total).window());
         }
 

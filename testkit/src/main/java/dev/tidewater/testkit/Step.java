@@ -8,6 +8,7 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
+import dev.tidewater.api.graph.CausedBy;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.guard.Guard;
@@ -36,6 +37,7 @@ final class Step {
     private final List<Timer> timers = new ArrayList<>();
     private final List<Output> outputs = new ArrayList<>();
     private final List<ExchangeRecord> exchanged = new ArrayList<>();
+    private boolean isTimer;
     private long outputBytes;
     private long writtenBytes;
     private int written;
@@ -67,7 +69,7 @@ final class Step {
         for (Node reader : topology.readersOf(from)) {
             switch (reader) {
                 case Node.Transform transform -> {
-                    Object result = transform.function().apply(key, value);
+                    Object result = isTimer ? CausedBy.applyForTimer(transform, key, value) : transform.function().apply(key, value);
                     if (result != null) {
                         pass(transform.id(), result);
                     }
@@ -87,6 +89,7 @@ final class Step {
     }
 
     void fire(Timer timer) {
+        isTimer = true;
         Node.Keyed keyed = (Node.Keyed) topology.graph().nodes().get(timer.node());
         keyed.function().onTimer(timer.tag(), new NodeContext(keyed.id()));
     }

@@ -1,5 +1,8 @@
 package dev.tidewater.api.graph;
 
+import dev.tidewater.api.Context;
+import dev.tidewater.api.KeyedFunction;
+
 /// A built-in operator with timers that call none of the job's functions, except through what they emit.
 ///
 /// The engine may rehearse such a timer before its key's earlier ones, to fetch its cells. What it emits is dropped
@@ -8,5 +11,22 @@ public interface OwnTimers {
     /// Whether the timer with this tag is one of those.
     default boolean isOwnTimer(long tag) {
         return true;
+    }
+
+    /// Whether any of its timers can emit a value.
+    default boolean emitsOnTimers() {
+        return true;
+    }
+
+    /// Whether a function's class has an `onTimer` of its own.
+    static boolean hasOnTimer(KeyedFunction<?, ?, ?> function) {
+        try {
+            return !function.getClass()
+                    .getMethod("onTimer", long.class, Context.class)
+                    .getDeclaringClass()
+                    .equals(KeyedFunction.class);
+        } catch (NoSuchMethodException e) {
+            throw new LinkageError(e.getMessage(), e);
+        }
     }
 }

@@ -4,8 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codec;
-import dev.tidewater.api.Context;
-import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.graph.CausedBy;
 import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Node;
@@ -54,6 +53,7 @@ final class Program {
     private final Consumer<Object> first;
     private final BitSet timedChannels = new BitSet();
     private boolean isSealing = true;
+    private boolean isInTimer;
 
     Program(Layout layout, Stage stage, Step step, Suspects suspects) {
         this.step = step;
@@ -86,18 +86,6 @@ final class Program {
 
     Stream<WindowOperator> windows() {
         return Arrays.stream(windows).filter(Objects::nonNull);
-    }
-
-    private static boolean hasTimers(Node.Keyed node) {
-        try {
-            return !node.function()
-                    .getClass()
-                    .getMethod("onTimer", long.class, Context.class)
-                    .getDeclaringClass()
-                    .equals(KeyedFunction.class);
-        } catch (NoSuchMethodException e) {
-            throw new LinkageError(e.getMessage(), e);
-        }
     }
 
     private int channelFor(Channel target, boolean timed) {
@@ -133,10 +121,12 @@ final class Program {
 
     private Consumer<Object> keyed(Node.Keyed node, boolean timed) {
         int earlier = keyed.size();
-        Consumer<Object> next = readersOf(node.id(), timed || hasTimers(node));
+        boolean hasTimers = OwnTimers.hasOnTimer(node.function());
+        boolean emitsOnTimers = node.function() instanceof OwnTimers own ? own.emitsOnTimers() : hasTimers;
+        Consumer<Object> next = readersOf(node.id(), timed || emitsOnTimers);
         boolean feedsNoFunction = keyed.size() == earlier;
         KeyedOperator operator = new KeyedOperator(node, stage.index(), step, next);
-        isSealing &= !timed && (node.function() instanceof FixedWindows || !hasTimers(node));
+        isSealing &= !timed && (node.function() instanceof FixedWindows || !hasTimers);
         keyed.put(node.id(), operator);
         if (node.function() instanceof OwnTimers) {
             muted.put(node.id(), new KeyedOperator(node, stage.index(), step, _ -> {}));
@@ -151,9 +141,14 @@ final class Program {
     }
 
     private Consumer<Object> transform(Node.Transform node, boolean timed) {
-        Consumer<Object> next = readersOf(node.id(), timed);
+        // In a later stage records come from the agenda too.
+        boolean dropsAgenda = node.function().equals(CausedBy.EVENTS) && stage.kind() != Stage.Kind.EXCHANGE;
+        Consumer<Object> next = readersOf(node.id(), timed && !dropsAgenda);
+        boolean asksForCause = node.function() instanceof CausedBy;
         return value -> {
-            Object result = node.function().apply(step.key, value);
+            Object result = asksForCause && isInTimer
+                    ? CausedBy.applyForTimer(node, step.key, value)
+                    : node.function().apply(step.key, value);
             if (result != null) {
                 next.accept(result);
             }
@@ -214,6 +209,7 @@ final class Program {
     }
 
     private void applyRecord(Slice value) {
+        isInTimer = false;
         decodeKey();
         first.accept(requireNonNull(decodeValue(value), "a value is null"));
     }
@@ -222,6 +218,7 @@ final class Program {
     @Nullable
     String runTimer(int node, long tag) {
         KeyedOperator operator = requireNonNull(keyed.get(node));
+        isInTimer = true;
         return guarded(() -> operator.onTimer(tag));
     }
 
@@ -229,6 +226,7 @@ final class Program {
     @Nullable
     String runClosing(WindowTable.Window window, Slice total) {
         WindowOperator operator = requireNonNull(windows[window.node()]);
+        isInTimer = true;
         return guarded(() -> operator.close(window, total));
     }
 

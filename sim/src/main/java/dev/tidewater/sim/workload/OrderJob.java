@@ -7,6 +7,7 @@ import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
+import dev.tidewater.api.graph.CausedBy;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.sim.world.Dice;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /// outside ─── mix ─┤                  └─► order.second
 ///                  └─► order.bridged
 /// order.in ── by chance ─► order.untimed
+/// order.in ── mix ─┬─ from events ─► order.events
+///                  └─ from timers ─► order.timers
 /// ```
 /// No timer feeds the last exchange, so its frontier runs ahead of timers that events have passed.
 final class OrderJob {
@@ -49,7 +52,12 @@ final class OrderJob {
                         new Node.Keyed(11, 10, "third", new Mix()),
                         new Node.Sink(12, 11, "order.third", values),
                         new Node.Exchange(13, List.of(feed(0, 3)), "untimed", keys, values),
-                        new Node.Sink(14, 13, "order.untimed", values)));
+                        new Node.Sink(14, 13, "order.untimed", values),
+                        new Node.Keyed(15, 0, "split", new Mix()),
+                        new Node.Transform(16, 15, CausedBy.EVENTS),
+                        new Node.Sink(17, 16, "order.events", values),
+                        new Node.Transform(18, 15, CausedBy.TIMERS),
+                        new Node.Sink(19, 18, "order.timers", values)));
     }
 
     static byte[] value(Dice dice, long wallMs) {
