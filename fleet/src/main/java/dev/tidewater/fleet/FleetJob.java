@@ -48,8 +48,7 @@ public final class FleetJob implements Job {
             KeyedStream<String, Object> both =
                     scored.process("vehicle-timers", new TimerWindows(window.toMillis(), grace.toMillis()));
             scored = both.fromEvents().map(Scored.class::cast);
-            closed = both.fromTimers()
-                    .map(total -> ((TimerWindows.Closed) total).window());
+            closed = both.fromTimers().map(total -> ((TimerWindows.Closed) total).window());
         }
 
         scored.map(Scored::verdict).sink(SCORES, Codecs.protobuf(Score.getDefaultInstance(), Verdict.class));

@@ -69,7 +69,9 @@ final class Step {
         for (Node reader : topology.readersOf(from)) {
             switch (reader) {
                 case Node.Transform transform -> {
-                    Object result = isTimer ? CausedBy.applyForTimer(transform, key, value) : transform.function().apply(key, value);
+                    Object result = isTimer
+                            ? CausedBy.applyForTimer(transform, key, value)
+                            : transform.function().apply(key, value);
                     if (result != null) {
                         pass(transform.id(), result);
                     }

@@ -127,7 +127,7 @@ public final class BinRunner {
     /// timers can matter to it they run first, and their output waits for their turn.
     public Passing applyAhead(Bin bin, LogRecord record, long timeMs, Prefetcher prefetcher) {
         Slice key = record.key();
-        if (isKeyless(key) || !homeOf(record).equals(lane)) {
+        if (!isAtHome(record)) {
             return Passing.WAITS_FOR_TIMERS;
         }
         Passing passing = programs.isSealing() ? pass(bin, record, timeMs, true, prefetcher) : null;
@@ -140,6 +140,17 @@ public final class BinRunner {
         }
         passing = pass(bin, record, timeMs, bin.windows.nextMs() <= timeMs, prefetcher);
         return passing != null ? passing : Passing.WAITS_FOR_TIMERS;
+    }
+
+    /// Like [#applyAhead], if that runs no timer. Returns whether the event has been applied.
+    public boolean applyPastWindows(Bin bin, LogRecord record, long timeMs, Prefetcher prefetcher) {
+        return programs.isSealing()
+                && isAtHome(record)
+                && pass(bin, record, timeMs, true, prefetcher) == Passing.APPLIED;
+    }
+
+    private boolean isAtHome(LogRecord record) {
+        return !isKeyless(record.key()) && homeOf(record).equals(lane);
     }
 
     /// Returns null if the event turns out to need the timers or rows of its key that it ignores.
@@ -292,9 +303,7 @@ public final class BinRunner {
     /// anything that the bin has applied. Returns false if another rehearsal could find more.
     public boolean rehearse(Bin bin, LogRecord record, long timeMs) {
         Slice key = record.key();
-        if (stage.kind() != Stage.Kind.SOURCE
-                || isKeyless(key)
-                || !homeOf(record).equals(lane)) {
+        if (stage.kind() != Stage.Kind.SOURCE || !isAtHome(record)) {
             return true;
         }
         if (bin.nextDueMs() <= timeMs && !dueRunner.hasRunAll(bin, committer.timerPrefix(key), timeMs)) {
@@ -320,7 +329,7 @@ public final class BinRunner {
     /// have applied all that comes before it for its key.
     public void tryEvent(Bin bin, LogRecord record, long timeMs) {
         Origin origin = originOf(record);
-        if (!isKeyless(record.key()) && homeOf(record).equals(lane) && (origin == null || bin.isFirstCopy(origin))) {
+        if (isAtHome(record) && (origin == null || bin.isFirstCopy(origin))) {
             committer.offset = record.offset();
             step.begin(bin, timeMs, record.key());
             step.cause = eventCause;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Header;
+import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobVersion;
@@ -16,7 +17,9 @@ public sealed interface Control {
     String HEADER = "tidewater.control";
 
     /// Only moves a source lane's time on.
-    record Tick() implements Control {}
+    record Tick() implements Control {
+        private static final byte[] HEADER_BYTES = HEADER.getBytes(UTF_8);
+    }
 
     /// Every record with a time before `timeMs` is earlier in this exchange lane.
     record Frontier(long timeMs) implements Control {
@@ -33,6 +36,11 @@ public sealed interface Control {
     /// [JobVersion#notBefore] the lane's first untouched time there. So every replay of the lane switches alike.
     record Upgrade(JobVersion version) implements Control {
         private static final int KIND = 3;
+    }
+
+    /// Whether a lane's record is one of these, and not input.
+    static boolean isIn(LogRecord record) {
+        return record.key().isNull() && record.header(Tick.HEADER_BYTES) != null;
     }
 
     default void appendTo(Appender appender, Signer signer, LaneId lane) {

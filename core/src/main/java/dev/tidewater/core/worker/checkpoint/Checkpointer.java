@@ -122,6 +122,8 @@ public final class Checkpointer {
                                             .map(CompletableFuture::resultNow)
                                             .toList());
                     context.account().turnTo(before);
+                } else {
+                    cursor.awaitSettling();
                 }
             }
             case Storing(var record, var copies, var stored, AckBarrier sent)

@@ -1,6 +1,5 @@
 package dev.tidewater.core.worker.cursor;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.bin.BinRunner;
@@ -33,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 /// Millions of timers can fall due in one millisecond. While a source's cursor is level with the present, it lets
 /// events pass them and works them off in between. No channel's order changes, so this need not be deterministic.
 public final class Cursor implements BinCursor, AutoCloseable {
-    private static final byte[] CONTROL_HEADER = Control.HEADER.getBytes(UTF_8);
     /// Events pass timers only if they are fresher than this. In a backlog, that would be work for nothing.
     private static final long FRESH_MS = 1_000;
 
@@ -127,6 +125,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
         try {
             read(reader, settlesSoon ? Math.min(limit, position + 1) : limit);
             settlesSoon = false;
+            dispatcher.setSettlingAwaited(false);
             scoutIfCold(presentMs);
         } catch (LogGapException e) {
             gap = e.getMessage();
@@ -226,7 +225,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
     /// Takes the record as far as the budget and warm cells allow, and returns whether it is done. It can be resumed.
     private boolean apply(LogReader records, LogRecord record) {
         Control control = null;
-        if (record.key().isNull() && record.header(CONTROL_HEADER) != null) {
+        if (Control.isIn(record)) {
             control = Control.read(record.value(), context.signer(), lane);
         }
         long toMs = timeMs();
@@ -263,6 +262,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
         requireNonNull(holding.copy()).cursor = this;
         isPrompt |= holding.isAssigned();
         members.add(holding);
+        dispatcher.onBinAdded();
         timetable.setAlarm(holding);
     }
 
@@ -323,6 +323,11 @@ public final class Cursor implements BinCursor, AutoCloseable {
     /// Says whether so much output is unacknowledged that timers which events can pass should wait.
     public void setLogCongested(boolean isCongested) {
         isLogCongested = isCongested;
+    }
+
+    /// Has no bin go further ahead of it in its next slice than a single detour takes it.
+    public void awaitSettling() {
+        dispatcher.setSettlingAwaited(true);
     }
 
     @Override

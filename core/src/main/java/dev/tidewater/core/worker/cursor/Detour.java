@@ -5,14 +5,16 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.worker.holding.Holding;
 import java.util.HashSet;
 import java.util.Set;
 
 /// Goes on past a source's record that has met a cold cell, while its [Cursor] stands still. Bins that need not wait
-/// apply their records now. The others rehearse theirs, so that their cold reads overlap with the first.
+/// apply their records now, and while events are fresh also those that come during the wait. The others rehearse
+/// theirs, so that their cold reads overlap with the first.
 ///
-/// Each bin still applies its own records and timers in order, so no result depends on where detours are taken.
+/// Each bin still produces its output in order, so no result depends on where detours are taken.
 final class Detour {
     /// Applies a record to its bin. Returns false if a cell is cold.
     interface Applier {
@@ -27,21 +29,35 @@ final class Detour {
     private final Lookahead lookahead;
     private final CursorMembers members;
     private final Applier applier;
+    private final Applier passer;
     /// The offsets of the records that have been rehearsed since the detour began, and may need more cells.
     private final Set<Long> unfinished = new HashSet<>();
 
     private long seenThrough = -1;
-    private long rehearsedThrough = -1;
+    /// Where the present walk began, and how far it has come.
+    private long begunAt = -1;
+
+    private long walkedThrough = -1;
+    /// Whether it is among fresh events, which may pass windows that are due.
+    private boolean isFresh;
     private long appliedThrough = -1;
     /// The lane's time where the detour stands, or [Long#MAX_VALUE] once it may apply no more.
     private long timeMs;
 
-    Detour(BinRunner runner, Upgrades upgrades, Lookahead lookahead, CursorMembers members, Applier applier) {
+    /// @param passer applies a record ahead of its bin's due windows, if that needs none of them
+    Detour(
+            BinRunner runner,
+            Upgrades upgrades,
+            Lookahead lookahead,
+            CursorMembers members,
+            Applier applier,
+            Applier passer) {
         this.runner = runner;
         this.upgrades = upgrades;
         this.lookahead = lookahead;
         this.members = members;
         this.applier = applier;
+        this.passer = passer;
     }
 
     /// Whether a bin has applied a record already, which its cursor then has to pass over.
@@ -73,19 +89,54 @@ final class Detour {
 
     /// Starts at the reader's next record, which is `cold`'s and at `position`, unless the last detour covered that.
     /// Then, if the record has met a cell which that missed, the others that were cold look for their next.
-    void take(LogReader records, Holding cold, long position, long laneMs) {
+    void take(LogReader records, Holding cold, long position, long laneMs, boolean areFresh) {
+        isFresh = areFresh;
         boolean wasSurprised = runner.takeSurprise();
         if (position > seenThrough) {
             unfinished.clear();
-            requireNonNull(cold.copy()).blockedAt = position;
-            timeMs = laneMs;
+            begin(cold, position, laneMs);
             lookahead.scan(records, Lookahead.MAX_RECORDS);
-            records.preview(Lookahead.MAX_RECORDS, record -> pass(record, position));
-            runner.takeSurprise(); // Those that it has applied do not count.
+            walk(records, Lookahead.MAX_RECORDS);
         } else if (wasSurprised && !unfinished.isEmpty()) {
-            int ahead = (int) Math.min(Math.max(seenThrough, rehearsedThrough) + 1 - position, MOST_AHEAD);
-            records.preview(ahead, this::rehearseAgain);
+            records.preview((int) Math.min(seenThrough + 1 - position, MOST_AHEAD), this::rehearseAgain);
         }
+    }
+
+    /// Goes on to the records that have come since, so that only bins with a cold cell wait for the present read.
+    /// If the cursor has moved, it begins again there, since one of those may now go on. Unless `mayApply`, it only
+    /// rehearses.
+    void extend(LogReader records, Holding cold, long position, long laneMs, boolean mayApply) {
+        if (position != begunAt) {
+            begin(cold, position, laneMs);
+        }
+        timeMs = mayApply ? timeMs : Long.MAX_VALUE;
+        long ahead = seenThrough + 1 - position;
+        if (walkedThrough < seenThrough || ahead < MOST_AHEAD) {
+            walk(records, (int) Math.min(ahead + Lookahead.MAX_RECORDS / 4, MOST_AHEAD));
+        }
+    }
+
+    /// For a bin that joins the cursor, whose records the detour has passed over.
+    void beginAgain() {
+        begunAt = -1;
+    }
+
+    private void begin(Holding cold, long position, long laneMs) {
+        requireNonNull(cold.copy()).blockedAt = position;
+        begunAt = position;
+        walkedThrough = -1;
+        timeMs = laneMs;
+    }
+
+    private void walk(LogReader records, int limit) {
+        records.preview(limit, record -> {
+            if (record.offset() > walkedThrough) {
+                walkedThrough = record.offset();
+                pass(record);
+                seenThrough = Math.max(seenThrough, walkedThrough);
+            }
+        });
+        runner.takeSurprise(); // Those that it has applied do not count.
     }
 
     private void rehearseAgain(LogRecord record) {
@@ -95,47 +146,46 @@ final class Detour {
         }
     }
 
-    /// Rehearses `cold`'s records that have come since the last detour, or lie beyond it. Their cells are then read
-    /// during the present wait. Otherwise a slow disk's trips would follow each other, and add up.
-    void rehearseNewer(LogReader records, Holding cold) {
-        long after = Math.max(seenThrough, rehearsedThrough);
-        long ahead = after + 1 - records.position();
-        if (ahead < MOST_AHEAD) {
-            records.preview((int) ahead + Lookahead.MAX_RECORDS / 4, record -> {
-                if (record.offset() > after) {
-                    rehearsedThrough = record.offset();
-                    if (runner.binOf(record) == cold.number) {
-                        rehearse(cold, record);
-                    }
-                }
-            });
-        }
-    }
-
     /// The lane's time at a record ahead of the cursor, or [Long#MAX_VALUE] if nothing may be run from there on.
     static long timeAt(LogRecord record, long beforeMs, Upgrades upgrades) {
         long atMs = Math.max(beforeMs, record.timestampMs());
         // A record without a key may be a handoff or an upgrade, which must find that no later record has been applied.
-        boolean isBarred = record.key().isNull() || (atMs != Long.MAX_VALUE && !upgrades.isLoadedThrough(atMs));
+        boolean mayBeOrder = record.key().isNull() && !isTick(record);
+        boolean isBarred = mayBeOrder || (atMs != Long.MAX_VALUE && !upgrades.isLoadedThrough(atMs));
         return isBarred ? Long.MAX_VALUE : atMs;
     }
 
-    private void pass(LogRecord record, long position) {
-        seenThrough = record.offset();
+    private static boolean isTick(LogRecord record) {
+        return Control.isIn(record) && record.value().isNull();
+    }
+
+    private void pass(LogRecord record) {
         timeMs = timeAt(record, timeMs, upgrades);
-        Holding holding = members.get(runner.binOf(record));
+        Holding holding = isTick(record) ? null : members.get(runner.binOf(record));
         if (holding == null || hasApplied(holding, record)) {
             return;
         }
-        lookahead.reach(record.offset());
+        boolean isNew = record.offset() > seenThrough;
+        if (isNew) {
+            lookahead.reach(record.offset());
+        }
         Holding.Copy copy = requireNonNull(holding.copy());
-        if (copy.blockedAt != position && copy.bin.nextDueMs() > timeMs && applier.apply(holding, record, timeMs)) {
+        if (copy.blockedAt != begunAt && timeMs != Long.MAX_VALUE && apply(holding, copy, record)) {
             copy.aheadThrough = record.offset();
             copy.aheadMs = timeMs;
             appliedThrough = Math.max(appliedThrough, record.offset());
         } else {
-            copy.blockedAt = position;
-            rehearse(holding, record);
+            copy.blockedAt = begunAt;
+            if (isNew) {
+                rehearse(holding, record);
+            }
         }
+    }
+
+    /// No timer runs here, since the cursor may yet be settled before its time.
+    private boolean apply(Holding holding, Holding.Copy copy, LogRecord record) {
+        return copy.bin.nextDueMs() > timeMs
+                ? applier.apply(holding, record, timeMs)
+                : isFresh && passer.apply(holding, record, timeMs);
     }
 }

@@ -19,6 +19,7 @@ final class Dispatcher {
     private final Prefetcher prefetcher;
     private final Lookahead lookahead;
     private final Detour detour;
+    private boolean isSettlingAwaited;
 
     Dispatcher(
             Stage stage,
@@ -38,7 +39,7 @@ final class Dispatcher {
         this.lookahead = new Lookahead(
                 new TimerPrefetcher(prefetcher, runner, stage, members, timetable),
                 keyHash -> members.get(stage.binOf(keyHash)) != null);
-        this.detour = new Detour(runner, upgrades, lookahead, members, this::applyAt);
+        this.detour = new Detour(runner, upgrades, lookahead, members, this::applyAt, this::applyPastWindows);
     }
 
     /// Has the cells of the reader's next records brought near. Call [LogReader#peek] afterwards.
@@ -82,11 +83,28 @@ final class Dispatcher {
 
     /// In a backlog, where cost counts for more than delay, one detour is enough.
     private void awaitCell(Holding holding, LogReader records, long offset, boolean isFresh) {
-        detour.take(records, holding, offset, timetable.timeMs());
+        detour.take(records, holding, offset, timetable.timeMs(), isFresh);
         SuspectSearch.inEvents(runner, members, upgrades, records, timetable.timeMs());
         if (isFresh) {
-            detour.rehearseNewer(records, holding);
+            detour.extend(records, holding, offset, timetable.timeMs(), !isSettlingAwaited);
         }
+    }
+
+    private boolean applyPastWindows(Holding holding, LogRecord record, long atMs) {
+        boolean applied = runner.applyPastWindows(CursorMembers.binOf(holding), record, atMs, prefetcher);
+        if (applied) {
+            countEvent(holding);
+        }
+        return applied;
+    }
+
+    /// While it is, detours are not extended. Under a steady run of cold reads one would otherwise never end.
+    void setSettlingAwaited(boolean isAwaited) {
+        isSettlingAwaited = isAwaited;
+    }
+
+    void onBinAdded() {
+        detour.beginAgain();
     }
 
     private boolean applyAt(Holding holding, LogRecord record, long atMs) {

@@ -122,6 +122,47 @@ class DetourTest {
                 .containsExactlyElementsOf(LongStream.range(0, RECORDS).boxed().toList());
     }
 
+    @Test
+    void freshEventsOfOtherBinsDoNotWaitForAColdOne() {
+        LaneRig rig = rigWhoseFirstBinIsCold();
+        rig.nowMs = 30;
+        rig.cursor.advance(Long.MAX_VALUE, 512);
+        List<Long> warm = List.copyOf(applied);
+        appendAgain(rig);
+        assertThat(applied).hasSize(2 * warm.size());
+
+        rig.cursor.awaitSettling();
+        rig.append(30, new byte[] {warm.getFirst().byteValue()});
+        rig.cursor.advance(Long.MAX_VALUE, 512);
+        assertThat(applied).as("while a checkpoint waits").hasSize(2 * warm.size());
+
+        isCold = false;
+        IntStream.range(0, 3).forEach(_ -> rig.cursor.advance(Long.MAX_VALUE, 512));
+        assertThat(applied.stream().sorted())
+                .containsExactlyElementsOf(
+                        LongStream.rangeClosed(0, 2 * RECORDS).boxed().toList());
+    }
+
+    @Test
+    void aBinThatJoinsDuringAWaitMissesNoRecord() {
+        LaneRig rig = new LaneRig(new Reading(), 4);
+        rig.nowMs = 30;
+        IntStream.range(0, 3).forEach(number -> rig.hold(number, () -> isCold, _ -> {}));
+        appendAgain(rig);
+        long joinedAt = rig.cursor.position();
+        rig.hold(3, () -> false, output -> applied.add(output.offset));
+        appendAgain(rig);
+
+        assertThat(applied).isSorted().anyMatch(offset -> offset < RECORDS).allMatch(offset -> offset > joinedAt);
+    }
+
+    private static void appendAgain(LaneRig rig) {
+        for (int key = 0; key < RECORDS; key++) {
+            rig.append(30, new byte[] {(byte) key});
+            rig.cursor.advance(Long.MAX_VALUE, 512);
+        }
+    }
+
     private LaneRig rigWhoseFirstBinIsCold() {
         LaneRig rig = new LaneRig(new Reading(), 4);
         for (int offset = 0; offset < RECORDS; offset++) {
