@@ -44,6 +44,8 @@ final class Case {
     int rate = 50_000;
     /// Whether Kafka's own producer sends the events, unless an option says otherwise.
     boolean stockProducer;
+    /// Whether the job keeps its vehicles' windows with timers of its own.
+    boolean ownTimers;
     /// Lengthens the usual warm-up.
     int extraWarmUpSeconds;
 

@@ -37,10 +37,10 @@ final class Cases {
                     c.atMost("fleet_windows_p99_ms", 500);
                     c.atMost("done_s", 30);
                 }),
-                of("P2", "The same shape, with more vehicles; give --scale to keep the other three 80% busy", c -> {
-                    hasTrueShape(c, 350_000);
-                    c.atMost("scores_p99_ms", 50);
-                    c.atMost("p99_ratio", 2);
+                of("P2", "The same shape, with more vehicles; give --scale to keep the other three 80% busy", Cases::isNearlyFull),
+                of("P2-timers", "P2 with the vehicles' windows kept by a function whose own timers fall due together", c -> {
+                    isNearlyFull(c);
+                    c.ownTimers = true;
                 }),
                 of("L1", "Steady, 100,000 events/s, beside the floor", c -> {
                     c.rate = 100_000;
@@ -186,6 +186,12 @@ final class Cases {
         c.stateBytes = 2 * GIB * rate / 250_000;
         c.workerMemory = 4 * GIB;
         c.stockProducer = true;
+    }
+
+    private static void isNearlyFull(Case c) {
+        hasTrueShape(c, 350_000);
+        c.atMost("scores_p99_ms", 50);
+        c.atMost("p99_ratio", 2);
     }
 
     private static void moves(Case c, Disturbance how, long stateBytes) {

@@ -50,6 +50,9 @@ final class Tidewater implements Engine {
         if (spec.exchangeLanes > 0) {
             settings.put("exchange-lanes", Integer.toString(spec.exchangeLanes));
         }
+        if (spec.ownTimers) {
+            settings.put("param.vehicle-windows", "timers");
+        }
         settings.putAll(rig.settings());
         blueprint = new Blueprint(spec.workers, null, null, rig.basePort(), settings);
         nodes = LocalCluster.attached(
