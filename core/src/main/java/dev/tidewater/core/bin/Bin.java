@@ -91,15 +91,8 @@ public final class Bin implements AutoCloseable {
 
     /// Keeps an open window as [dev.tidewater.api.graph.FixedWindows] does by itself: in a cell, with a timer.
     void keepInCell(WindowTable.Window window, Slice key, Slice total) {
+        cells.put(window.cellName(key), window.cellValue(total));
         ByteWriter bytes = new ByteWriter();
-        StepCells.writeName(bytes, window.state(), key);
-        bytes.putLong(window.startMs());
-        Slice name = Slice.of(bytes.toArray());
-        bytes.truncate(0);
-        bytes.putLong(window.closingMs());
-        total.copyTo(bytes);
-        cells.put(name, new Slice().set(bytes));
-        bytes.truncate(0);
         Entries.writeTimer(bytes, stage, key, window.node(), window.startMs());
         agenda.add(window.closingMs(), new Slice().set(bytes));
     }

@@ -4,6 +4,7 @@ import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.bin.WindowTable.Window;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.state.BinState;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -36,13 +37,27 @@ final class WindowCloser {
     int close(Bin bin, @Nullable Slice nextTimer, int limit) {
         int done = 0;
         for (WindowTable table; done < limit && (table = bin.windows.first()) != null; done++) {
-            if ((nextTimer != null && !hasRowBefore(bin, nextTimer))
-                    || !committer.finish(bin, run(bin, table, table.head()), NO_VALUE, null)) {
+            if (nextTimer != null && !hasRowBefore(bin, nextTimer)) {
+                break;
+            }
+            String rejection = run(bin, table, table.head());
+            if ((rejection != null && !keepTotal(bin)) || !committer.finish(bin, rejection, NO_VALUE, null)) {
                 break;
             }
             bin.windows.removeFirst();
         }
         return done;
+    }
+
+    /// A rejected result's total is the only copy, so it stays in its cell, unless a later window has that. Returns
+    /// false if the cell is cold.
+    private boolean keepTotal(Bin bin) {
+        Slice name = window.cellName(key);
+        BinState.Lookup lookup = bin.cells.get(name, new ByteWriter());
+        if (lookup == BinState.Lookup.ABSENT) {
+            bin.cells.put(name, window.cellValue(total));
+        }
+        return lookup != BinState.Lookup.COLD;
     }
 
     /// Whether a sorted row comes before a timer of its time.

@@ -1,5 +1,6 @@
 package dev.tidewater.core.bin;
 
+import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
 import java.util.Arrays;
 
@@ -25,7 +26,22 @@ final class WindowTable {
     ///
     /// @param node the operator's place in the graph
     /// @param state the number of the operator's cells
-    record Window(long closingMs, int node, int state, long startMs) {}
+    record Window(long closingMs, int node, int state, long startMs) {
+        /// Where a key's total is kept if it has no row.
+        Slice cellName(Slice key) {
+            ByteWriter name = new ByteWriter();
+            StepCells.writeName(name, state, key);
+            name.putLong(startMs);
+            return new Slice().set(name);
+        }
+
+        Slice cellValue(Slice total) {
+            ByteWriter value = new ByteWriter();
+            value.putLong(closingMs);
+            total.copyTo(value);
+            return new Slice().set(value);
+        }
+    }
 
     final Window window;
     /// Its number in the bin's [WindowIndex].

@@ -176,6 +176,24 @@ class WindowTablesTest {
     }
 
     @Test
+    void aRejectedResultLeavesItsTotalInACellThatNoLaterWindowSees() {
+        OneBin one = new OneBin(
+                0,
+                ROOMY,
+                in -> in.window("counts", windows(10, 10), Aggregate.count())
+                        .map(count -> String.valueOf(6 / (count.value() - 2)))
+                        .sink("out", Codecs.strings()));
+        List.of(Event.of(1, "a", "1"), Event.of(2, "a", "2"), Event.of(14, "a", "3"))
+                .forEach(one::applyInTurn);
+        one.workOff(30);
+
+        assertThat(one.outputs).containsExactly(List.of("12 a="), List.of("16 a=-6"), List.of());
+        assertThat(one.cells.cells.values())
+                .singleElement()
+                .satisfies(cell -> assertThat(cell).endsWith(2));
+    }
+
+    @Test
     void aLargeTotalThatStaysOpenForLongIsLeftToACell() {
         OneBin one = new OneBin(0, ROOMY, in -> in.window("daily", Windows.tumbling(Duration.ofDays(1)), TEXTS));
         one.applyInTurn(Event.of(1, "small", "x".repeat(40)));

@@ -37,11 +37,17 @@ final class Cases {
                     c.atMost("fleet_windows_p99_ms", 500);
                     c.atMost("done_s", 30);
                 }),
-                of("P2", "The same shape, with more vehicles; give --scale to keep the other three 80% busy", Cases::isNearlyFull),
-                of("P2-timers", "P2 with the vehicles' windows kept by a function whose own timers fall due together", c -> {
-                    isNearlyFull(c);
-                    c.ownTimers = true;
-                }),
+                of(
+                        "P2",
+                        "The same shape, with more vehicles; give --scale to keep the other three 80% busy",
+                        Cases::isNearlyFull),
+                of(
+                        "P2-timers",
+                        "P2 with the vehicles' windows kept by a function whose own timers fall due together",
+                        c -> {
+                            isNearlyFull(c);
+                            c.ownTimers = true;
+                        }),
                 of("L1", "Steady, 100,000 events/s, beside the floor", c -> {
                     c.rate = 100_000;
                     c.floor = true;
