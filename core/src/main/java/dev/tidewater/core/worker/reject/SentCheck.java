@@ -60,6 +60,7 @@ final class SentCheck implements AutoCloseable {
                 .filter(channel -> !isPassable || runner.isTimedAt(channel, timeMs))
                 .toArray();
         if (copy.cursor.position() < holding.checkpointOffset()
+                || (isPassable && timeMs <= ledger.status(suspect.bin).current().timeMs())
                 || timeMs < holding.reachedMs()
                 || timeMs
                         < (isPassable

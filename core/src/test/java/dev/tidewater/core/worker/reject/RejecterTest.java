@@ -15,6 +15,7 @@ import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
+import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
@@ -25,6 +26,7 @@ import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.core.worker.WorkerRig;
@@ -148,6 +150,24 @@ class RejecterTest {
         sendAt(60, "last");
         rig.pass(10_000);
         assertThat(rig.decisions()).hasSize(rejects);
+    }
+
+    @Test
+    void aTimerOfTheCheckpointsOwnMillisecondIsNotRejectedThoughEventsHavePassedIt() {
+        rig = new WorkerRig(new BrokenAlarm());
+        follow();
+        send(rig, "sets it");
+        sendAt(20, "other");
+        rig.work();
+        rig.record(new LedgerRecord.Published(
+                new Checkpoint(new CheckpointId(OTHER.id(), 1), 2, 20, List.of(0L, 0L, 0L), List.of()),
+                List.of(new LedgerRecord.Part(BIN, 1, CheckpointId.ORIGIN))));
+        rig.assign(2, SELF, Tenure.AT_ONCE);
+        rig.record(new LedgerRecord.Released(
+                1, BIN, 0, List.of(new Cut(20, List.of(0L, 2L, 0L, 0L), List.of(0, 0, 0, 0)))));
+        rig.pass(10_000);
+        assertThat(rig.decisions()).isEmpty();
+        assertThat(rig.problems()).anyMatch(problem -> problem.contains("it has succeeded before"));
     }
 
     private void sendAt(long timeMs, String key) {
