@@ -32,6 +32,7 @@ import dev.tidewater.sim.invariant.OutputEqualsReference;
 import dev.tidewater.sim.invariant.OutputHasNoGapOrRepeat;
 import dev.tidewater.sim.invariant.PlansAreObeyed;
 import dev.tidewater.sim.invariant.Progress;
+import dev.tidewater.sim.invariant.SchedulesRunOnce;
 import dev.tidewater.sim.invariant.StepsAccountForReleases;
 import dev.tidewater.sim.invariant.SummariesAreTrue;
 import dev.tidewater.sim.invariant.TenuresTile;
@@ -149,8 +150,14 @@ public final class Simulation {
             ledgers.watch(agreedTime);
         }
 
-        PlansAreObeyed plans = new PlansAreObeyed(layout, world.brokers(), ledgers, scheduler);
-        plans.setChecking(calm && scenario.setup().coordinator().standbys() == 0);
+        PlansAreObeyed plans = new PlansAreObeyed(
+                layout,
+                world.brokers(),
+                ledgers,
+                scheduler,
+                scenario.setup().coordinator().standbys() > 0);
+        plans.setChecking(calm);
+        SchedulesRunOnce.watch(layout, world.brokers());
         ledgers.watch(plans);
         Janitor.employ(cluster, ledgers::onDeletion);
         Nemesis nemesis = new Nemesis(cluster, ledgers, scenario.faults());

@@ -21,7 +21,6 @@ import dev.tidewater.sim.cluster.CoordinatorNode;
 import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.cluster.World;
 import dev.tidewater.sim.invariant.PreviewsAreWhatRuns;
-import dev.tidewater.sim.invariant.SchedulesRunOnce;
 import dev.tidewater.sim.world.Dice;
 import java.time.Instant;
 import java.time.LocalTime;
@@ -51,7 +50,6 @@ public final class Operator {
     }
 
     public void start(long durationNs) {
-        SchedulesRunOnce.watch(world.layout(), world.brokers());
         long gapNs = dice.scale(100 * MS, SECOND);
         for (long atNs = 0; (atNs += dice.between(0, 200) * gapNs / 100) < durationNs; ) {
             world.scheduler().after(atNs, this::act);

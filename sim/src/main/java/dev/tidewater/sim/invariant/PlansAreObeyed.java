@@ -72,12 +72,16 @@ public final class PlansAreObeyed implements Invariant {
 
     private final Ledgers ledgers;
     private final Scheduler scheduler;
+    /// Standbys follow bins with no plan.
+    private final boolean hasStandbys;
+
     private final Map<Long, Known> plans = new HashMap<>();
     private boolean isAutopilotOn;
     private boolean isChecking;
     private long steered;
 
-    public PlansAreObeyed(Layout layout, Brokers brokers, Ledgers ledgers, Scheduler scheduler) {
+    public PlansAreObeyed(Layout layout, Brokers brokers, Ledgers ledgers, Scheduler scheduler, boolean hasStandbys) {
+        this.hasStandbys = hasStandbys;
         this.ledgers = ledgers;
         this.scheduler = scheduler;
         brokers.partition(layout.clusterLedger())
@@ -123,7 +127,7 @@ public final class PlansAreObeyed implements Invariant {
 
     @Override
     public void onDecision(LaneId lane, LedgerRecord record, BinSet bins) {
-        if (isChecking && record instanceof LedgerRecord.Follow follow) {
+        if (isChecking && !hasStandbys && record instanceof LedgerRecord.Follow follow) {
             check("followed", lane, bins, follow.writer(), Known::mayCopy);
         } else if (isChecking && record instanceof LedgerRecord.Assign assign) {
             BinSet owned = BinSet.of(bins.stream()

@@ -11,7 +11,8 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
-/// Whoever leads, a daily rebalance is planned only while it is scheduled, and once for each of its turns.
+/// Whoever leads, a daily rebalance is planned only while it is scheduled, and once for each of its turns. It holds
+/// only while the ledger loses no record.
 public final class SchedulesRunOnce implements Invariant {
     private final Map<String, Set<Long>> turns = new HashMap<>();
     private long term;
