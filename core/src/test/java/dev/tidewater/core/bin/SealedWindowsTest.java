@@ -12,6 +12,7 @@ import dev.tidewater.api.Windowed;
 import dev.tidewater.api.Windows;
 import dev.tidewater.core.bin.OneBin.Event;
 import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.state.Prefetcher;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,6 +108,19 @@ class SealedWindowsTest {
         public void onTimer(long tag, Context<String, String> context) {
             fail();
         }
+    }
+
+    @Test
+    void anEventOnADetourPassesAClosedWindowButNeverRunsItsTimer() {
+        OneBin one = new OneBin(0, ROOMY, in -> counts(in, 10).map(_ -> fail()).sink("out", Codecs.strings()));
+        one.runner.setFormat(Formats.SECOND);
+        one.applyInTurn(Event.of(1, "a", "1"));
+
+        assertThat(one.runner.applyPastWindows(one.bin, Event.of(13, "a", "13"), 13, Prefetcher.NONE))
+                .isTrue();
+        assertThat(one.runner.applyPastWindows(one.bin, Event.of(14, "a", "9"), 14, Prefetcher.NONE))
+                .isFalse();
+        assertThat(one.runner.suspects().waiting()).isEmpty();
     }
 
     private static String fail() {
