@@ -107,6 +107,38 @@ class ManualTest {
                 .containsExactly(0L, 59L);
     }
 
+    static final class Reminders implements KeyedFunction<String, String, String> {
+        @Override
+        public List<State> states() {
+            return List.of();
+        }
+
+        @Override
+        public void onEvent(String invoice, Context<String, String> context) {
+            context.emit("we have " + invoice);
+            context.setTimer((context.timeMs() / 60_000 + 1) * 60_000, 0);
+        }
+
+        @Override
+        public void onTimer(long tag, Context<String, String> context) {
+            context.emit("please pay");
+        }
+    }
+
+    @Test
+    void manyTimers() {
+        JobTester tester = testerOf(flow -> {
+            var text = Codecs.strings();
+            var notices = flow.source("invoices", text, text).process("remind", new Reminders());
+            notices.fromEvents().sink("receipts", text);
+            notices.fromTimers().sink("reminders", text);
+        });
+        tester.send("invoices", "ana", "17");
+        tester.advance(Duration.ofMinutes(1));
+        assertThat(texts(tester, "receipts")).containsExactly("we have 17");
+        assertThat(texts(tester, "reminders")).containsExactly("please pay");
+    }
+
     @Test
     void droppingRepeats() {
         JobTester tester = testerOf(flow -> {
