@@ -182,9 +182,10 @@ public final class BinRunner {
         return !programs.isSealing();
     }
 
-    private boolean hasTimedOutput() {
+    private boolean hasTimedOutput(Bin bin) {
         for (int i = 0; i < step.effects.outputs.size(); i++) {
-            if (isTimed(step.effects.outputs.number(i))) {
+            int channel = step.effects.outputs.number(i);
+            if (isTimed(channel) && programs.isTimedFrom(channel, bin.nextDueMs())) {
                 return true;
             }
         }
@@ -199,7 +200,7 @@ public final class BinRunner {
         step.begin(bin, timeMs, record.key());
         step.cause = eventCause;
         String rejection = programs.at(timeMs).runRecord(record.value());
-        if ((aheadOfTimers && (rejection != null || hasTimedOutput()))
+        if ((aheadOfTimers && (rejection != null || hasTimedOutput(bin)))
                 || !committer.finish(bin, rejection, record.value(), null)) {
             return false;
         }

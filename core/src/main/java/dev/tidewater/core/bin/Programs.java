@@ -59,6 +59,16 @@ final class Programs {
         return timedChannels[channel];
     }
 
+    /// The same for the timers from a time on, so that an upgrade can take a channel out of their reach.
+    boolean isTimedFrom(int channel, long timeMs) {
+        for (Timed version : versions) {
+            if (version.program().isTimed(channel) || version.fromMs() <= timeMs) {
+                return version.program().isTimed(channel);
+            }
+        }
+        return false;
+    }
+
     boolean hasWindows() {
         return hasWindows;
     }

@@ -80,6 +80,19 @@ class OwnTimersTest {
     }
 
     @Test
+    void anUpgradeFreesASinkOfTheTimersThatRunUnderIt() {
+        for (long fromMs : new long[] {10, 11}) {
+            OneBin one = withTimers(
+                    in -> in.process("ring", new Ringing()).filter(_ -> true).sink("out", Codecs.strings()));
+            one.upgrade(
+                    2,
+                    fromMs,
+                    in -> in.process("ring", new Ringing()).fromEvents().sink("out", Codecs.strings()));
+            assertThat(pass(one)).isEqualTo(fromMs == 10 ? Passing.APPLIED : Passing.WAITS_FOR_TIMERS);
+        }
+    }
+
+    @Test
     void timersThatOnlyForgetHoldUpNoSink() {
         OneBin one = withTimers(in -> in.dropRepeats("new", value -> value, Codecs.strings(), LIFE)
                 .process("append", new Appending(), TEXT.expiresAfter(LIFE))
