@@ -31,7 +31,7 @@ public final class NodeMain {
     private NodeMain() {}
 
     public static void main(String[] args) throws IOException, InterruptedException {
-        Thread.setDefaultUncaughtExceptionHandler(NodeMain::crash);
+        Crash.install();
         Parent.watch();
         Hosting.ISOLATED.install();
         Launch launch = Launch.parse(args);
@@ -93,19 +93,6 @@ public final class NodeMain {
                 }
                 Retries.pause();
             }
-        }
-    }
-
-    /// After a broken invariant nothing in the process can be trusted, not even to hand its bins over.
-    private static void crash(Thread thread, Throwable error) {
-        try {
-            if (error instanceof UserError) {
-                LOG.error(error.getMessage());
-            } else {
-                LOG.error("Stopping, because the thread {} failed", thread.getName(), error);
-            }
-        } finally {
-            Runtime.getRuntime().halt(1);
         }
     }
 }
