@@ -64,7 +64,7 @@ public final class EventCost {
             Cursor cursor = new Cursor(host, lane, new BinRunner(layout, lane, host.signer()), (_, _) -> {}, new Checkpoint(null, 0, 0, List.of(), List.of()));
             for (int bin = 0; bin < stage.binsPerLane(); bin++) {
                 Holding holding = new Holding(bin, outlet, host.held());
-                holding.copy = new Holding.Copy(new Bin(state.empty(lane, bin), stage, 1 << 17, holding), cursor, null);
+                holding.copy = new Holding.Copy(new Bin(state.empty(lane, bin), stage, new dev.tidewater.core.bin.AgendaBudget(1 << 17), holding), cursor, null);
                 int channels = stage.channels().size();
                 holding.ownership = new Ownership(1, new Cut(0, Collections.nCopies(channels, 0L), Collections.nCopies(channels, 0)));
                 cursor.add(holding);

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,8 +28,16 @@ final class Agenda {
     private static final int ENTRIES_PER_PAGE = 128;
     private static final int ENTRY_OVERHEAD_BYTES = 24;
     private static final int MOMENT_OVERHEAD_BYTES = 208;
+    /// Bounds how long one spill holds the thread, unless a single moment is larger.
+    private static final int MOST_SPILLED_BYTES = 256 << 10;
+
+    private static final long OFFERED = Long.MAX_VALUE;
     /// Searching so many costs less than building an index of them.
     private static final int FEW_MOMENTS = 4;
+
+    private interface Taker {
+        void take(long timeMs, Slice entry);
+    }
 
     private record Page(long firstMs, long number) implements Comparable<Page> {
         @Override
@@ -45,8 +54,7 @@ final class Agenda {
     }
 
     private final BinState cells;
-    private final int limitBytes;
-    private final AgendaReserve reserve;
+    private final AgendaBudget budget;
     /// By [Turn].
     private final TreeMap<Long, Moment> moments = new TreeMap<>();
     private final TreeSet<Page> pages = new TreeSet<>();
@@ -59,19 +67,19 @@ final class Agenda {
     private @Nullable DueIndex due;
     private long pagesWritten;
     private long heapBytes;
-    private long spillAtBytes;
-    private long borrowedBytes;
+    /// The size at which it is worth asking to spill again, or [#OFFERED].
+    private long offerAtBytes;
+
     private long nextTurn = Turn.NEVER;
     /// Every entry up to this time is on the heap and sorted.
     private long preparedThroughMs = -1;
     /// Entries up to this time are due soon, and stay on the heap.
     private long keptThroughMs = -1;
 
-    Agenda(BinState cells, int limitBytes, AgendaReserve reserve) {
-        this.reserve = reserve;
+    Agenda(BinState cells, AgendaBudget budget) {
         this.cells = cells;
-        this.limitBytes = limitBytes;
-        this.spillAtBytes = limitBytes;
+        this.budget = budget;
+        this.offerAtBytes = budget.leastSpillBytes();
     }
 
     /// The time of the first entry, or [#NEVER].
@@ -85,19 +93,26 @@ final class Agenda {
 
     void add(long timeMs, Slice entry) {
         keep(timeMs, entry);
-        if (heapBytes > spillAtBytes + borrowedBytes) {
-            if (reserve.lend(limitBytes)) {
-                borrowedBytes += limitBytes;
-            } else {
-                spill();
-            }
+        offerIfGrown();
+        budget.makeRoom();
+    }
+
+    private void offerIfGrown() {
+        if (heapBytes > offerAtBytes) {
+            offerAtBytes = OFFERED;
+            budget.offer(this);
         }
     }
 
-    /// Gives back what it has borrowed.
-    void repay() {
-        reserve.takeBack(borrowedBytes);
-        borrowedBytes = 0;
+    private void grow(long bytes) {
+        heapBytes += bytes;
+        budget.charge(bytes);
+    }
+
+    /// Gives its heap back to the budget.
+    void close() {
+        budget.withdraw(this);
+        grow(-heapBytes);
     }
 
     private void keep(long timeMs, Slice entry) {
@@ -107,14 +122,14 @@ final class Agenda {
             moment = new Moment(timeMs);
             moments.put(turn, moment);
             remember(turn, moment);
-            heapBytes += MOMENT_OVERHEAD_BYTES;
+            grow(MOMENT_OVERHEAD_BYTES);
         }
         moment.add(entry);
         if (due != null && !due.survives(turn)) {
             due = null;
         }
         preparedThroughMs = Math.min(preparedThroughMs, timeMs - 1);
-        heapBytes += entry.length() + ENTRY_OVERHEAD_BYTES;
+        grow(entry.length() + ENTRY_OVERHEAD_BYTES);
         nextTurn = Math.min(nextTurn, turn);
     }
 
@@ -192,6 +207,25 @@ final class Agenda {
         return lastMs < 0 ? List.of() : between(0, lastMs);
     }
 
+    /// Brings back pages until the first `count` entries up to a time are on the heap, where they may be spilled
+    /// again. Returns false if a page is still being read.
+    boolean loadAhead(long throughMs, int count) {
+        while (hasPageBy(throughMs) && !hasWhole(count)) {
+            if (loadPages(pages.first().firstMs()) == 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean hasWhole(int count) {
+        int left = count;
+        for (Iterator<Moment> each = whole(NEVER).iterator(); left > 0 && each.hasNext(); ) {
+            left -= each.next().size();
+        }
+        return left <= 0;
+    }
+
     /// Like [#prepareThrough], for the [#first] moment alone.
     int prepareFirst() {
         keptThroughMs = Math.max(keptThroughMs, nextMs());
@@ -236,9 +270,8 @@ final class Agenda {
         if (first.size() == 0) {
             moments.pollFirstEntry();
             forget(first);
-            spillAtBytes = Math.min(spillAtBytes, heapBytes + limitBytes);
-            if (heapBytes <= limitBytes) {
-                repay();
+            if (offerAtBytes != OFFERED) {
+                offerAtBytes = Math.min(offerAtBytes, heapBytes + budget.leastSpillBytes());
             }
             findNext();
             if (due != null && nextTurn > due.throughTurn()) {
@@ -257,7 +290,7 @@ final class Agenda {
             later = null;
             laterTurn = Turn.NEVER;
         }
-        heapBytes -= MOMENT_OVERHEAD_BYTES + moment.bytes() + (long) moment.added() * ENTRY_OVERHEAD_BYTES;
+        grow(-(MOMENT_OVERHEAD_BYTES + moment.bytes() + (long) moment.added() * ENTRY_OVERHEAD_BYTES));
     }
 
     /// A page may start with timers.
@@ -279,7 +312,7 @@ final class Agenda {
                 case COLD -> {}
                 case ABSENT -> throw new AssertionError(page + " is missing");
                 case FOUND -> {
-                    readEntries(new ByteReader().reset(bytes.array(), 0, bytes.length()));
+                    readEntries(new ByteReader().reset(bytes.array(), 0, bytes.length()), this::keep);
                     cells.remove(page.cell());
                     pages.remove(page);
                     loaded++;
@@ -290,12 +323,11 @@ final class Agenda {
         return loaded;
     }
 
-    /// Moves the latest entries to pages, until half of the limit is left or only what is due soon.
-    private void spill() {
+    /// Moves the later half of its entries to pages, but none that is due soon.
+    void spill() {
+        long leftBytes = Math.max(heapBytes / 2, heapBytes - MOST_SPILLED_BYTES);
         ArrayDeque<Moment> leaving = new ArrayDeque<>();
-        while (heapBytes > limitBytes / 2 + borrowedBytes
-                && !moments.isEmpty()
-                && Turn.timeMs(moments.lastKey()) > keptThroughMs) {
+        while (heapBytes > leftBytes && !moments.isEmpty() && Turn.timeMs(moments.lastKey()) > keptThroughMs) {
             Moment last = moments.pollLastEntry().getValue();
             forget(last);
             leaving.addFirst(last);
@@ -314,7 +346,8 @@ final class Agenda {
         if (bytes.length() > 0) {
             writePage(firstMs, bytes);
         }
-        spillAtBytes = Math.max(limitBytes, heapBytes - borrowedBytes + limitBytes / 2);
+        offerAtBytes = budget.leastSpillBytes() + (heapBytes > leftBytes ? heapBytes : 0);
+        offerIfGrown();
     }
 
     private void writePage(long firstMs, ByteWriter bytes) {
@@ -330,11 +363,11 @@ final class Agenda {
         entry.copyTo(out);
     }
 
-    private void readEntries(ByteReader in) {
+    private static void readEntries(ByteReader in, Taker taker) {
         Slice entry = new Slice();
         while (in.remaining() > 0) {
             long timeMs = in.getVarint();
-            keep(timeMs, in.getBytes((int) in.getVarint(), entry));
+            taker.take(timeMs, in.getBytes((int) in.getVarint(), entry));
         }
     }
 
@@ -362,6 +395,6 @@ final class Agenda {
             pages.add(new Page(in.getVarint(), in.getVarint()));
         }
         findNext();
-        readEntries(in);
+        readEntries(in, this::add);
     }
 }

@@ -31,15 +31,10 @@ public final class Bin implements AutoCloseable {
     private final Consumer<Output> receiver;
 
     /// An empty bin, which hands its output to `receiver`.
-    public Bin(BinState cells, Stage stage, int agendaBytes, Consumer<Output> receiver) {
-        this(cells, stage, agendaBytes, new AgendaReserve(0), receiver);
-    }
-
-    /// The same, with more heap to borrow.
-    public Bin(BinState cells, Stage stage, int agendaBytes, AgendaReserve reserve, Consumer<Output> receiver) {
+    public Bin(BinState cells, Stage stage, AgendaBudget budget, Consumer<Output> receiver) {
         this.cells = cells;
-        this.agenda = new Agenda(cells, agendaBytes, reserve);
-        this.windows = new WindowTables(reserve);
+        this.agenda = new Agenda(cells, budget);
+        this.windows = new WindowTables(budget);
         this.stage = stage.index();
         this.produced = new long[stage.channels().size()];
         this.digests = new int[produced.length];
@@ -190,7 +185,7 @@ public final class Bin implements AutoCloseable {
 
     @Override
     public void close() {
-        agenda.repay();
+        agenda.close();
         windows.repay();
         cells.close();
     }

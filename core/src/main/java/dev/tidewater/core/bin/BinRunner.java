@@ -112,6 +112,11 @@ public final class BinRunner {
         return true;
     }
 
+    /// What the event that was applied last counts as in a slice of work.
+    public int lastItems() {
+        return committer.items();
+    }
+
     /// Whether timers can produce for a channel. Only the other channels can run ahead of them.
     public boolean isTimed(int channel) {
         return programs.isTimed(channel);
@@ -306,6 +311,9 @@ public final class BinRunner {
         Slice key = record.key();
         if (stage.kind() != Stage.Kind.SOURCE || !isAtHome(record)) {
             return true;
+        }
+        if (!bin.cells.mayReadAhead()) {
+            return false;
         }
         if (bin.nextDueMs() <= timeMs && !dueRunner.hasRunAll(bin, committer.timerPrefix(key), timeMs)) {
             return false;

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Ends the input that a [Step] has run. Its cells, timers and outputs reach the bin together, or it is rejected.
 final class Committer {
+    private static final int BYTES_PER_ITEM = 2 << 10;
+
     /// The offset of the lane's record that causes what is committed.
     long offset;
     /// Whether the job's format lets a checkpoint hold [WindowTables].
@@ -34,6 +36,12 @@ final class Committer {
         this.stage = layout.stage(lane.stage());
         this.isOfFirstFormat = layout.spec().format() == Formats.FIRST;
         this.step = step;
+    }
+
+    /// What the last step counts as in a slice of work. Limits are checked between slices, so one that has written
+    /// much counts as many.
+    int items() {
+        return 1 + (step.effects.bytes.length() + step.cells.written.length()) / BYTES_PER_ITEM;
     }
 
     /// Commits the step, or rejects its input. The output goes to `kept` instead of the bin, if that is given. Returns

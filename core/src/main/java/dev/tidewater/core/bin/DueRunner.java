@@ -80,7 +80,7 @@ final class DueRunner {
                 light++;
                 produce(bin, moment, output);
             } else if (fire(bin, moment, moment.place(done), null)) {
-                light += LIGHT_PER_ITEM;
+                light += LIGHT_PER_ITEM * committer.items();
             } else {
                 rehearseIfStuck(bin, moment, light);
                 break;
@@ -125,10 +125,13 @@ final class DueRunner {
 
     /// See [BinRunner#rehearseDue].
     Rehearsed rehearse(Bin bin, long throughMs, int limit) {
+        if (!bin.cells.mayReadAhead()) {
+            return new Rehearsed(0, 0, 0);
+        }
         step.isRehearsal = true;
         rehearsals = 0;
-        coldRehearsals = 0;
         long lastMs = programs.awaitRows(bin, throughMs) ? bin.windows.nextMs() - 1 : throughMs;
+        coldRehearsals = bin.agenda.loadAhead(lastMs, limit) ? 0 : 1;
         int seen = visit(bin, lastMs, limit, (moment, index, isFirst) -> rehearse(bin, moment, index, isFirst));
         step.isRehearsal = false;
         return new Rehearsed(seen, rehearsals, coldRehearsals);

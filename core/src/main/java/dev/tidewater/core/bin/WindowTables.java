@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /// A bin's open fixed windows, as rows of [WindowTable]s. They have no cells and no timers.
 ///
 /// A table is sealed when the bin's time reaches its closing time: no later input finds its rows, so they can close at
-/// any pace. They do so in the order that their timers would have. The heap that they take is lent by a reserve, and a
+/// any pace. They do so in the order that their timers would have. The heap that they take is lent by a budget, and a
 /// window that gets no row is kept in a cell. See `journal/window-tables.md`.
 final class WindowTables {
     private static final int TABLE_OVERHEAD_BYTES = 240;
@@ -46,7 +46,7 @@ final class WindowTables {
     }
 
     final WindowIndex index = new WindowIndex();
-    private final AgendaReserve reserve;
+    private final AgendaBudget budget;
     private final TreeMap<Name, WindowTable> unsorted = new TreeMap<>();
     /// The tables that have begun to close, which have one closing time.
     private final PriorityQueue<WindowTable> closing = new PriorityQueue<>(1, WindowTable::compareHead);
@@ -57,8 +57,8 @@ final class WindowTables {
     private int rows;
     private long borrowedBytes;
 
-    WindowTables(AgendaReserve reserve) {
-        this.reserve = reserve;
+    WindowTables(AgendaBudget budget) {
+        this.budget = budget;
     }
 
     /// The [Turn] of the first row.
@@ -118,13 +118,13 @@ final class WindowTables {
     }
 
     private boolean borrow(int bytes) {
-        boolean isLent = reserve.lend(bytes);
+        boolean isLent = budget.lend(bytes);
         borrowedBytes += isLent ? bytes : 0;
         return isLent;
     }
 
     private void repay(long bytes) {
-        reserve.takeBack(bytes);
+        budget.takeBack(bytes);
         borrowedBytes -= bytes;
     }
 

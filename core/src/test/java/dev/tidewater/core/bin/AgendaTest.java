@@ -34,7 +34,7 @@ class AgendaTest {
     void givesEntriesInOrderThroughSpillsColdPagesAndRestores(int limitBytes) {
         Random random = new Random(limitBytes);
         cells.isCold = random::nextBoolean;
-        Agenda agenda = new Agenda(cells, limitBytes, new AgendaReserve(3L * limitBytes));
+        Agenda agenda = new Agenda(cells, new AgendaBudget(limitBytes));
         for (long nowMs = 0; nowMs < 2_000; nowMs += random.nextInt(20)) {
             takeThrough(agenda, nowMs);
             for (int left = (int) Math.pow(2, random.nextInt(11)); left > 0; left--) {
@@ -56,7 +56,7 @@ class AgendaTest {
 
     @Test
     void keepsABoundedPartOnTheHeap() {
-        Agenda agenda = new Agenda(cells, 10_000, new AgendaReserve(0));
+        Agenda agenda = new Agenda(cells, new AgendaBudget(10_000));
         for (int id = 0; id < 100_000; id++) {
             add(agenda, 1 + id % 7, id);
         }
@@ -68,22 +68,42 @@ class AgendaTest {
     }
 
     @Test
-    void borrowsHeapBeforeItWritesPagesAndGivesItBack() {
-        AgendaReserve reserve = new AgendaReserve(10_000);
-        Agenda agenda = new Agenda(cells, 1_000, reserve);
-        for (int id = 0; id < 300; id++) {
-            add(agenda, 1, id);
+    void anIdleAgendaGivesWayToBusyOnesAndAllGiveTheirHeapBack() {
+        AgendaBudget budget = new AgendaBudget(1_000_000);
+        Agenda idle = new Agenda(cells, budget);
+        for (int id = 0; budget.usedBytes() < 990_000; id++) {
+            add(idle, 1 + id, id);
         }
         assertThat(cells.cells).isEmpty();
-        assertThat(reserve.lend(5_000)).isFalse();
 
-        takeThrough(agenda, 1);
-        assertThat(reserve.lend(10_000)).isTrue();
+        for (int others = 0; others < 20; others++) {
+            Agenda busy = new Agenda(new MapCells(), budget);
+            for (int timeMs = 1; timeMs < 5_000; timeMs++) {
+                busy.add(timeMs, Slice.of(new byte[ENTRY_BYTES]));
+                assertThat(budget.usedBytes()).isLessThan(1_010_000);
+            }
+            busy.close();
+        }
+        assertThat(cells.cells).isNotEmpty();
+        takeThrough(idle, Agenda.NEVER - 1);
+        assertThat(budget.usedBytes()).isZero();
+    }
+
+    @Test
+    void aCheckpointOfALargerWorkerIsRestoredWithinTheBudget() {
+        Agenda large = new Agenda(cells, new AgendaBudget(1 << 30));
+        for (int id = 0; id < 10_000; id++) {
+            add(large, 1 + id, id);
+        }
+        Agenda small = restore(large.capture(), 50_000);
+
+        assertThat(small.between(0, Agenda.NEVER)).hasSizeLessThan(50_000 / 200);
+        takeThrough(small, Agenda.NEVER - 1);
     }
 
     @Test
     void aCaptureIsNotChangedByWhatFollows() {
-        Agenda agenda = new Agenda(cells, 1 << 20, new AgendaReserve(0));
+        Agenda agenda = new Agenda(cells, new AgendaBudget(1 << 20));
         add(agenda, 5, 2);
         add(agenda, 5, 1);
         Consumer<ByteWriter> capture = agenda.capture();
@@ -118,7 +138,7 @@ class AgendaTest {
     private Agenda restore(Consumer<ByteWriter> capture, int limitBytes) {
         ByteWriter out = new ByteWriter();
         capture.accept(out);
-        Agenda agenda = new Agenda(cells, limitBytes, new AgendaReserve(3L * limitBytes));
+        Agenda agenda = new Agenda(cells, new AgendaBudget(limitBytes));
         agenda.restore(new ByteReader().reset(out.array(), 0, out.length()));
         return agenda;
     }

@@ -48,7 +48,7 @@ final class OneBin {
     final MapCells cells = new MapCells();
     final BinRunner runner;
     private final Stage stage;
-    private AgendaReserve reserve;
+    private AgendaBudget budget;
     Bin bin;
 
     /// For each channel, its records as `TIME KEY=VALUE`.
@@ -61,30 +61,28 @@ final class OneBin {
                 .toList();
         runner = new BinRunner(layout, new LaneId(stage, 0), new Signer(layout.spec()));
         this.stage = layout.stage(stage);
-        reserve = new AgendaReserve(agendaBytes);
-        bin = newBin(agendaBytes);
+        budget = new AgendaBudget(agendaBytes);
+        bin = newBin();
     }
 
-    private Bin newBin(int agendaBytes) {
+    private Bin newBin() {
         return new Bin(
                 cells,
                 stage,
-                agendaBytes,
-                reserve,
+                budget,
                 output -> outputs.get(output.channel)
                         .add(output.timeMs + " " + text(output.key) + "=" + text(output.value)));
     }
 
     /// Replaces the bin by one that has a capture's extra, and the cells as they are.
     void restore(byte[] extra, int agendaBytes) {
-        reserve = new AgendaReserve(agendaBytes);
-        bin = newBin(agendaBytes);
+        budget = new AgendaBudget(agendaBytes);
+        bin = newBin();
         bin.restore(ByteBuffer.wrap(extra));
     }
 
-    /// Whether the reserve has so much to lend.
-    boolean hasFree(int bytes) {
-        return reserve.lend(bytes);
+    long heapBytes() {
+        return budget.usedBytes();
     }
 
     private static Layout layoutOf(Consumer<KeyedStream<String, String>> operators) {

@@ -83,7 +83,7 @@ class WindowTablesTest {
 
     /// With little memory few windows have rows, and timers are in pages, which events can seldom pass.
     @ParameterizedTest
-    @CsvSource({"16000000, 2000", "12000, 2000", "1000, 50"})
+    @CsvSource({"16000000, 2000", "48000, 2000", "4000, 50"})
     void rowsGiveWhatCellsDoThroughPassingAndCheckpoints(int reserveBytes, int leastPassing) {
         Random random = new Random(reserveBytes);
         OneBin patient = inCells(WindowTablesTest::mixed);
@@ -123,7 +123,7 @@ class WindowTablesTest {
         patient.workOff(20);
         rows.workOff(20);
         assertThat(rows.outputs).isEqualTo(patient.outputs);
-        assertThat(rows.hasFree(ROOMY)).isTrue();
+        assertThat(rows.heapBytes()).isZero();
     }
 
     @Test

@@ -46,22 +46,49 @@ class ColdTripsTest {
         assertThat(cold.reads).as("the work of rehearsing").isLessThan(5 * warm.reads / 2);
     }
 
+    @Test
+    void soDoTimersThatAreKeptInPages() {
+        Backlog warm = new Backlog(Long.MAX_VALUE);
+        Backlog paged = new Backlog(4_000, 1 << 20, false);
+
+        assertThat(paged.digests).isEqualTo(warm.digests);
+        assertThat(paged.trips).isLessThan(paged.fetches / 100);
+    }
+
+    /// Each key's first event needs two cells in turn. A trip to the store takes so long that it must serve thousands.
+    @Test
+    void aReplayAfterATakeoverLooksFurtherAhead() {
+        Backlog replay = new Backlog(Long.MAX_VALUE, 1 << 30, true);
+
+        assertThat(replay.fetches).isGreaterThan(EVENTS);
+        assertThat(replay.trips).isLessThan(EVENTS / 2_000);
+        assertThat(replay.reads).as("the work of rehearsing").isLessThan(10 * EVENTS);
+    }
+
     private static final class Backlog {
         final Map<Integer, Integer> digests = new HashMap<>();
         int trips;
         int fetches;
         int reads;
 
-        private final LaneRig rig = new LaneRig(new Visits(), BINS);
+        private final LaneRig rig;
         private final Map<ByteBuffer, Long> usedMs = new HashMap<>();
         private final Set<ByteBuffer> fetching = new HashSet<>();
         private final long keptMs;
 
+        private final boolean isTakeover;
+
         Backlog(long keptMs) {
+            this(keptMs, 1 << 30, false);
+        }
+
+        Backlog(long keptMs, long agendaBytes, boolean isTakeover) {
+            this.rig = new LaneRig(isTakeover ? new Trails() : new Visits(), BINS, agendaBytes);
+            this.isTakeover = isTakeover;
             this.keptMs = keptMs;
             Random random = new Random(1);
             for (int timeMs = 1; timeMs <= EVENTS; timeMs++) {
-                long key = random.nextInt(1 + random.nextInt(KEYS));
+                long key = random.nextInt(1 + random.nextInt(isTakeover ? 100 * KEYS : KEYS));
                 rig.append(timeMs, Codecs.encode(LONGS, key), Codecs.encode(LONGS, random.nextLong(64)));
             }
             for (int bin = 0; bin < BINS; bin++) {
@@ -93,12 +120,17 @@ class ColdTripsTest {
                 reads++;
                 ByteBuffer cell = ByteBuffer.wrap(name.toArray());
                 long nowMs = rig.cursor.timeMs();
-                if (nowMs - usedMs.getOrDefault(cell, nowMs) > keptMs) {
+                if (isTakeover ? !usedMs.containsKey(cell) : nowMs - usedMs.getOrDefault(cell, nowMs) > keptMs) {
                     hasStartedFetch = fetching.add(cell);
                     return Lookup.COLD;
                 }
                 usedMs.replace(cell, nowMs);
                 return super.get(name, into);
+            }
+
+            @Override
+            public boolean isWarm() {
+                return !isTakeover;
             }
 
             @Override
@@ -117,6 +149,32 @@ class ColdTripsTest {
                 usedMs.remove(ByteBuffer.wrap(name.toArray()));
                 super.remove(name);
             }
+        }
+    }
+
+    /// Has no timers, and reads a cell of the key and then one of the event, as the fleet job does.
+    private static final class Trails implements Job, KeyedFunction<Long, Long, Long> {
+        @Override
+        public String name() {
+            return "trails";
+        }
+
+        @Override
+        public void define(Flow flow, Params params) {
+            flow.source("in", LONGS, LONGS).process("trails", this).sink("out", LONGS);
+        }
+
+        @Override
+        public List<State> states() {
+            return List.of(Visits.LAST, Visits.NOTES);
+        }
+
+        @Override
+        public void onEvent(Long value, Context<Long, Long> context) {
+            context.get(Visits.LAST);
+            context.get(Visits.NOTES, value);
+            context.put(Visits.LAST, value);
+            context.emit(value);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.tidewater.core.worker;
 
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
+import dev.tidewater.core.bin.AgendaBudget;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.MapCells;
@@ -25,6 +26,7 @@ import dev.tidewater.core.worker.cursor.Cursor;
 import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.output.HeldOutput;
 import dev.tidewater.core.worker.output.Outlet;
+import dev.tidewater.core.worker.output.OutputBudget;
 import dev.tidewater.core.worker.schedule.BulkScheduler;
 import dev.tidewater.core.worker.schedule.TimeAccount;
 import java.lang.reflect.Proxy;
@@ -50,6 +52,10 @@ public final class LaneRig {
     private final List<MemoryLog.Stored> events;
 
     public LaneRig(Job job, int bins) {
+        this(job, bins, 1 << 30);
+    }
+
+    public LaneRig(Job job, int bins, long agendaBytes) {
         layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, bins, 1, 1, "secret", Map.of()));
         Clock clock = stub(Clock.class, _ -> nowMs);
         MemoryLog.Topics topics = new MemoryLog.Topics();
@@ -66,7 +72,9 @@ public final class LaneRig {
                 new Signer(layout.spec()),
                 new HeldOutput.Budget(0),
                 new BulkScheduler(clock, WorkerSettings.DEFAULT.sliceItems()),
-                new TimeAccount(clock));
+                new TimeAccount(clock),
+                new AgendaBudget(agendaBytes),
+                new OutputBudget(Long.MAX_VALUE));
         outlet = new Outlet(log, layout, LANE, _ -> false);
         cursor = newCursor();
     }
@@ -94,7 +102,7 @@ public final class LaneRig {
 
     Holding hold(int number, BinState cells, Consumer<Output> observer) {
         Holding holding = new Holding(number, outlet, context.held());
-        Bin bin = new Bin(cells, layout.stage(0), 1 << 20, observer.andThen(holding));
+        Bin bin = new Bin(cells, layout.stage(0), context.agendas(), observer.andThen(holding));
         holding.install(new Holding.Copy(bin, cursor, CheckpointId.ORIGIN));
         cursor.add(holding);
         return holding;

@@ -1,13 +1,10 @@
 package dev.tidewater.node.worker;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.worker.context.WorkerSettings;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
 import java.lang.management.ManagementFactory;
-import java.util.List;
 
 /// How a worker's memory is divided between the heap, the state cache and the JVM itself.
 public record MemoryPlan(int threads, long totalBytes, long heapBytes, long cacheBytes) {
@@ -22,9 +19,8 @@ public record MemoryPlan(int threads, long totalBytes, long heapBytes, long cach
     private static final long LEAST_HEAP_PER_THREAD = 48 * MIB;
     private static final long MOST_HEAP_PER_THREAD = 512 * MIB;
 
-    /// A lane's agendas may borrow as much again, and a source's also keep a closing's timers, with their index.
-    private static final long SHARES_PER_SOURCE_LANE = 24;
-    private static final long SHARES_PER_EXCHANGE_LANE = 6;
+    /// What an idle worker has on its heap: classes' data, clients and buffers.
+    private static final long FIXED_HEAP_BYTES = 24 * MIB;
 
     public static MemoryPlan of(Config config) {
         long total =
@@ -72,19 +68,29 @@ public record MemoryPlan(int threads, long totalBytes, long heapBytes, long cach
         return Math.max(0, machineBytes() - totalBytes) / 2;
     }
 
-    /// What a lane's timers and waiting records may take. Where lanes are few, each has more of a closing's timers, and
-    /// those beyond this limit are kept in pages. A writer may come to hold every lane.
-    int agendaBytes(List<Stage> stages) {
-        long shares = stages.stream()
-                .mapToLong(stage -> stage.lanes()
-                        * (stage.kind() == Stage.Kind.EXCHANGE ? SHARES_PER_EXCHANGE_LANE : SHARES_PER_SOURCE_LANE))
-                .sum();
-        int least = WorkerSettings.DEFAULT.agendaBytes();
-        return Math.clamp(heapBytes / threads / shares, least, 4 * least);
+    /// What a writer's buffers share. Their limits add up to about half of it, since arrays grow by doubling, a
+    /// checkpoint copies agendas, and the collector is slow in a heap that is nearly full.
+    private long writerBytes() {
+        return (heapBytes - FIXED_HEAP_BYTES) / threads;
+    }
+
+    /// What one writer's timers, open windows and waiting records may take. The rest is kept among its cells.
+    int agendaBytes() {
+        return (int) (writerBytes() / 5);
     }
 
     /// What one writer may keep of the output of the bins that it follows.
     long heldBytes() {
-        return Math.min(heapBytes / threads / 6, 128 * MIB);
+        return Math.min(writerBytes() / 7, 128 * MIB);
+    }
+
+    /// What one writer may have sent that is not acknowledged yet.
+    long backlogBytes() {
+        return writerBytes() / 12;
+    }
+
+    /// What one writer may fetch ahead.
+    long fetchBytes() {
+        return Math.min(writerBytes() / 12, 16 * MIB);
     }
 }

@@ -1,8 +1,8 @@
 package dev.tidewater.node.worker;
 
 import dev.tidewater.api.guard.Limits;
-import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.worker.context.WorkerSettings;
+import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
@@ -33,8 +33,8 @@ public final class WorkerNode {
                 name,
                 cluster.layout(),
                 new BackgroundVersions(cluster.versionsIn(data)),
-                settings(config, memory, cluster.layout()),
-                cluster.kafka(),
+                settings(config, memory),
+                kafka(cluster.kafka(), memory),
                 StateHost.open(
                         cluster.job().id(),
                         data.resolve("cache"),
@@ -61,14 +61,20 @@ public final class WorkerNode {
         }
     }
 
-    private static WorkerSettings settings(Config config, MemoryPlan memory, Layout layout) {
+    private static KafkaConfig kafka(KafkaConfig given, MemoryPlan memory) {
+        return given.properties().containsKey(KafkaConfig.FETCH_BUFFER_BYTES)
+                ? given
+                : given.withProperty(KafkaConfig.FETCH_BUFFER_BYTES, Long.toString(memory.fetchBytes()));
+    }
+
+    private static WorkerSettings settings(Config config, MemoryPlan memory) {
         WorkerSettings usual = WorkerSettings.DEFAULT;
         return new WorkerSettings(
                 usual.heartbeatMs(),
                 config.get(Setting.CHECKPOINT_INTERVAL).toMillis(),
                 memory.heldBytes(),
-                usual.backlogBytes(),
-                memory.agendaBytes(layout.stages()),
+                memory.backlogBytes(),
+                memory.agendaBytes(),
                 usual.handoffBoundMs(),
                 usual.sliceItems());
     }

@@ -2,9 +2,9 @@ package dev.tidewater.node.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.core.model.Stage;
-import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MemoryPlanTest {
     private static final long MIB = 1 << 20;
@@ -17,16 +17,11 @@ class MemoryPlanTest {
         assertThat(plan.cacheBytesBeside(4000 * MIB)).isEqualTo(1375 * MIB);
     }
 
-    @Test
-    void agendasGetMoreHeapOnlyWhereAWriterHasRoomForEveryLanes() {
-        MemoryPlan plan = new MemoryPlan(1, 4096 * MIB, 1024 * MIB, 2750 * MIB);
-        assertThat(plan.agendaBytes(sourceOf(1))).isEqualTo(32 * MIB);
-        assertThat(plan.agendaBytes(sourceOf(400))).isEqualTo(8 * MIB);
-        assertThat(new MemoryPlan(1, 300 * MIB, 100 * MIB, 50 * MIB).agendaBytes(sourceOf(1)))
-                .isEqualTo(8 * MIB);
-    }
-
-    private static List<Stage> sourceOf(int lanes) {
-        return List.of(new Stage(0, Stage.Kind.SOURCE, "in", 0, lanes, 1, List.of()));
+    @ParameterizedTest
+    @CsvSource({"100, 1", "100, 2", "1024, 1", "4608, 8"})
+    void theBuffersOfAllWritersTakeAtMostHalfOfTheHeap(long heapMib, int threads) {
+        MemoryPlan plan = new MemoryPlan(threads, 3 * heapMib * MIB, heapMib * MIB, heapMib * MIB);
+        long each = plan.agendaBytes() + plan.heldBytes() + plan.backlogBytes() + plan.fetchBytes();
+        assertThat(threads * each).isBetween(heapMib * MIB / 4, heapMib * MIB / 2);
     }
 }

@@ -2,7 +2,6 @@ package dev.tidewater.core.worker.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.core.bin.AgendaReserve;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Checkpoint;
@@ -40,7 +39,6 @@ import org.slf4j.LoggerFactory;
 /// of the current one instead.
 public final class BinLoader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BinLoader.class);
-    private static final int LEAST_AGENDA_BYTES = 4 << 10;
     private static final long FIRST_RETRY_MS = 500;
     private static final long LAST_RETRY_MS = 5_000;
 
@@ -64,7 +62,6 @@ public final class BinLoader implements AutoCloseable {
     private final WriterContext context;
     private final LaneId lane;
     private final LaneLedger ledger;
-    private final AgendaReserve reserve;
     private final Function<Checkpoint, Cursor> newCursor;
     private final Set<Holding> wanted = new LinkedHashSet<>();
     /// For each holding that is being loaded, the load that counts. Any other has been overtaken.
@@ -77,7 +74,6 @@ public final class BinLoader implements AutoCloseable {
         this.context = context;
         this.lane = lane;
         this.ledger = ledger;
-        this.reserve = new AgendaReserve(3L * context.settings().agendaBytes());
         this.newCursor = newCursor;
     }
 
@@ -254,13 +250,7 @@ public final class BinLoader implements AutoCloseable {
 
     private Bin newBin(Holding holding, BinState cells) {
         Stage stage = context.layout().stage(lane.stage());
-        int laneBytes = context.settings().agendaBytes();
-        return new Bin(
-                cells,
-                stage,
-                Math.max(laneBytes / stage.binsPerLane(), Math.min(laneBytes, LEAST_AGENDA_BYTES)),
-                reserve,
-                holding);
+        return new Bin(cells, stage, context.agendas(), holding);
     }
 
     private void install(Holding holding, Bin bin, Cursor cursor, CheckpointId base) {

@@ -3,8 +3,8 @@ package dev.tidewater.core.worker.context;
 /// A writer's timing and limits.
 ///
 /// @param heldBytes the most output that its followed bins keep, together
-/// @param backlogBytes unacknowledged output for one partition at which its lanes' input waits
-/// @param agendaBytes the heap that one lane's bins share out for timers and buffered records, and may borrow again
+/// @param backlogBytes the unacknowledged output that its lanes share out, beyond which their input waits
+/// @param agendaBytes the heap that its bins share for timers, open windows and buffered records
 /// @param handoffBoundMs how long past its time a handoff may take before the owner releases where it stands
 /// @param sliceItems how many events and timers one cursor handles before others get their turn
 public record WorkerSettings(
@@ -15,7 +15,8 @@ public record WorkerSettings(
         int agendaBytes,
         long handoffBoundMs,
         int sliceItems) {
-    public static final WorkerSettings DEFAULT = new WorkerSettings(200, 5_000, 32 << 20, 4 << 20, 8 << 20, 1_000, 512);
+    public static final WorkerSettings DEFAULT =
+            new WorkerSettings(200, 5_000, 32 << 20, 32 << 20, 64 << 20, 1_000, 512);
 
     /// The least time between two marks of a lane's bins.
     public long markMs() {

@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker.context;
 
+import dev.tidewater.core.bin.AgendaBudget;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Layout;
@@ -8,6 +9,7 @@ import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.core.worker.output.HeldOutput;
+import dev.tidewater.core.worker.output.OutputBudget;
 import dev.tidewater.core.worker.schedule.BulkScheduler;
 import dev.tidewater.core.worker.schedule.TimeAccount;
 
@@ -23,7 +25,38 @@ public record WriterContext(
         Signer signer,
         HeldOutput.Budget held,
         BulkScheduler bulk,
-        TimeAccount account) {
+        TimeAccount account,
+        AgendaBudget agendas,
+        OutputBudget unacknowledged) {
+    /// With the budgets that the settings give.
+    public WriterContext(
+            Writer writer,
+            Layout layout,
+            VersionLoader versions,
+            WorkerSettings settings,
+            Log log,
+            StateBackend state,
+            Clock clock,
+            Signer signer,
+            HeldOutput.Budget held,
+            BulkScheduler bulk,
+            TimeAccount account) {
+        this(
+                writer,
+                layout,
+                versions,
+                settings,
+                log,
+                state,
+                clock,
+                signer,
+                held,
+                bulk,
+                account,
+                new AgendaBudget(settings.agendaBytes()),
+                new OutputBudget(settings.backlogBytes()));
+    }
+
     /// The present by the log's clock, with which a lane's time can be compared even if this machine's clock is wrong.
     public long presentMs() {
         return clock.wallMs() + log.clockOffsetMs();

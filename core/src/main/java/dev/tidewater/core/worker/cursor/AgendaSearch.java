@@ -58,6 +58,7 @@ final class AgendaSearch {
 
     private void rehearse(Holding holding, long throughMs) {
         Rehearsed done = runner.rehearseDue(CursorMembers.binOf(holding), throughMs, ENTRIES_PER_BIN);
+        timetable.setAlarm(holding);
         allowance.spend(holding, done.run());
         allowance.spendOnGlance();
         entriesLeft -= done.seen();

@@ -40,7 +40,6 @@ public final class Cursor implements BinCursor, AutoCloseable {
     /// After this long, events wait for all timers that are due. It is the last resort of an overloaded thread.
     private static final long LONGEST_DEFERRAL_MS = CROWD_WAIT_MS + 5_000;
 
-    private static final long SCOUTED_MS = 5_000;
     /// An exchange's records come from every writer, and are of no use until a frontier follows them.
     private static final long EXCHANGE_GATHER_MS = 4;
 
@@ -60,7 +59,6 @@ public final class Cursor implements BinCursor, AutoCloseable {
     private final Timetable timetable;
     private final Dispatcher dispatcher;
     private final TimerSorter timerSorter;
-    private final Scout scout;
     private final @Nullable Landmark startLandmark;
 
     /// Up to this time it may differ from other cursors at its position: an accepted loss takes checkpoints of
@@ -93,7 +91,6 @@ public final class Cursor implements BinCursor, AutoCloseable {
         this.members = new CursorMembers(stage.binsPerLane());
         this.timetable = new Timetable(stage, runner, members, allowance, start.timeMs());
         this.timerSorter = new TimerSorter(timetable, allowance);
-        this.scout = new Scout(this::open, runner, members, allowance);
         this.dispatcher = new Dispatcher(
                 stage,
                 runner,
@@ -122,11 +119,11 @@ public final class Cursor implements BinCursor, AutoCloseable {
                 && timeMs() - frontierMs() < LONGEST_DEFERRAL_MS;
         Activity before = context.account().turnTo(activity(Activity.EVENTS));
         allowance.grant(items);
+        dispatcher.setLooksFar(isPrompt && !isWarm);
         try {
             read(reader, settlesSoon ? Math.min(limit, position + 1) : limit);
             settlesSoon = false;
             dispatcher.setSettlingAwaited(false);
-            scoutIfCold(presentMs);
         } catch (LogGapException e) {
             gap = e.getMessage();
         }
@@ -186,19 +183,6 @@ public final class Cursor implements BinCursor, AutoCloseable {
                             .formatted(found.from(), found.to() - 1, stage.partition(lane.index())));
         }
         skip = found;
-    }
-
-    /// Only a cold cell stops a cursor in the middle of a record with work to spare. Once it is level, detours suffice.
-    private void scoutIfCold(long presentMs) {
-        if (isWarm || presentMs - timeMs() < FRESH_MS) {
-            scout.close();
-        } else if (isPrompt && isMidRecord && allowance.remains()) {
-            scout.repeatIfOver(presentMs);
-            scout.rehearseAgendas(presentMs + SCOUTED_MS);
-            if (stage.kind() == Stage.Kind.SOURCE) {
-                scout.rehearseEvents(position);
-            }
-        }
     }
 
     private void read(LogReader records, long limit) {
@@ -444,7 +428,6 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     @Override
     public void close() {
-        scout.close();
         if (reader != null) {
             reader.close();
         }

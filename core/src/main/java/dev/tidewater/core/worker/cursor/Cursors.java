@@ -39,12 +39,12 @@ public final class Cursors implements AutoCloseable {
     /// Gives a slice to each source's cursor that keeps up with the lane. The other prompt ones are bulk work, as
     /// is the rearmost follower. The rest wait for it to take them along, so that the lane is read once for all.
     public boolean advance() {
-        if (context.state().isFull() || outlet.hasBacklogOver(context.settings().backlogBytes())) {
+        context.unacknowledged().share(outlet, !cursors.isEmpty());
+        if (context.state().isFull() || outlet.isFull()) {
             context.account().onHeld(context.state().isFull() ? Hold.MEMORY : Hold.OUTPUT_BACKLOG);
             return false;
         }
-        // Short of the limit, so that a crowd of timers never fills the backlog and stops the events.
-        boolean isCongested = outlet.hasBacklogOver(context.settings().backlogBytes() / 8 * 7);
+        boolean isCongested = outlet.isCongested();
         boolean worked = false;
         Cursor rearmost = null;
         turn = cursors.isEmpty() ? 0 : (turn + 1) % cursors.size();

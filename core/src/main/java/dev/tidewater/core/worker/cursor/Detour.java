@@ -43,6 +43,8 @@ final class Detour {
     private long appliedThrough = -1;
     /// The lane's time where the detour stands, or [Long#MAX_VALUE] once it may apply no more.
     private long timeMs;
+    /// What the present walk may still apply, since limits on memory are checked only between slices.
+    private int itemsLeft;
 
     /// @param passer applies a record ahead of its bin's due windows, if that needs none of them
     Detour(
@@ -65,15 +67,10 @@ final class Detour {
         return record.offset() <= requireNonNull(holding.copy()).aheadThrough;
     }
 
-    /// Has a bin try a later record at its own time, unless it has applied it. Returns false if another rehearsal
-    /// could find more.
-    static boolean rehearse(BinRunner runner, Holding holding, LogRecord record) {
-        Holding.Copy copy = requireNonNull(holding.copy());
-        return hasApplied(holding, record) || runner.rehearse(copy.bin, record, copy.timeMs());
-    }
-
+    /// Has a bin try a later record at its own time, unless it has applied it.
     private void rehearse(Holding holding, LogRecord record) {
-        if (!rehearse(runner, holding, record)) {
+        Holding.Copy copy = requireNonNull(holding.copy());
+        if (!hasApplied(holding, record) && !runner.rehearse(copy.bin, record, copy.timeMs())) {
             unfinished.add(record.offset());
         }
     }
@@ -104,16 +101,17 @@ final class Detour {
 
     /// Goes on to the records that have come since, so that only bins with a cold cell wait for the present read.
     /// If the cursor has moved, it begins again there, since one of those may now go on. Unless `mayApply`, it only
-    /// rehearses.
-    void extend(LogReader records, Holding cold, long position, long laneMs, boolean mayApply) {
+    /// rehearses. Returns whether it has seen further.
+    boolean extend(LogReader records, Holding cold, long position, long laneMs, boolean mayApply) {
         if (position != begunAt) {
             begin(cold, position, laneMs);
         }
         timeMs = mayApply ? timeMs : Long.MAX_VALUE;
         long ahead = seenThrough + 1 - position;
         if (walkedThrough < seenThrough || ahead < MOST_AHEAD) {
-            walk(records, (int) Math.min(ahead + Lookahead.MAX_RECORDS / 4, MOST_AHEAD));
+            walk(records, (int) Math.min(ahead + Lookahead.MAX_RECORDS / (isFresh ? 4 : 1), MOST_AHEAD));
         }
+        return seenThrough + 1 - position > ahead;
     }
 
     /// For a bin that joins the cursor, whose records the detour has passed over.
@@ -129,6 +127,7 @@ final class Detour {
     }
 
     private void walk(LogReader records, int limit) {
+        itemsLeft = 2 * Lookahead.MAX_RECORDS;
         records.preview(limit, record -> {
             if (record.offset() > walkedThrough) {
                 walkedThrough = record.offset();
@@ -174,6 +173,8 @@ final class Detour {
             copy.aheadThrough = record.offset();
             copy.aheadMs = timeMs;
             appliedThrough = Math.max(appliedThrough, record.offset());
+            itemsLeft -= runner.lastItems();
+            timeMs = itemsLeft > 0 ? timeMs : Long.MAX_VALUE;
         } else {
             copy.blockedAt = begunAt;
             if (isNew) {

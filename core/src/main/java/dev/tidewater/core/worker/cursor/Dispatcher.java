@@ -20,6 +20,7 @@ final class Dispatcher {
     private final Lookahead lookahead;
     private final Detour detour;
     private boolean isSettlingAwaited;
+    private boolean looksFar;
 
     Dispatcher(
             Stage stage,
@@ -81,12 +82,15 @@ final class Dispatcher {
         return false;
     }
 
-    /// In a backlog, where cost counts for more than delay, one detour is enough.
+    /// In a backlog, where cost counts for more than delay, one detour is enough, unless cells are still in the store.
+    /// A replay would then gain less of a busy lane's time than each trip takes, and might never catch up.
     private void awaitCell(Holding holding, LogReader records, long offset, boolean isFresh) {
         detour.take(records, holding, offset, timetable.timeMs(), isFresh);
         SuspectSearch.inEvents(runner, members, upgrades, records, timetable.timeMs());
         if (isFresh) {
             detour.extend(records, holding, offset, timetable.timeMs(), !isSettlingAwaited);
+        } else if (looksFar && detour.extend(records, holding, offset, timetable.timeMs(), false)) {
+            allowance.spendOnGlance();
         }
     }
 
@@ -101,6 +105,11 @@ final class Dispatcher {
     /// While it is, detours are not extended. Under a steady run of cold reads one would otherwise never end.
     void setSettlingAwaited(boolean isAwaited) {
         isSettlingAwaited = isAwaited;
+    }
+
+    /// For a replay that output waits for, while its cells are still in the store.
+    void setLooksFar(boolean isFar) {
+        looksFar = isFar;
     }
 
     void onBinAdded() {
@@ -122,7 +131,7 @@ final class Dispatcher {
         if (stage.kind() == Stage.Kind.EXCHANGE) {
             allowance.spendOnBuffering(holding);
         } else {
-            allowance.spend(holding, 1);
+            allowance.spend(holding, runner.lastItems());
         }
         timetable.setAlarm(holding);
     }

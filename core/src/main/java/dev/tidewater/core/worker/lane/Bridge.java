@@ -96,7 +96,7 @@ final class Bridge implements AutoCloseable {
             onSkip(skip);
         }
         int taken = 0;
-        isHeldUp = gap != null || outlet.hasBacklogOver(context.settings().backlogBytes());
+        isHeldUp = gap != null || outlet.isFull();
         try {
             taken = isHeldUp ? 0 : ferry.doWork(context.settings().sliceItems(), nowMs, context.presentMs());
         } catch (LogGapException e) {

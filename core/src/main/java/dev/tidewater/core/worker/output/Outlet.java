@@ -19,9 +19,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// Writes the output of one lane's bins to the partitions of their channels.
 public final class Outlet {
+    /// More would only add to the wait of what follows it.
+    private static final long MOST_PARTITION_BYTES = 4 << 20;
+
     private final Layout layout;
     private final Stage stage;
     private final LaneId lane;
@@ -36,6 +40,7 @@ public final class Outlet {
     private final ByteWriter position = new ByteWriter();
     private final Slice positionBytes = new Slice();
     private final Header[] positionHeader = {new Header(OutputPosition.HEADER, positionBytes)};
+    private long limitBytes = Long.MAX_VALUE;
 
     public Outlet(Log log, Layout layout, LaneId lane, IntPredicate isTimed) {
         this.layout = layout;
@@ -153,12 +158,37 @@ public final class Outlet {
         return new AckBarrier(appenders[channel]);
     }
 
+    /// Limits the unacknowledged output of all its partitions together.
+    void setLimit(long bytes) {
+        limitBytes = bytes;
+    }
+
+    /// Whether so much output is unacknowledged that the lane's input has to wait.
+    public boolean isFull() {
+        return isOver(limitBytes, MOST_PARTITION_BYTES);
+    }
+
+    /// Short of that, so that a crowd of timers can be held back before it stops the events.
+    public boolean isCongested() {
+        return isOver(limitBytes / 8 * 7, MOST_PARTITION_BYTES / 8 * 7);
+    }
+
     public boolean hasBacklogOver(long bytes) {
+        return isOver(bytes, bytes);
+    }
+
+    private boolean isOver(long allBytes, long partitionBytes) {
+        long sum = 0;
         for (Appender appender : all) {
-            if (appender.backlogBytes() > bytes) {
+            sum += appender.backlogBytes();
+            if (sum > allBytes || appender.backlogBytes() > partitionBytes) {
                 return true;
             }
         }
         return false;
+    }
+
+    Stream<Appender> appenders() {
+        return Stream.of(all);
     }
 }

@@ -91,10 +91,6 @@ class DetourTest {
         rig.cursor.makePrompt();
         work.run();
         assertThat(job.keys).hasSize(records);
-        job.keys.clear();
-        rig.nowMs += 1_000;
-        work.run();
-        assertThat(job.keys).as("a second pass, for what depends on the first").hasSize(records);
         assertThat(applied).isEmpty();
 
         isCold = false;

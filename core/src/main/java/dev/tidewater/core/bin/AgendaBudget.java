@@ -1,0 +1,63 @@
+package dev.tidewater.core.bin;
+
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/// The heap that all of a writer's bins share for their timers, open windows and waiting records.
+///
+/// Keys are uneven, most of all after a re-keying, so no bin has a share of its own. Once the budget is spent, the
+/// agendas take turns to move their latest entries to pages.
+public final class AgendaBudget {
+    /// Less than this is not worth a page.
+    private static final long LEAST_SPILL_BYTES = 4 << 10;
+
+    private final long limitBytes;
+    /// Those that may have enough to spill, in the order of their turns.
+    private final SequencedSet<Agenda> grown = new LinkedHashSet<>();
+
+    private long agendaBytes;
+    private long lentBytes;
+
+    public AgendaBudget(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    public long usedBytes() {
+        return agendaBytes + lentBytes;
+    }
+
+    /// For what cannot be moved to pages. Agendas give way to it, down to a quarter of the budget.
+    boolean lend(long bytes) {
+        boolean hasEnough = lentBytes + bytes <= limitBytes - limitBytes / 4;
+        lentBytes += hasEnough ? bytes : 0;
+        return hasEnough;
+    }
+
+    void takeBack(long bytes) {
+        lentBytes -= bytes;
+    }
+
+    /// Counts a change in an agenda's size.
+    void charge(long bytes) {
+        agendaBytes += bytes;
+    }
+
+    long leastSpillBytes() {
+        return Math.min(LEAST_SPILL_BYTES, limitBytes / 2);
+    }
+
+    void offer(Agenda agenda) {
+        grown.addLast(agenda);
+    }
+
+    void withdraw(Agenda agenda) {
+        grown.remove(agenda);
+    }
+
+    /// Has one agenda spill if the budget is spent. Each entry that is added calls it, which frees far more.
+    void makeRoom() {
+        if (usedBytes() > limitBytes && !grown.isEmpty()) {
+            grown.removeFirst().spill();
+        }
+    }
+}
