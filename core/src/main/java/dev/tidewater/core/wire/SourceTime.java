@@ -1,11 +1,17 @@
 package dev.tidewater.core.wire;
 
+import dev.tidewater.core.model.Layout;
 import org.jspecify.annotations.Nullable;
 
 /// The time of a record in a lane that a bridge keeps the time of. Only what the bridge has signed moves it on.
 public final class SourceTime {
     /// How far a producer's clock may be ahead of the log's.
     public static final long SKEW_MS = 1_000;
+
+    /// How far the time of a job's lanes may be ahead of the log's clock.
+    public static long mostAheadMs(Layout layout) {
+        return layout.stages().stream().anyMatch(layout::hasSourceTime) ? SKEW_MS : 0;
+    }
 
     private SourceTime() {}
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterLedger {
     private record Unread(ClusterRecord.Decided record, Runnable onValid, Consumer<RefusedException> onLost) {}
 
+    private final Layout layout;
     private final ClusterState state;
     private final LedgerCursor<ClusterRecord> cursor;
     private final Appender appender;
@@ -24,6 +25,7 @@ public final class ClusterLedger {
     private final Deque<Unread> unread = new ArrayDeque<>();
 
     public ClusterLedger(Log log, Layout layout) {
+        this.layout = layout;
         state = new ClusterState(layout.spec().format());
         appender = log.appender(layout.clusterLedger());
         cursor = new LedgerCursor<>(
@@ -31,6 +33,10 @@ public final class ClusterLedger {
                 layout.clusterLedger(),
                 ClusterRecord.class,
                 summary -> state.load(((ClusterRecord.Summary) summary).snapshot()));
+    }
+
+    public Layout layout() {
+        return layout;
     }
 
     public ClusterState state() {

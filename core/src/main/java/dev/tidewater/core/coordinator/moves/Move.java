@@ -2,6 +2,7 @@ package dev.tidewater.core.coordinator.moves;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.ClusterState;
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
 import dev.tidewater.core.coordinator.lanes.Lane;
@@ -16,6 +17,7 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
+import dev.tidewater.core.wire.SourceTime;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /// How far it has got and how it ends are read from the lane's ledger, so a new leader loses nothing.
 public final class Move {
     /// How long before a planned time the bins are assigned. Until then the step can still be cancelled.
+    /// A source's timestamps may take a job's time ahead of the clock, and that much is added.
     private static final long LEAD_MS = 500;
     /// For how long a destination may report a problem with the bins before the step is rolled back.
     private static final long TROUBLE_MS = 10_000;
@@ -57,6 +60,7 @@ public final class Move {
     private final Roster roster;
     private final Loads loads;
     private final Clock clock;
+    private final long mostAheadMs;
     private Phase phase = Phase.QUEUED;
     /// Whether its plan's time has come for it. Until then it only copies ahead.
     private boolean mayCommit;
@@ -67,8 +71,9 @@ public final class Move {
     private @Nullable Long startedMs;
     private StoredPlan.@Nullable Outcome outcome;
 
-    Move(ClusterState cluster, long planId, int index, Lane lane, Roster roster, Loads loads, Clock clock) {
-        this.cluster = cluster;
+    Move(ClusterLedger ledger, long planId, int index, Lane lane, Roster roster, Loads loads, Clock clock) {
+        this.cluster = ledger.state();
+        this.mostAheadMs = SourceTime.mostAheadMs(ledger.layout());
         this.planId = planId;
         this.plan = cluster.plan(planId).plan();
         this.index = index;
@@ -247,7 +252,7 @@ public final class Move {
             enter(Phase.COPYING, to.worker() + (missingMb > 0 ? " to copy " + missingMb + " MiB" : " to catch up"));
         } else if (!mayCommit) {
             enter(Phase.READY, whyNotDue() + ", with its bins copied");
-        } else if (clock.wallMs() < plan.plannedMs() - LEAD_MS) {
+        } else if (clock.wallMs() < plan.plannedMs() - LEAD_MS - mostAheadMs) {
             enter(Phase.READY, "its planned time, " + Instant.ofEpochMilli(plan.plannedMs()));
         } else if (bins.stream().anyMatch(this::isChangingHands)) {
             enter(Phase.READY, "an earlier handoff or takeover of its bins");

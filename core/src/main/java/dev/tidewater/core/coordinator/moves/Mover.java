@@ -98,7 +98,7 @@ public final class Mover {
         for (int index = 0; index < plan.plan().steps().size(); index++) {
             if (!plan.outcomes().containsKey(index)) {
                 Lane lane = lanes.apply(plan.plan().steps().get(index).lane());
-                own.put(index, new Move(ledger.state(), plan.id(), index, lane, roster, loads, clock));
+                own.put(index, new Move(ledger, plan.id(), index, lane, roster, loads, clock));
             }
         }
         queued.addAll(own.values());

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.coordinator.Fixtures;
 import dev.tidewater.core.coordinator.Rig;
 import dev.tidewater.core.coordinator.planning.Start;
+import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.ledger.LedgerRecord.Assign;
@@ -19,6 +21,7 @@ import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
+import dev.tidewater.core.wire.SourceTime;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -194,6 +197,20 @@ class MoveTest {
                 .containsExactly("59", "60-61");
         assertThat(rig.leader().moves()).extracting(MoveView::cutMs).containsOnly(timeMs);
         assertThat(rig.leader().status().handoffsFellBack()).isZero();
+    }
+
+    @Test
+    void aBridgedJobsBinsAreAssignedBeforeItsSourcesTimestampsCanReachTheirTime() {
+        Rig rig = new Rig(Fixtures.bridged(), CoordinatorSettings.DEFAULT.withExpectedWorkers(2));
+        rig.startCoordinator("c0");
+        rig.startWriter("w0");
+        rig.startWriter("w1");
+        rig.run(2_000);
+        long timeMs = rig.clock.wallMs() + 5_000;
+        rig.await(rig.leader().move(0, BinSet.of(0), "w1", timeMs, Start.NOW));
+        rig.run(timeMs - SourceTime.SKEW_MS - 400 - rig.clock.wallMs());
+
+        assertThat(rig.records(Assign.class)).anyMatch(assign -> assign.tenure().plannedMs() == timeMs);
     }
 
     @Test
