@@ -104,7 +104,8 @@ The same programs were run again at `e6339a3`, this time by one of the engine's 
 **A release without a step was most likely the check's mistake.** In seed 1042, one of 8,593 released tenures matched no step that `moves`
 listed. It was an exchange's, and was cut 371 ms before the `rebalance` whose destination was killed and whose source was paused. The check wanted such a
 step to have started by the cut, but an exchange's logical time lags the clock. That run's list of steps was not kept, so this is inferred from its
-log. The check now matches a bin's releases with its steps in their order. The simulator's seed 511819 was [another mistake of matching](simulation.md#sweeps-after-the-fixes-of-020).
+log. The check now matches a bin's releases with its steps in their order. At b3db997 the same command passed with 8,732 released tenures, by the old rule too, and `Doctor`'s
+six corruptions of steps were all noticed. The simulator's seed 511819 was [another mistake of matching](simulation.md#sweeps-after-the-fixes-of-020).
 
 **Open: two workers ended without a word.** In the operators job's seed 822 at `94cb35c`, they ended while the job took 118 s to catch up
 after 40 faults. Their logs have no error, and end in stalls while timers are rehearsed. The cause is not known. Outputs were right.

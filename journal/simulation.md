@@ -182,8 +182,28 @@ The 300 seeds of the test suite passed throughout. Longer sweeps found what they
 | 60,000 seeds from 300000, at 94cb35c | 345286 | A timer failed on a successor after an event of its key had run it on the owner. It was rejected, and the bin stopped as not deterministic | Fixed in c5afae5 |
 | | 317239, 318059 | A parking writer that had been evicted waited for output that it could not send | Fixed in c5afae5 |
 | | 301047, 347548 | A timer succeeded on the owner with no output, and failed on its successor after a handoff. Its reject is dated before that tenure | Fixed: the ledger keeps the time before which each bin's timers have fired |
-| | 316719 | A bridged lane's time was half a second ahead of the clock, so a planned time had passed and the handoff fell back | **Open.** The engine did as designed, but `AgreedTimeHolds` does not know of source time |
-| 40,000 seeds from 400000, at c5afae5 | 401168 | The same as 316719 | **Open** |
+| | 316719 | A bridged lane's time was half a second ahead of the clock, so a planned time had passed and the handoff fell back | Both were at fault. A bridged job's steps are now committed a second earlier, which is as far as its time can be ahead. At shorter notice `AgreedTimeHolds` allows a later cut, but only if the handoff record was in time by the clock and its lane had passed it |
+| 40,000 seeds from 400000, at c5afae5 | 401168 | The same as 316719 | Likewise |
 | | 436113 | An accepted loss took checkpoints of different times back to one offset. Whether their cursors had merged then decided which records were repeats, so a later replay differed and its bin stopped | Fixed: such a cursor merges only once the lane has moved its time on |
 | 25,000 seeds from 500000, at 9572bf9 | 505303 | An event failed and waited. A replay then failed on an earlier event of its key, which was rejected. The first would now have succeeded, but was rejected too, without running again | Fixed: [a key's inputs are decided in order](bad-records.md#a-keys-inputs-are-decided-in-order) |
 | | 511819 | A bin was released, and no listed step accounts for it. The [outside check](outside-check.md#failures) met the same | The check was wrong. It guessed each release's step from times, and spent a later release's step on an earlier one. It now follows the `cause` of the `Assign` that superseded the tenure |
+
+## Sweeps for 0.3.0
+
+The five seeds that were open above pass at be7413a with only their own fixes applied. Where a row says "poisoned", every seed that can have failing calls had them.
+
+| Sweep | Failed | Cause | Outcome |
+|---|---|---|---|
+| 2,700 seeds | 2267 | A bridged record was removed after a follower had read it and before the owner did. The follower sent its reject at the start of its own tenure | The check was wrong, and now allows just that time for a record that is gone |
+| 20,000 from 800000, at b3db997 | 807644, 809646, 810374, 814196 | A timer ran early, ahead of a window's row of its key, and was rejected. The row could then never be | Fixed in bdc49af |
+| 12,000 from 830000, with that fix | 833838, 838863 | `SchedulesRunOnce` ran where the cluster's ledger had gone back | The check was wrong |
+| 5,000 poisoned from 900000, likewise | 901059 | A follower's events passed a timer of the checkpoint's own millisecond. It rejected that timer, and the reject was dropped as already sent | Fixed in 2cdfb21 |
+| | 902898, 903292 | A standby's copy waited for its paused owner's decision, and the worker's own bins on that cursor waited with it, 2 s for each such bin | **Open.** No output is wrong. The bin should leave the cursor at once, without being loaded again |
+| With standbys by default | 720453 | A later stage counted one record too many. A writer had woken after 90 s and run inputs before it read its eviction, among them, we infer, one that its successor had rejected | **Open.** It is the [stated limit](../docs/guarantees.md#limits) of exchanges that are not fenced |
+
+| Rule removed | Caught by |
+|---|---|
+| An input is not rejected after a later one of its key | `KeysAreDecidedInOrder`, in 2 of 2,500 poisoned seeds; `DecisionOrderTest` |
+| A decision has its key's later suspects run again | None of those seeds. `DecisionOrderTest` |
+| A timer before a release has fired | None of those seeds. `RejecterTest` |
+| Placement waits for writers to start again after an accepted loss | `Rewinding`, in 23 of 800 of its seeds |
