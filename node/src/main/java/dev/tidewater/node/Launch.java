@@ -145,6 +145,9 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                         : List.of(
                                 "-XX:+UseG1GC",
                                 "-XX:MaxGCPauseMillis=5",
+                                // A busy machine misses that goal whatever the size, and G1 would go down to one
+                                // region, and collect twenty times a second.
+                                "-XX:NewSize=" + (memory.heapBytes() >> 20) / 5 + "m",
                                 // The C library would keep what the compiler has freed: a tenth of a small worker.
                                 "-XX:TrimNativeHeapInterval=1000",
                                 // In smaller regions each fetch is a huge object, and starts a marking of the heap.
