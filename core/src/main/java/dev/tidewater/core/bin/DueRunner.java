@@ -203,10 +203,12 @@ final class DueRunner {
             }
             long timer = moment.firstWaiting(prefix);
             step.passesRows = bin.windows.nextMs() <= moment.timeMs;
-            boolean hasFired = fire(bin, moment, timer, kept);
-            step.passesRows = false;
-            if (!hasFired) {
-                return false;
+            try {
+                if (!fire(bin, moment, timer, kept)) {
+                    return false;
+                }
+            } finally {
+                step.passesRows = false;
             }
             moment.setEarlyOutput(timer, kept.toArray());
         }
