@@ -14,6 +14,9 @@ final class Pool {
     private static final long RECONNECT_NS = 50 * MS;
     private static final long MIN_TIMEOUT_NS = 3 * SECOND;
     private static final long MAX_TIMEOUT_NS = 24 * SECOND;
+    /// A quota on requests asks for a second at most, however far it has been passed. Enough connections would keep it
+    /// passed at that pace, and meanwhile every fetch is answered with nothing.
+    private static final int MOST_EXTRA_SECONDS = 4;
 
     final Broker broker;
     final ByteAllowance allowance = new ByteAllowance();
@@ -27,6 +30,9 @@ final class Pool {
     private long timeoutNs = MIN_TIMEOUT_NS;
 
     private long throttledUntilNs;
+    /// How many answers in a row have asked for a second or more.
+    private int longThrottles;
+
     private int changes;
 
     Pool(Network network, Broker broker, int limit) {
@@ -75,12 +81,15 @@ final class Pool {
     }
 
     /// @param bytes how many the request carried, or asked for
-    void onAnswer(int bytes, long throttleNs) {
+    /// @param askedNs how long the broker asks it to wait
+    void onAnswer(int bytes, long askedNs) {
         long nowNs = network.time.nowNs();
+        longThrottles = askedNs >= SECOND ? Math.min(longThrottles + 1, MOST_EXTRA_SECONDS + 1) : 0;
+        long throttleNs = askedNs + Math.max(0, longThrottles - 1) * SECOND;
         timeoutNs = Math.max(MIN_TIMEOUT_NS, timeoutNs - timeoutNs / 16);
         rest(throttleNs);
         throttledUntilNs = Math.max(throttledUntilNs, nowNs + throttleNs);
-        allowance.onAnswer(bytes, throttleNs, nowNs);
+        allowance.onAnswer(bytes, askedNs, nowNs);
         network.throttles.add(throttleNs, nowNs);
     }
 
