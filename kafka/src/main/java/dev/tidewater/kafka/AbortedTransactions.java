@@ -1,9 +1,9 @@
 package dev.tidewater.kafka;
 
-import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
@@ -14,9 +14,9 @@ final class AbortedTransactions {
     private final Set<Long> aborting = new HashSet<>();
 
     AbortedTransactions(List<AbortedTransaction> listed) {
-        ahead = new ArrayDeque<>(listed.stream()
-                .sorted(Comparator.comparingLong(AbortedTransaction::firstOffset))
-                .toList());
+        ahead = new PriorityQueue<>(
+                Math.max(1, listed.size()), Comparator.comparingLong(AbortedTransaction::firstOffset));
+        ahead.addAll(listed);
     }
 
     boolean isAborted(long producerId, long lastOffset) {

@@ -48,6 +48,7 @@ final class KafkaAppender implements Appender {
     /// What the batch in flight takes of the burst window.
     private int pacedBytes;
 
+    private boolean isActive;
     private boolean stopped;
 
     KafkaAppender(Route route, Producer producer, LoopTime time) {
@@ -69,6 +70,7 @@ final class KafkaAppender implements Appender {
             batch = new OutgoingBatch(producer.takeBuffer(), time.exactNs());
             batches.add(batch);
             newest = batch;
+            activate();
         }
         backlogBytes += batch.append(payloadBytes, key, value, headers);
     }
@@ -110,6 +112,20 @@ final class KafkaAppender implements Appender {
     @Override
     public void connect() {
         wantsConnection = true;
+        activate();
+    }
+
+    private void activate() {
+        if (!isActive) {
+            isActive = true;
+            producer.activate(this);
+        }
+    }
+
+    /// Returns whether it needs no more passes until it is next used.
+    boolean deactivateIfIdle() {
+        isActive = !stopped && (!batches.isEmpty() || wantsConnection || (guard != null && guard.isInquiring()));
+        return !isActive;
     }
 
     @Override

@@ -38,7 +38,9 @@ final class Producer {
     private final LoopTime time;
     private final long lingerNs;
     private final Map<Partition, KafkaAppender> byPartition = new HashMap<>();
-    private final List<KafkaAppender> appenders = new ArrayList<>();
+    /// Those that have something to do. A writer has one for each lane of every exchange, and most have not.
+    private final List<KafkaAppender> active = new ArrayList<>();
+
     private final Deque<ByteWriter> spareBuffers = new ArrayDeque<>();
     private int spareBytes;
     private @Nullable String failure;
@@ -59,10 +61,11 @@ final class Producer {
     }
 
     KafkaAppender appender(Partition partition) {
-        return byPartition.computeIfAbsent(partition, _ -> {
-            appenders.add(new KafkaAppender(routes.route(partition), this, time));
-            return appenders.getLast();
-        });
+        return byPartition.computeIfAbsent(partition, _ -> new KafkaAppender(routes.route(partition), this, time));
+    }
+
+    void activate(KafkaAppender appender) {
+        active.add(appender);
     }
 
     @Nullable
@@ -72,17 +75,19 @@ final class Producer {
 
     long waitingSinceNs() {
         long oldestNs = Long.MAX_VALUE;
-        for (KafkaAppender appender : appenders) {
+        for (KafkaAppender appender : active) {
             oldestNs = Math.min(oldestNs, appender.waitingSinceNs());
         }
         return oldestNs;
     }
 
     void step(long producerId) {
-        for (KafkaAppender appender : appenders) {
-            appender.prepare();
+        active.removeIf(KafkaAppender::deactivateIfIdle);
+        // By index, since a confirmation runs the writer's code, which may append.
+        for (int i = 0; i < active.size(); i++) {
+            active.get(i).prepare();
         }
-        for (KafkaAppender appender : appenders) {
+        for (KafkaAppender appender : active) {
             Broker broker = appender.destination();
             Pool pool = broker == null ? null : appender.poolAt(broker);
             Connection connection = pool == null ? null : pool.free();
@@ -94,7 +99,7 @@ final class Producer {
 
     private void send(Pool pool, Connection connection, long producerId) {
         List<KafkaAppender> ready = new ArrayList<>();
-        for (KafkaAppender appender : appenders) {
+        for (KafkaAppender appender : active) {
             if (pool.equals(appender.poolAt(pool.broker))
                     && pool.broker.equals(appender.destination())
                     && appender.maySendOver(connection)) {

@@ -113,6 +113,10 @@ final class SendGuard {
         return inquiry.answer;
     }
 
+    boolean isInquiring() {
+        return inquiry != null;
+    }
+
     void endInquiry() {
         if (inquiry != null) {
             inquiry.endSearch();
