@@ -19,8 +19,9 @@ public final class BrokerMain {
     private BrokerMain() {}
 
     /// The one argument is the properties file.
-    public static void main(String[] args) throws IOException, InterruptedException {
+    public static void main(String[] args) throws IOException, InterruptedException, IllegalAccessException {
         Parent.watch();
+        AppendSync.install();
         Path file = Path.of(args[0]);
         Properties settings = Utils.loadProps(args[0]);
         Members members = Members.of(settings);

@@ -1,0 +1,85 @@
+package dev.tidewater.broker;
+
+import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandles;
+import java.util.Collections;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.storage.internals.log.LogConfig;
+import org.apache.kafka.storage.internals.log.LogSegment;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/// Has Kafka sync one file for each append under `flush.messages=1`, and not three.
+///
+/// By itself it also syncs the segment's two indexes, which takes two thirds of the time. Here the records are synced
+/// just as before, but the log's recovery point stays behind. So Kafka treats the indexes as it does those of any
+/// unsynced topic: it syncs them when the segment is full or the broker stops, and rebuilds them after a crash.
+/// See `journal/synced-log.md`.
+public final class AppendSync {
+    private static final ClassDesc LOG = ClassDesc.of("org.apache.kafka.storage.internals.log.UnifiedLog");
+    private static final MethodTypeDesc FLUSH = MethodTypeDesc.of(CD_void, CD_boolean);
+
+    /// The segments whose names, and all segments before them, are on disk.
+    private static final Set<LogSegment> SETTLED =
+            Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
+    private AppendSync() {}
+
+    /// Redirects the one call. It comes before any use of Kafka's logs in this process.
+    static void install() throws IOException, IllegalAccessException {
+        AtomicInteger calls = new AtomicInteger();
+        CodeTransform redirect = (code, element) -> {
+            if (isFlush(element)) {
+                calls.incrementAndGet();
+                code.invokestatic(ClassDesc.of(AppendSync.class.getName()), "sync", FLUSH.insertParameterTypes(0, LOG));
+            } else {
+                code.with(element);
+            }
+        };
+        byte[] changed;
+        try (InputStream in = requireNonNull(LogConfig.class.getResourceAsStream(LOG.displayName() + ".class"))) {
+            changed = ClassFile.of()
+                    .transformClass(
+                            ClassFile.of().parse(in.readAllBytes()),
+                            ClassTransform.transformingMethodBodies(
+                                    method -> method.methodName().stringValue().startsWith("lambda$append$"),
+                                    redirect));
+        }
+        if (calls.get() != 1) {
+            throw new IllegalStateException("This version of Kafka syncs in " + calls + " places of an append.");
+        }
+        MethodHandles.privateLookupIn(LogConfig.class, MethodHandles.lookup()).defineClass(changed);
+    }
+
+    private static boolean isFlush(CodeElement element) {
+        return element instanceof InvokeInstruction call
+                && call.owner().asSymbol().equals(LOG)
+                && call.name().equalsString("flush")
+                && call.typeSymbol().equals(FLUSH);
+    }
+
+    /// Kafka calls it in place of [UnifiedLog#flush], under the log's lock, after a leader's or a follower's append.
+    public static void sync(UnifiedLog log, boolean evenIfEmpty) throws IOException {
+        LogSegment segment = log.activeSegment();
+        // With a longer interval, Kafka counts records from the recovery point.
+        if (log.config().flushInterval == 1 && SETTLED.contains(segment)) {
+            segment.log().flush();
+        } else {
+            log.flush(evenIfEmpty);
+            SETTLED.add(segment);
+        }
+    }
+}

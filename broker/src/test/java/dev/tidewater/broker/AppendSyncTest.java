@@ -1,0 +1,94 @@
+package dev.tidewater.broker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.server.util.KafkaScheduler;
+import org.apache.kafka.storage.internals.log.LogConfig;
+import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
+import org.apache.kafka.storage.internals.log.ProducerStateManagerConfig;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.apache.kafka.storage.log.metrics.BrokerTopicStats;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AppendSyncTest {
+    /// It takes a JVM in which Kafka's log has not been loaded.
+    @Test
+    void everyAppendIsSyncedButOnlyASegmentsFirstMovesTheRecoveryPoint(@TempDir Path dir) throws Exception {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        Process child = new ProcessBuilder(
+                        java, "-cp", System.getProperty("java.class.path"), Appends.class.getName(), dir.toString())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(child.getInputStream().readAllBytes(), UTF_8);
+        assertThat(output.lines().filter(line -> line.startsWith("synced")))
+                .as(output)
+                .containsExactly(
+                        "synced [0.log, events-0], recovers from 1",
+                        "synced [0.log], recovers from 1",
+                        "synced [0.log], recovers from 1",
+                        "synced [0.log, 3.log, events-0], recovers from 4",
+                        "synced [3.log], recovers from 4");
+    }
+
+    static final class Appends {
+        private Appends() {}
+
+        public static void main(String[] args) throws Exception {
+            AppendSync.install();
+            Path dir = Path.of(args[0]);
+            // It is not started, so nothing is synced in the background.
+            KafkaScheduler scheduler = new KafkaScheduler(1);
+            UnifiedLog log = UnifiedLog.create(
+                    dir.resolve("events-0").toFile(),
+                    new LogConfig(Map.of("flush.messages", "1")),
+                    0,
+                    0,
+                    scheduler,
+                    new BrokerTopicStats(),
+                    Time.SYSTEM,
+                    Integer.MAX_VALUE,
+                    new ProducerStateManagerConfig(Integer.MAX_VALUE, false),
+                    Integer.MAX_VALUE,
+                    new LogDirFailureChannel(1),
+                    true,
+                    Optional.empty());
+            for (int offset = 0; offset < 5; offset++) {
+                if (offset == 3) {
+                    log.roll();
+                }
+                System.out.println("synced " + append(log, dir) + ", recovers from " + log.recoveryPoint());
+            }
+            System.exit(0);
+        }
+
+        /// Returns the segments and folders that were synced, without their leading zeros.
+        private static List<String> append(UnifiedLog log, Path dir) throws IOException {
+            try (Recording recording = new Recording()) {
+                recording.enable("jdk.FileForce").withoutThreshold();
+                recording.start();
+                log.appendAsLeader(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1])), 0);
+                recording.dump(dir.resolve("syncs.jfr"));
+            }
+            return RecordingFile.readAllEvents(dir.resolve("syncs.jfr")).stream()
+                    .map(sync -> String.valueOf(Path.of(sync.getString("path")).getFileName()))
+                    .filter(name -> name.endsWith(".log") || name.equals("events-0"))
+                    .map(name -> name.replaceFirst("^0{19}", ""))
+                    .distinct()
+                    .sorted()
+                    .toList();
+        }
+    }
+}
