@@ -24,7 +24,7 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /// Has Kafka sync one file for each append under `flush.messages=1`, and not three.
 ///
-/// By itself it also syncs the segment's two indexes, which takes two thirds of the time. Here the records are synced
+/// By itself it also syncs the segment's two indexes, which takes most of the time. Here the records are synced
 /// just as before, but the log's recovery point stays behind. So Kafka treats the indexes as it does those of any
 /// unsynced topic: it syncs them when the segment is full or the broker stops, and rebuilds them after a crash.
 /// See `journal/synced-log.md`.

@@ -18,8 +18,6 @@ final class Broker {
     /// For fences and producer ids.
     final Pool control;
 
-    /// Before this, readers that have caught up gather for the next round of fetches.
-    long nextFetchRoundNs;
     /// When the latest metadata request that it answered was sent.
     long metadataAskedNs;
 

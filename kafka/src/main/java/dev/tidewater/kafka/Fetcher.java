@@ -23,13 +23,16 @@ import org.jspecify.annotations.Nullable;
 /// Groups readers into fetch requests. Those that are ready together share one, and a reader that becomes ready later
 /// gets another connection, so none waits behind a long poll.
 ///
-/// Groups that have split would stay apart, so they are led back together: polls for new records start in rounds, and
-/// those that bring nothing all end at the same time.
+/// Readers that have caught up rest between fetches, and one that is resting rides with any other to its broker. So
+/// groups that have split come together again, and polls that bring nothing all end at the same time for that too.
 final class Fetcher {
     static final long LONGEST_WAIT_NS = 500 * MS;
 
     /// How long after their common end the empty polls are taken to have returned.
     private static final long REGROUP_NS = 3 * MS;
+
+    /// A handoff waits for several of a ledger's records in a row.
+    private static final long LEDGER_INTERVAL_NS = MS;
 
     private static final int MIN_PARTITION_BYTES = 64 << 10;
     private static final int MAX_PARTITION_BYTES = 1 << 20;
@@ -43,6 +46,7 @@ final class Fetcher {
     private final BufferSupplier codecBuffers = BufferSupplier.create();
     private final List<KafkaReader> readers = new ArrayList<>();
     private final List<KafkaReader> ready = new ArrayList<>();
+    private final List<KafkaReader> due = new ArrayList<>();
     private List<Sighting> losses = List.of();
     private int gaps;
 
@@ -107,21 +111,22 @@ final class Fetcher {
     void step() {
         boolean mayFetchAhead = heldBytes() < bufferBytes;
         for (KafkaReader reader : readers) {
-            Broker broker = reader.source(mayFetchAhead);
-            if (broker != null && (!reader.hasCaughtUp() || time.reached(broker.nextFetchRoundNs))) {
+            if (reader.source(mayFetchAhead) != null) {
                 ready.add(reader);
+                if (reader.isDue(reader.isolation == Isolation.COMMITTED ? intervalNs : LEDGER_INTERVAL_NS)) {
+                    due.add(reader);
+                }
             }
         }
-        // Only the first partition with records may exceed its limit, so the longest unserved goes first.
-        ready.sort(Comparator.comparingLong(KafkaReader::lastDataNs));
-        while (!ready.isEmpty()) {
+        while (!due.isEmpty()) {
             send(takeGroup());
         }
+        ready.clear();
     }
 
     private List<KafkaReader> takeGroup() {
-        KafkaReader first = ready.getFirst();
-        List<KafkaReader> group = new ArrayList<>();
+        KafkaReader first = due.getFirst();
+        List<KafkaReader> group = new ArrayList<>(List.of(first));
         for (KafkaReader reader : ready) {
             if (Objects.equals(reader.route.leader, first.route.leader)
                     && reader.isolation == first.isolation
@@ -132,6 +137,9 @@ final class Fetcher {
             }
         }
         ready.removeAll(group);
+        due.removeAll(group);
+        // Only the first partition with records may exceed its limit, so the longest unserved goes first.
+        group.sort(Comparator.comparingLong(KafkaReader::lastDataNs));
         return group;
     }
 
@@ -154,9 +162,6 @@ final class Fetcher {
         }
         long nowNs = time.nowNs();
         long waitNs = first.hasCaughtUp() ? LONGEST_WAIT_NS - nowNs % LONGEST_WAIT_NS : 0;
-        if (first.hasCaughtUp()) {
-            broker.nextFetchRoundNs = nowNs + intervalNs;
-        }
         IsolationLevel level = first.isolation == Isolation.COMMITTED
                 ? IsolationLevel.READ_COMMITTED
                 : IsolationLevel.READ_UNCOMMITTED;

@@ -45,7 +45,8 @@ final class KafkaReader implements LogReader {
 
     private long notBeforeNs;
     private long gatherNs;
-    private long gatherUntilNs;
+    private long askedNs;
+    private long answeredNs;
     private long lastDataNs;
     /// By when an answer should have come, or the greatest long if none is wanted.
     private long answerDueNs = Long.MAX_VALUE;
@@ -183,10 +184,14 @@ final class KafkaReader implements LogReader {
             return null;
         }
         rangeCheck = null;
-        if (hasCaughtUp() && !time.reached(gatherUntilNs)) {
-            return null;
-        }
         return time.reached(notBeforeNs) ? route.target() : null;
+    }
+
+    /// Whether it has rested enough to be worth a request of its own. One that gathers rests for longer than others,
+    /// so as to ride with them.
+    boolean isDue(long intervalNs) {
+        long dueNs = gatherNs > 0 ? answeredNs + Math.max(gatherNs, intervalNs) : askedNs + intervalNs;
+        return !hasCaughtUp() || time.reached(dueNs - intervalNs / 4, dueNs);
     }
 
     /// Whether an offset that was out of range is no reason to stop.
@@ -207,6 +212,7 @@ final class KafkaReader implements LogReader {
 
     FetchPartition ask(int maxBytes) {
         inFlight = true;
+        askedNs = time.nowNs();
         askedLeaderEpoch = route.leaderEpoch;
         FetchPartition fetch = new FetchPartition()
                 .setPartition(route.partition.index())
@@ -236,6 +242,7 @@ final class KafkaReader implements LogReader {
     /// Returns whether the answer brought any batch.
     boolean onAnswer(PartitionData answer) {
         inFlight = false;
+        answeredNs = time.nowNs();
         Errors error = Errors.forCode(answer.errorCode());
         Landmark seen = continuity.seen();
         if (closed || gap != null) {
@@ -291,7 +298,6 @@ final class KafkaReader implements LogReader {
         }
         if (records.fetchOffset() > before) {
             lastDataNs = time.nowNs();
-            gatherUntilNs = lastDataNs + gatherNs;
             return true;
         }
         if (!hasCaughtUp()) {

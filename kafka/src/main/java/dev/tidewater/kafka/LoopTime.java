@@ -53,6 +53,16 @@ final class LoopTime {
         return false;
     }
 
+    /// Whether `earliestNs` has come. If not, there will be a pass by `latestNs`. What can wait that long then shares a
+    /// wake-up with whatever comes between.
+    boolean reached(long earliestNs, long latestNs) {
+        if (nowNs >= earliestNs) {
+            return true;
+        }
+        wakeAt(latestNs);
+        return false;
+    }
+
     void wakeAt(long timeNs) {
         wakeNs = Math.min(wakeNs, timeNs);
     }
