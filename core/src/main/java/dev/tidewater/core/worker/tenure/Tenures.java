@@ -34,6 +34,9 @@ import org.slf4j.LoggerFactory;
 public final class Tenures implements Cursor.Listener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Tenures.class);
 
+    /// Starting a tenure costs about as much as so many events, and far more while that code is not compiled.
+    private static final int ITEMS_PER_START = 32;
+
     /// Tenures that end together.
     private record Succession(int generation, long plannedMs) {}
 
@@ -59,6 +62,8 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
     private final List<SinkScan> scans = new ArrayList<>();
     /// The bins whose scan has begun, until their tenure starts.
     private final BitSet scanning = new BitSet();
+    /// The bins whose cut is known, and whose start waits for its turn.
+    private final BitSet queued = new BitSet();
     /// The bins whose cut is known, until their copies have been compared with it.
     private final Map<Holding, Start> starts = new LinkedHashMap<>();
 
@@ -82,9 +87,16 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
 
     /// Brings the holdings of some bins into line with the ledger.
     public void reconcile(BinSet bins) {
+        reconcile(bins, context.settings().sliceItems() / 2);
+    }
+
+    /// Begins no more starts than the items allow, and queues the rest.
+    private void reconcile(BinSet bins, int items) {
+        int startsLeft = Math.ceilDiv(items + 1, ITEMS_PER_START);
         Map<Integer, List<Holding>> toScan = new TreeMap<>();
         Map<Succession, List<Holding>> toRelease = new LinkedHashMap<>();
         for (int bin : bins.toArray()) {
+            queued.clear(bin);
             BinStatus status = ledger.status(bin);
             Holding holding = holdings.hold(bin, status);
             if (holding == null || !status.isHeadedBy(context.writer().id())) {
@@ -97,6 +109,10 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
                     recountRejects(holding);
                     toScan.computeIfAbsent(generation, _ -> new ArrayList<>()).add(holding);
                 }
+                continue;
+            }
+            if (holding.tenure() == null && startsLeft-- <= 0) {
+                queued.set(bin);
                 continue;
             }
             if (holding.ownership() == null && !tryStart(holding, generation)) {
@@ -183,7 +199,8 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
                     each.getValue().check.judge(holding) != ReplayCheck.Verdict.PENDING
                             || isGivenUp(holding, each.getValue()));
         }
-        reconcile(BinSet.copyOf(due));
+        queued.stream().limit(Math.ceilDiv(items, ITEMS_PER_START)).forEach(due::set);
+        reconcile(BinSet.copyOf(due), items);
         return !due.isEmpty();
     }
 
@@ -217,7 +234,8 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
     /// Moves on the scans and the checks that tenures wait for. Like the replay, they must not hold up other bins'
     /// events.
     public boolean advanceScans() {
-        boolean worked = !starts.isEmpty() && context.bulk().offer(this::advanceChecks);
+        boolean worked =
+                !(starts.isEmpty() && queued.isEmpty()) && context.bulk().offer(this::advanceChecks);
         for (int i = scans.size() - 1; i >= 0; i--) {
             SinkScan scan = scans.get(i);
             if (scan.isOver()) {
