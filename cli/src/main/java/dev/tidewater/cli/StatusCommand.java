@@ -25,6 +25,8 @@ final class StatusCommand extends ClusterAction {
         lines.add("Job %s %s. %s leads, and autopilot is %s."
                 .formatted(status.job(), state, status.leader(), status.autopilot() ? "on" : "off"));
         lines.add(workers(status).toString());
+        lines.add("Standbys: %d of %d bins have none that is warm."
+                .formatted(status.binsWithoutStandby(), status.bins()));
         lines.add("Moves: %d pending, %d completed, of which %d missed their agreed time."
                 .formatted(status.movesPending(), status.handoffs(), status.handoffsFellBack()));
         if (!status.upgrades().versions().isEmpty()) {

@@ -20,8 +20,13 @@ import java.util.stream.Stream;
 /// @param durationNs for how long there are input, faults and commands
 public record Scenario(
         long seed, Setup setup, Workload workload, List<Fault> faults, boolean operated, long durationNs) {
-    private static final Set<Fault> RARE =
-            Set.of(Fault.FINAL_ERROR, Fault.SLOW_DISK, Fault.DAMAGED_STORE, Fault.STORE_PUT_BACK);
+    private static final Set<Fault> RARE = Set.of(
+            Fault.FINAL_ERROR,
+            Fault.SLOW_DISK,
+            Fault.DAMAGED_STORE,
+            Fault.STORE_PUT_BACK,
+            Fault.CRASH_OF_ALL_COPIES,
+            Fault.CLOSED_LINKS);
     /// With the store damaged too, these could take the last copy of some state.
     private static final Set<Fault> HARM_DISKS = Set.of(
             Fault.CRASH_AND_LOSE_DISK,
@@ -83,6 +88,10 @@ public record Scenario(
             faults = List.of(Fault.FINAL_ERROR, faults.getFirst());
         } else if (seed % 5 == 2) {
             faults = List.of(Fault.SLOW_DISK, faults.getFirst());
+        }
+        if (setup.coordinator().standbys() > 0 && seed % 3 == 1) {
+            faults = Stream.concat(Stream.of(Fault.CRASH_OF_ALL_COPIES, Fault.CLOSED_LINKS), faults.stream())
+                    .toList();
         }
         if (setup.state().real() && seed % 2 == 1) {
             faults = Stream.concat(

@@ -46,6 +46,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.plan.Pacer;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -81,6 +82,7 @@ public final class Leader {
     private final Pacer pacer;
     private final CopySpacer spacer;
     private final Mover mover;
+    private final Followers followers;
     private final PlanViews planViews;
     private final PlanningQueue planningQueue;
     private final Plans plans;
@@ -132,8 +134,7 @@ public final class Leader {
         roster.drained().addAll(ledger.state().drained());
         roster.responsive().forEach(director::review);
         startupGate = new StartupGate(context.settings(), roster, clock);
-        detector = new FailureDetector(context.settings(), roster, context.log(), clock);
-        placer = new Placer(layout, roster, startupGate);
+        detector = new FailureDetector(context.settings(), roster, context.log(), this::isCovered, clock);
         losses = new Losses(
                 context,
                 List.copyOf(lanes.values()),
@@ -146,6 +147,8 @@ public final class Leader {
         pacer = new Pacer(
                 context.settings().pace(), id -> layout.stage(id.stage()).binsPerLane());
         spacer = new CopySpacer(pacer, clock);
+        placer = new Placer(layout, roster, loads, startupGate);
+        followers = new Followers(context.settings().standbys(), roster, loads, spacer, context.store(), clock);
         mover = new Mover(ledger, this::lane, roster, loads, pacer, spacer, clock);
         planViews = new PlanViews(layout, mover, pacer);
         Survey survey = new Survey(lanes.values(), ledger.state(), roster, loads, mover, clock);
@@ -190,7 +193,9 @@ public final class Leader {
     /// Has a writer that is too old for the job read a ledger, where it stops and says that it needs an upgrade.
     void refuse(Heartbeat outdated) {
         context.outbox()
-                .send(outdated.writer().id(), new Directions(term, List.of(lanes.firstKey()), false, 0, 0, null, null));
+                .send(
+                        outdated.writer().id(),
+                        new Directions(term, List.of(lanes.firstKey()), false, 0, 0, null, null, null));
     }
 
     void onReport(WorkerMessage message) {
@@ -277,6 +282,7 @@ public final class Leader {
         director.forgetOld();
         mover.syncPlans();
         if (context.settings().standbys() > 0) {
+            followers.reviewRoom();
             toFollow.addAll(lanes.keySet());
         }
     }
@@ -301,6 +307,7 @@ public final class Leader {
             toPlace.addAll(doomed.holdings().keySet());
             if (!doomed.holdings().isEmpty()) {
                 history.onEviction();
+                followers.onEviction();
             }
         }
         List<Lane> needy =
@@ -316,6 +323,12 @@ public final class Leader {
             scheduleDue = false;
             scheduled = true;
             mover.schedule();
+            // A standby that a step has chosen is to catch up at once.
+            lanes.keySet()
+                    .forEach(id -> mover.following(id)
+                            .keySet()
+                            .forEach(writer ->
+                                    Optional.ofNullable(roster.find(writer)).ifPresent(director::review)));
             nextScheduleMs = nowMs + mover.scheduleGapMs();
             movesDue = true;
         }
@@ -335,8 +348,7 @@ public final class Leader {
         }
         List<Lane> settled = toFollow.takeSettled();
         for (Lane lane : settled) {
-            if (Followers.adjust(
-                    lane, roster, spacer, context.store(), context.settings().standbys(), mover.following(lane.id()))) {
+            if (followers.adjust(lane, mover.following(lane.id()))) {
                 toFollowLater.add(lane.id());
             }
         }
@@ -355,7 +367,18 @@ public final class Leader {
                 mover.writerBytesPerSecond(member),
                 context.board().intervalMs(),
                 losses.notice(read),
-                member.writer().thread() == 0 ? context.store().notice() : null);
+                member.writer().thread() == 0 ? context.store().notice() : null,
+                member.holdings().keySet().stream()
+                        .map(id -> followers.roles(lane(id), member, mover.following(id)))
+                        .toList());
+    }
+
+    /// Whether each bin of a writer has a warm standby.
+    private boolean isCovered(Member member) {
+        return member.holdings().entrySet().stream()
+                .allMatch(held -> followers
+                        .covered(lane(held.getKey()))
+                        .containsAll(held.getValue().newest()));
     }
 
     long idleMs() {
@@ -408,7 +431,13 @@ public final class Leader {
                         notice.problems().stream())
                 .flatMap(Function.identity());
         return statusViews.status(
-                notice.exchanges(), upgrader.view(), context.store().view(), problems);
+                notice.exchanges(),
+                upgrader.view(),
+                context.store().view(),
+                lanes.values().stream()
+                        .mapToInt(lane -> followers.covered(lane).size())
+                        .sum(),
+                problems);
     }
 
     void close() {

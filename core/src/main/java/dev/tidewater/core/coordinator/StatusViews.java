@@ -51,6 +51,7 @@ final class StatusViews {
             List<StatusView.ExchangeView> exchanges,
             StatusView.UpgradesView upgrades,
             StatusView.StoreView store,
+            int coveredBins,
             Stream<String> known) {
         int bins = layout.stages().stream()
                 .mapToInt(stage -> stage.lanes() * stage.binsPerLane())
@@ -81,6 +82,7 @@ final class StatusViews {
                 waiting == 0,
                 bins,
                 waiting,
+                bins - coveredBins,
                 workers,
                 state.plans().stream()
                         .filter(StoredPlan::isApplied)

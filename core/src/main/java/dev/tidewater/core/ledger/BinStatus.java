@@ -73,11 +73,14 @@ public record BinStatus(
                 .followedBy(tenure.writer().id());
     }
 
-    /// Ends some of a writer's tenures, and its pin with the last of them.
-    BinStatus ended(long writer, Predicate<Tenure> which) {
+    /// Ends some of a writer's tenures. If it keeps its pin, it goes on as a follower.
+    BinStatus ended(Predicate<Tenure> which) {
         List<Tenure> rest = tenures.stream().filter(which.negate()).toList();
-        BinStatus next = new BinStatus(rest, newestGeneration, pins, current, previous);
-        return next.hasTenure(writer) ? next : next.unpinned(writer);
+        return new BinStatus(rest, newestGeneration, pins, current, previous);
+    }
+
+    BinStatus unpinnedUnlessTenured(long writer) {
+        return hasTenure(writer) ? this : unpinned(writer);
     }
 
     BinStatus published(Checkpoint checkpoint, CheckpointId base) {

@@ -13,6 +13,7 @@ import dev.tidewater.core.ledger.LedgerRecord.Summary;
 import dev.tidewater.core.ledger.LedgerRecord.Term;
 import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -181,9 +182,14 @@ public final class LaneLedger {
         BinSet started = released.bins().minus(unscanned);
         BinSet ended = statuses.update(started, status -> {
             Tenure head = liveHead(status, released.generation());
-            return head == null || head.generation() == status.newestGeneration()
-                    ? null
-                    : status.ended(head.writer().id(), head::equals);
+            if (head == null || head.generation() == status.newestGeneration()) {
+                return null;
+            }
+            // The old owner has all that a standby needs, so it is for the leader to drop it.
+            BinStatus next = status.ended(head::equals);
+            return format >= Formats.THIRD
+                    ? next
+                    : next.unpinnedUnlessTenured(head.writer().id());
         });
         setCuts(released.bins(), released.cuts(), ended, cuts::setReleased);
         return Verdict.of(ended);
@@ -262,9 +268,7 @@ public final class LaneLedger {
         }
         Predicate<Tenure> its = tenure -> tenure.writer().id() == writer;
         return new Verdict(
-                true,
-                statuses.update(
-                        statuses.where(status -> status.hasTenure(writer)), status -> status.ended(writer, its)));
+                true, statuses.update(statuses.where(status -> status.hasTenure(writer)), status -> status.ended(its)));
     }
 
     private Verdict onPublished(Published publication) {

@@ -1,6 +1,7 @@
 package dev.tidewater.core.message;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.StoreNotice;
 import java.util.List;
@@ -16,6 +17,7 @@ public sealed interface CoordinatorMessage {
     /// @param frontierIntervalMs the least time between two frontier reports
     /// @param losses null until the leader has read the logbook
     /// @param store only for each worker's first thread, since they share a disk
+    /// @param roles for its lanes; null from a leader of an earlier release
     record Directions(
             long term,
             List<LaneId> lanes,
@@ -23,8 +25,15 @@ public sealed interface CoordinatorMessage {
             long copyBytesPerSecond,
             long frontierIntervalMs,
             @Nullable LossNotice losses,
-            @Nullable StoreNotice store)
+            @Nullable StoreNotice store,
+            @Nullable List<Roles> roles)
             implements CoordinatorMessage {}
+
+    /// What a writer's bins in a lane are needed for. It changes how they are run, and no right or result.
+    ///
+    /// @param awaited those that it follows for a move; for the others that it follows it is a standby
+    /// @param covered those of its own that have a warm standby, and so need few checkpoints
+    record Roles(LaneId lane, BinSet awaited, BinSet covered) {}
 
     /// What a writer has to know of logs that have gone back.
     ///

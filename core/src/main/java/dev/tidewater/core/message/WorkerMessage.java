@@ -4,10 +4,12 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Site;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.SuspectFile;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /// From a writer to the coordinators.
@@ -31,17 +33,45 @@ public sealed interface WorkerMessage {
             long logStalledMs,
             List<Followed> followed,
             List<Problem> problems,
-            @Nullable List<SuspectFile> suspects)
-            implements WorkerMessage {}
+            @Nullable List<SuspectFile> suspects,
+            Site site)
+            implements WorkerMessage {
+        public Heartbeat {
+            site = Objects.requireNonNullElse(site, Site.UNKNOWN);
+        }
+    }
 
     /// The writer's connection to this coordinator has closed. The coordinator's own end of the link says so.
     record Disconnected(long writer) implements WorkerMessage {}
 
     /// A follower's progress in one lane.
     ///
-    /// @param ready the bins that are warm and level with the lane
+    /// @param ready the bins that are copied, in memory and level with the lane, apart from standbys
     /// @param missingBytes what is left to copy for the others
-    record Followed(LaneId lane, BinSet ready, long missingBytes) {}
+    /// @param warm the ready bins, and the standbys that lack at most [#WARM_MS] of the lane
+    /// @param outdated those that should start again from their current checkpoint
+    /// @param behindMs how much of the lane the bins lack that it follows for moves; null until all are copied
+    /// @param standbyBehindMs the same for those of its standbys that are copied
+    record Followed(
+            LaneId lane,
+            BinSet ready,
+            long missingBytes,
+            BinSet warm,
+            BinSet outdated,
+            @Nullable Long behindMs,
+            long standbyBehindMs) {
+        public static final long WARM_MS = 2_000;
+
+        /// Releases before the third format send only the first three.
+        public Followed {
+            warm = Objects.requireNonNullElse(warm, ready);
+            outdated = Objects.requireNonNullElse(outdated, BinSet.EMPTY);
+        }
+
+        public Followed(LaneId lane, BinSet ready, long missingBytes) {
+            this(lane, ready, missingBytes, ready, BinSet.EMPTY, null, 0);
+        }
+    }
 
     /// Something that holds up output, checkpoints or copies, in words for an operator.
     ///

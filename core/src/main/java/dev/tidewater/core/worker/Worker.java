@@ -1,5 +1,8 @@
 package dev.tidewater.core.worker;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.message.Account.Activity;
@@ -9,6 +12,7 @@ import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Site;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.VersionLoader;
 import dev.tidewater.core.model.Writer;
@@ -26,6 +30,7 @@ import dev.tidewater.core.worker.report.KeyInspector;
 import dev.tidewater.core.worker.report.LoadMeter;
 import dev.tidewater.core.worker.report.LossWitness;
 import dev.tidewater.core.worker.schedule.BulkScheduler;
+import dev.tidewater.core.worker.schedule.SpareTime;
 import dev.tidewater.core.worker.schedule.TimeAccount;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,6 +51,7 @@ public final class Worker implements AutoCloseable {
     private final FrontierReporter frontiers;
     private final LoadMeter meter;
     private final Stride stride;
+    private final SpareTime spareTime;
     private final LossWitness witness;
     private final Heartbeats heartbeats;
     private final KeyInspector inspector;
@@ -62,6 +68,7 @@ public final class Worker implements AutoCloseable {
     /// @param isFirst see [WorkerMessage.Heartbeat#first]
     public Worker(
             Writer writer,
+            Site site,
             boolean isFirst,
             Layout layout,
             VersionLoader versions,
@@ -86,8 +93,9 @@ public final class Worker implements AutoCloseable {
         this.frontiers = new FrontierReporter(link);
         this.meter = new LoadMeter(context);
         this.stride = new Stride(clock);
+        this.spareTime = new SpareTime(clock);
         this.witness = new LossWitness(context);
-        this.heartbeats = new Heartbeats(context, link, witness, isFirst);
+        this.heartbeats = new Heartbeats(context, link, witness, site, isFirst);
         this.inspector = new KeyInspector(layout, link, known);
         this.retirement = new Retirement(clock);
         this.sinks = new GuardedSinks(log, lanes);
@@ -154,8 +162,24 @@ public final class Worker implements AutoCloseable {
         }
         if (worked) {
             meter.addBusy(context.clock().nowNs() - startNs);
+            spareTime.onBusy(startNs);
         }
-        return worked;
+        return worked || (heartbeats.isFollowing() && spareTime.offer(startNs, this::advanceStandbys));
+    }
+
+    /// Those that keep up go first. If time is short, some standbys then stay warm, and the leader takes the others
+    /// away.
+    private boolean advanceStandbys(int items) {
+        for (int pass = 0; pass < 2 && !context.state().isFull(); pass++) {
+            for (LaneWorker lane : lanes) {
+                if (!witness.stops(lane.id)
+                        && lane.cursors.advanceStandbys(
+                                pass == 0, Math.min(items, context.settings().sliceItems()))) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /// If the thread is overloaded, its events soon stop being fresh, and all work shares it evenly again.
@@ -218,6 +242,10 @@ public final class Worker implements AutoCloseable {
                 lanes.add(lane);
             }
         }
+        for (CoordinatorMessage.Roles roles :
+                requireNonNullElse(directions.roles(), List.<CoordinatorMessage.Roles>of())) {
+            requireNonNull(known.get(roles.lane())).heed(roles);
+        }
         context.state().setCopyRate(directions.copyBytesPerSecond());
         frontiers.setInterval(directions.frontierIntervalMs());
         if (directions.store() != null) {
@@ -267,7 +295,7 @@ public final class Worker implements AutoCloseable {
         for (LaneWorker lane : lanes) {
             idleMs = Math.min(idleMs, lane.idleMs());
         }
-        return Math.max(idleMs, 1) * 1_000_000;
+        return (heartbeats.isFollowing() && spareTime.isResting() ? 1 : Math.max(idleMs, 1)) * 1_000_000;
     }
 
     /// Asks the leader to move all of its bins away. Any thread may call it.

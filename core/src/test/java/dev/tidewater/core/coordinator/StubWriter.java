@@ -19,6 +19,7 @@ import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Site;
 import dev.tidewater.core.model.Writer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,6 +31,9 @@ import java.util.TreeMap;
 public final class StubWriter {
     public final Writer writer;
     public boolean running = true;
+    Site site = Site.UNKNOWN;
+    long standbyBehindMs;
+    double busy;
     boolean first;
     public int format = Formats.NEWEST;
     public int coordinatorsFormat = Formats.NEWEST;
@@ -76,14 +80,15 @@ public final class StubWriter {
                 }
             }
             if (!held.equals(owned)) {
-                followed.add(new Followed(lane, copies && !broken ? held.minus(owned) : BinSet.EMPTY, 0));
+                BinSet ready = copies && !broken ? held.minus(owned) : BinSet.EMPTY;
+                followed.add(new Followed(lane, ready, 0, ready, BinSet.EMPTY, null, standbyBehindMs));
             }
             if (broken) {
                 problems.add(new Problem(lane, held, "the disk is full"));
             }
         }
         return new Heartbeat(
-                writer, format, coordinatorsFormat, first, leaving, logStalledMs, followed, problems, List.of());
+                writer, format, coordinatorsFormat, first, leaving, logStalledMs, followed, problems, List.of(), site);
     }
 
     WorkerMessage.Load load() {
@@ -94,7 +99,7 @@ public final class StubWriter {
             lanes.add(new WorkerMessage.LaneLoad(
                     lane, clock.wallMs(), bins, idle, idle, Collections.nCopies(bins.size(), 1L << 20)));
         });
-        return new WorkerMessage.Load(writer.id(), 0, 0, 0, 0, 0, 0, diskBytes, null, lanes);
+        return new WorkerMessage.Load(writer.id(), busy, 0, 0, 0, 0, 0, diskBytes, null, lanes);
     }
 
     private void act(LaneId lane, LaneLedger ledger, LaneLedger.Group group, Tenure head) {

@@ -126,27 +126,6 @@ class TakeoverTest {
     }
 
     @Test
-    void standbyTakesOverAndIsReplaced() {
-        Rig rig = Rig.running(4, 1);
-        assertThat(followedBins(rig)).isEqualTo(248);
-        List<Follow> before = rig.records(Follow.class);
-        int assigned = rig.records(Assign.class).size();
-
-        rig.writer("w0").running = false;
-        rig.run(3_000);
-        List<Assign> takeovers = rig.records(Assign.class).stream()
-                .filter(assign ->
-                        assign.tenure().generation() > 1 && assign.bins().size() == 60)
-                .toList();
-        assertThat(rig.records(Assign.class)).hasSize(assigned + 2);
-        assertThat(takeovers)
-                .singleElement()
-                .extracting(assign -> assign.tenure().writer())
-                .isEqualTo(before.getFirst().writer());
-        assertThat(followedBins(rig)).isEqualTo(248);
-    }
-
-    @Test
     void standbyThatCannotLoadAnOldPinGetsANewOneOnce() {
         Rig rig = Rig.running(4, 1);
         Follow follow = rig.records(Follow.class).getFirst();

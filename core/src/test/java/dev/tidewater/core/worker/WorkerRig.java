@@ -21,6 +21,7 @@ import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Site;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.CheckpointId;
@@ -65,9 +66,10 @@ public final class WorkerRig {
         this.topics = topics;
         log = new MemoryLog(topics, writer.id(), time);
         layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, 1, 1, 1, "secret", Map.of(), format));
-        worker = new Worker(writer, true, layout, _ -> null, WorkerSettings.DEFAULT, log, state, leader, time);
+        worker = new Worker(
+                writer, Site.UNKNOWN, true, layout, _ -> null, WorkerSettings.DEFAULT, log, state, leader, time);
         record(new LedgerRecord.Term(1));
-        leader.messages.add(new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0, null, null));
+        leader.messages.add(new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0, null, null, null));
     }
 
     public void record(LedgerRecord record) {

@@ -76,6 +76,8 @@ public final class Setting<T> {
             of("java-options", Secrets::plainFlags, null, "further JVM flags");
 
     public static final Setting<Integer> THREADS = of("threads", between(1, 256), null, "a worker's event loops");
+    public static final Setting<String> RACK = text("rack", null, "the rack or zone that a worker runs in");
+    public static final Setting<String> MACHINE = text("machine", null, "the machine that it runs on");
     public static final Setting<Long> WORKER_MEMORY =
             of("worker-memory", Setting::memory, null, "a worker's heap and cache together");
     public static final Setting<Duration> CHECKPOINT_INTERVAL =

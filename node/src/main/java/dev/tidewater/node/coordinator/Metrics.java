@@ -32,6 +32,7 @@ final class Metrics {
         one("term", "The leader's term.", status.term());
         one("bins", "Bins of all stages.", status.bins());
         one("bins_waiting", "Bins with no living owner.", status.binsWaiting());
+        one("bins_without_standby", "Bins with no warm standby.", status.binsWithoutStandby());
         one("moves_pending", "Steps that have neither completed nor rolled back.", status.movesPending());
         one("handoffs_total", "Steps that have completed.", status.handoffs());
         one("handoffs_fell_back_total", "Steps that did not cut at the agreed time.", status.handoffsFellBack());

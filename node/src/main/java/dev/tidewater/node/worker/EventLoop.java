@@ -2,6 +2,7 @@ package dev.tidewater.node.worker;
 
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Site;
 import dev.tidewater.core.model.VersionLoader;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.worker.Worker;
@@ -31,6 +32,7 @@ final class EventLoop implements Runnable {
     /// What all of a worker's threads use.
     record Shared(
             String name,
+            Site site,
             Layout layout,
             VersionLoader versions,
             WorkerSettings settings,
@@ -69,6 +71,7 @@ final class EventLoop implements Runnable {
                     Backend state = shared.state.backend(writer.id(), log::wakeup);
                     Worker worker = new Worker(
                             writer,
+                            shared.site,
                             isFirst,
                             shared.layout,
                             shared.versions,

@@ -1,6 +1,7 @@
 package dev.tidewater.node.worker;
 
 import dev.tidewater.api.guard.Limits;
+import dev.tidewater.core.model.Site;
 import dev.tidewater.core.worker.context.WorkerSettings;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.node.Cluster;
@@ -11,6 +12,7 @@ import dev.tidewater.node.config.Token;
 import dev.tidewater.node.link.LinkClient;
 import dev.tidewater.state.StateHost;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,6 +33,7 @@ public final class WorkerNode {
         config.get(Setting.API);
         EventLoop.Shared shared = new EventLoop.Shared(
                 name,
+                site(config),
                 cluster.layout(),
                 new BackgroundVersions(cluster.versionsIn(data)),
                 settings(config, memory),
@@ -59,6 +62,15 @@ public final class WorkerNode {
                     .stackSize(Limits.USUAL.stackBytes())
                     .start(loops.get(thread));
         }
+    }
+
+    /// The JVM's name is its process id and its host's name, and unlike a look-up of that it cannot fail.
+    private static Site site(Config config) {
+        return new Site(
+                config.find(Setting.RACK).orElse(""),
+                config.find(Setting.MACHINE)
+                        .orElseGet(() ->
+                                ManagementFactory.getRuntimeMXBean().getName().replaceFirst(".*@", "")));
     }
 
     private static KafkaConfig kafka(KafkaConfig given, MemoryPlan memory) {

@@ -66,6 +66,7 @@ final class ScriptedLeader {
                 true,
                 131 * workers,
                 0,
+                0,
                 IntStream.range(0, workers)
                         .mapToObj(n -> worker(n, n % 97 == 3 ? 0.95 : 0.2 + 0.4 * random.nextDouble()))
                         .toList(),

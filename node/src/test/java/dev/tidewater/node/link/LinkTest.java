@@ -6,6 +6,7 @@ import dev.tidewater.core.message.CoordinatorMessage.Directions;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.message.WorkerMessage.KeyState;
 import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.Site;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.node.Certificates;
 import dev.tidewater.node.Waits;
@@ -79,7 +80,7 @@ class LinkTest {
         WriterLink link = link(Config.empty(), server(Config.empty(), 0, inbox).port());
         eventually(() -> greets(link, inbox));
         WorkerMessage beat = new WorkerMessage.Heartbeat(
-                new Writer(WRITER, "w", 0), 2, 2, true, false, 0, List.of(), List.of(), List.of());
+                new Writer(WRITER, "w", 0), 2, 2, true, false, 0, List.of(), List.of(), List.of(), Site.UNKNOWN);
 
         link.sendToAll(beat);
 
@@ -219,7 +220,7 @@ class LinkTest {
     }
 
     private static Directions directions(long term) {
-        return new Directions(term, List.of(), false, 1, 1, null, null);
+        return new Directions(term, List.of(), false, 1, 1, null, null, null);
     }
 
     private static void eventually(BooleanSupplier condition) {

@@ -60,6 +60,18 @@ public record Setup(
                 batchRecords);
     }
 
+    public Setup withStandbys(int standbys) {
+        return new Setup(
+                workers,
+                threads,
+                coordinators,
+                worker,
+                coordinator.withStandbys(standbys),
+                state,
+                delayUs,
+                batchRecords);
+    }
+
     /// The same, with this share of the model's reads missing memory.
     public Setup withColdShare(double share) {
         StateHabits cold =

@@ -1,5 +1,6 @@
 package dev.tidewater.sim.cluster;
 
+import dev.tidewater.core.model.Site;
 import dev.tidewater.sim.state.Drive;
 import dev.tidewater.sim.world.Machine;
 import java.util.ArrayList;
@@ -22,6 +23,11 @@ public final class WorkerNode implements Node {
     @Override
     public Machine machine() {
         return machine;
+    }
+
+    /// Two racks of unequal size, so that standbys have to be moved as workers come and go.
+    Site site() {
+        return new Site("rack " + cluster.workers().indexOf(this) % 3 / 2, machine.name());
     }
 
     public Drive drive() {

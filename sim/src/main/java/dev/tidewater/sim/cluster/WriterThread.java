@@ -39,6 +39,7 @@ public final class WriterThread implements Link {
         backend = node.drive().open(writer.id(), actor);
         worker = new Worker(
                 writer,
+                node.site(),
                 isFirst,
                 world.layout(),
                 new SlowVersions(world, writer.id()),

@@ -41,5 +41,9 @@ public enum Fault {
     /// The whole store goes back to how it was when the fault began. It needs the same.
     STORE_PUT_BACK,
     /// A sink refuses a writer for good, although nobody has evicted it.
-    FINAL_ERROR
+    FINAL_ERROR,
+    /// Every worker that holds one bin dies at once: its owner, and its standbys.
+    CRASH_OF_ALL_COPIES,
+    /// A worker's links to the coordinators close, although it lives.
+    CLOSED_LINKS
 }

@@ -4,6 +4,7 @@ import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 
 import dev.tidewater.core.ledger.BinStatus;
+import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /// Carries out each [Fault].
 final class Injuries {
@@ -52,6 +54,21 @@ final class Injuries {
                 List<Runnable> starts =
                         cluster.nodes().stream().map(Injuries::crash).toList();
                 yield () -> starts.forEach(start -> world.scheduler().after(dice.scale(1, SECOND), start));
+            }
+            case CRASH_OF_ALL_COPIES -> {
+                LaneLedger ledger = ledgers.of(lane);
+                List<Runnable> starts = ledger.status(dice.below(ledger.all().size())).pins().keySet().stream()
+                        .flatMap(writer -> Stream.ofNullable(cluster.writer(writer)))
+                        .map(WriterThread::node)
+                        .toList()
+                        .stream()
+                        .map(Injuries::crash)
+                        .toList();
+                yield () -> starts.forEach(Runnable::run);
+            }
+            case CLOSED_LINKS -> {
+                worker.threads().forEach(cluster::disconnect);
+                yield dice.chance(0.5) ? cut(worker.machine()::equals, Machine.class::isInstance) : () -> {};
             }
             case HIBERNATION, SUSPENSION -> Sleeps.begin(fault, machine, world);
             case SUSPENSION_WITH_OPEN_CONNECTIONS -> Sleeps.begin(fault, worker.machine(), world);

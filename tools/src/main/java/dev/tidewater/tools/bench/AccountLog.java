@@ -1,5 +1,6 @@
 package dev.tidewater.tools.bench;
 
+import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
 import dev.tidewater.core.message.Account;
 import dev.tidewater.node.Operator;
@@ -10,7 +11,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -24,6 +27,8 @@ final class AccountLog implements AutoCloseable {
     private record Entry(long second, WorkerView worker, Account account) {}
 
     private final List<Entry> entries = new CopyOnWriteArrayList<>();
+    /// By second.
+    private final NavigableMap<Long, Integer> binsWithoutStandby = new ConcurrentSkipListMap<>();
     private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor();
 
     AccountLog(Operator operator) {
@@ -32,7 +37,9 @@ final class AccountLog implements AutoCloseable {
 
     private void poll(Operator operator) {
         try {
-            for (WorkerView worker : operator.status().workers()) {
+            StatusView status = operator.status();
+            binsWithoutStandby.put(Instant.now().getEpochSecond(), status.binsWithoutStandby());
+            for (WorkerView worker : status.workers()) {
                 if (worker.account() != null) {
                     entries.add(new Entry(Instant.now().getEpochSecond(), worker, worker.account()));
                 }
@@ -56,7 +63,11 @@ final class AccountLog implements AutoCloseable {
                 + slowestFirst.stream()
                         .limit(SECONDS_SHOWN)
                         .map(entry -> line(entry, phase))
-                        .collect(Collectors.joining());
+                        .collect(Collectors.joining())
+                + "bins without a warm standby, second by second: %s%n"
+                        .formatted(binsWithoutStandby
+                                .subMap(phase.from(), phase.to())
+                                .values());
     }
 
     /// Each worker's lag and bins, for the seconds in which some worker is a second behind.

@@ -3,6 +3,8 @@ package dev.tidewater.tools.bench;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Operator;
+import dev.tidewater.node.Waits;
+import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.Values;
 import dev.tidewater.node.local.Blueprint;
 import dev.tidewater.node.local.Directory;
@@ -16,13 +18,18 @@ import dev.tidewater.tools.verify.Ledgers;
 import dev.tidewater.tools.verify.Spool;
 import dev.tidewater.tools.verify.Verdict;
 import dev.tidewater.tools.verify.Verifier;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// Tidewater, as `tidewater up` starts it on the benchmark's brokers.
 final class Tidewater implements Engine {
+    /// The prefill may have made standbys give way. Where there is no room for all, the run goes on without.
+    private static final Duration STANDBY_WAIT = Duration.ofSeconds(60);
+
     private final Rig rig;
     private final Case spec;
     private final LocalCluster nodes;
@@ -92,13 +99,22 @@ final class Tidewater implements Engine {
         if (spec.spare) {
             nodes.start("worker-" + spec.workers);
         }
+        if (nodes.cluster().config().get(Setting.STANDBYS) > 0 && spec.workers > 1) {
+            Waits.until(
+                    STANDBY_WAIT,
+                    Duration.ofMillis(200),
+                    () -> operator.status().binsWithoutStandby() == 0);
+        }
         accounts = new AccountLog(operator);
         return Cohorts.read(ledgers, Shard.ALL, watched);
     }
 
     @Override
     public Map<String, Double> disturb(Disturbance disturbance) {
-        return disturber.apply(disturbance);
+        Map<String, Double> figures = new LinkedHashMap<>();
+        figures.put("bins_without_standby", (double) operator.status().binsWithoutStandby());
+        figures.putAll(disturber.apply(disturbance));
+        return figures;
     }
 
     @Override

@@ -72,6 +72,7 @@ final class Injector {
             case KILL_SOURCE_MID_HANDOFF -> () -> midMove(true, true);
             case KILL_TARGET_MID_HANDOFF -> () -> midMove(false, true);
             case TAKEOVER_CHAIN -> this::chain;
+            case KILL_OWNER_AND_STANDBY -> this::killPair;
             case EMPTY_DISK ->
                 () -> crashAnd(() -> {
                     rig.disks().empty(node);
@@ -185,6 +186,14 @@ final class Injector {
         }
         incident.nodes().forEach(local::resume);
         restart(incident.nodes());
+    }
+
+    /// An owner's standbys are spread over three others, so among four workers any two share some bins' only copies.
+    private void killPair() {
+        List<String> pair = incident.nodes().stream().limit(2).toList();
+        pair.parallelStream().forEach(local::kill);
+        Waits.sleep(incident.hold().dividedBy(2));
+        restart(pair);
     }
 
     private void fillDisk() {

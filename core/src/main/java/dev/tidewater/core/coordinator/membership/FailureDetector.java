@@ -6,6 +6,7 @@ import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Formats;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /// Decides which writers to evict. A wrong guess costs a takeover, and never a result.
 public final class FailureDetector {
@@ -24,16 +25,22 @@ public final class FailureDetector {
     /// A closed link is borne for one part in so many of the time-out, which is enough for a living writer to
     /// reconnect.
     private static final int DISCONNECTED_PARTS = 5;
+    /// A false alarm costs less where standbys take over, so a silence is borne for only this share of the time-out.
+    private static final double COVERED_SHARE = 2 / 3.0;
 
     private final CoordinatorSettings settings;
     private final Roster roster;
     private final Log log;
+    private final Predicate<Member> isCovered;
     private final Clock clock;
     private final Lateness stalls = new Lateness(STALLED_MS);
     /// A term starts as if after a stall, since a lost broker is a likely reason for the election.
     private long ownStallMs;
 
-    public FailureDetector(CoordinatorSettings settings, Roster roster, Log log, Clock clock) {
+    /// @param isCovered whether each of a writer's bins has a warm standby
+    public FailureDetector(
+            CoordinatorSettings settings, Roster roster, Log log, Predicate<Member> isCovered, Clock clock) {
+        this.isCovered = isCovered;
         this.settings = settings;
         this.roster = roster;
         this.log = log;
@@ -67,6 +74,10 @@ public final class FailureDetector {
                 silent.add(member);
             } else if (hasClosedItsLink(member, nowMs) && mayHurry(member, nowMs)) {
                 roster.doom(member, "its link closed " + (nowMs - member.disconnectedMs()) + " ms ago");
+            } else if (silenceMs(member, nowMs) > settings.silenceMs() * COVERED_SHARE
+                    && isCovered.test(member)
+                    && mayHurry(member, nowMs)) {
+                roster.doom(member, "no heartbeat for " + silenceMs(member, nowMs) + " ms, and it has standbys");
             } else if (member.heartbeat().logStalledMs() > Math.max(stallLimitMs, STALLED_MS * member.patience(nowMs))
                     && isLogHealthy()
                     && othersReachLog(member)) {

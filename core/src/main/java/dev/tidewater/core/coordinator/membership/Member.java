@@ -6,6 +6,7 @@ import dev.tidewater.core.message.WorkerMessage.Problem;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Site;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.plan.Slot;
 import java.util.List;
@@ -48,8 +49,8 @@ public final class Member {
     private long shunnedUntilMs;
 
     Member(Writer writer) {
-        heartbeat =
-                new Heartbeat(writer, Formats.FIRST, Formats.FIRST, false, false, 0, List.of(), List.of(), List.of());
+        heartbeat = new Heartbeat(
+                writer, Formats.FIRST, Formats.FIRST, false, false, 0, List.of(), List.of(), List.of(), Site.UNKNOWN);
     }
 
     /// A pin names only the writer's id.
@@ -74,8 +75,8 @@ public final class Member {
     }
 
     void name(Writer writer) {
-        heartbeat =
-                new Heartbeat(writer, Formats.FIRST, Formats.FIRST, false, false, 0, List.of(), List.of(), List.of());
+        heartbeat = new Heartbeat(
+                writer, Formats.FIRST, Formats.FIRST, false, false, 0, List.of(), List.of(), List.of(), Site.UNKNOWN);
     }
 
     public Heartbeat heartbeat() {

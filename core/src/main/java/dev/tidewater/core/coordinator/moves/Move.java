@@ -139,7 +139,7 @@ public final class Move {
     /// Whether the destination has the bins already.
     boolean hasStandby() {
         Member member = destination == null ? roster.find(step.to()) : destination;
-        return member != null && member.followed(lane.id()).ready().containsAll(step.bins());
+        return member != null && member.followed(lane.id()).warm().containsAll(step.bins());
     }
 
     void start() {

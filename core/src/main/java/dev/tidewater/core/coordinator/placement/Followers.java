@@ -2,144 +2,258 @@ package dev.tidewater.core.coordinator.placement;
 
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.load.CopySpacer;
+import dev.tidewater.core.coordinator.load.Loads;
 import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.retention.StoreHealth;
 import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Checkpoint;
+import dev.tidewater.core.message.CoordinatorMessage.Roles;
 import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.plan.Pacer;
-import java.util.Arrays;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Site;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 
-/// Brings one settled lane's followers in line: those that moves need stay, each bin gets its standbys, and all
-/// others are dropped. Rolling a step back is therefore only forgetting it, which a new leader cannot get wrong.
+/// Brings a settled lane's followers in line: those that moves need stay, each bin gets its standbys, and all others
+/// are dropped. Rolling a step back is therefore only forgetting it, which a new leader cannot get wrong.
 public final class Followers {
-    private final Lane lane;
+    /// For how long a takeover has the workers and the store to itself.
+    private static final long TAKEOVER_MS = 3_000;
+    /// A bin that has lost its standby is soon checkpointed, which spares the next one minutes of replay. That is
+    /// waited
+    /// for unless its checkpoint is younger than this, and for no longer.
+    private static final long RECENT_MS = 8_000;
+
+    private final int standbys;
     private final Roster roster;
-    private final CopySpacer spacer;
     private final StoreHealth store;
-    /// At index `n`, the bins that have at least `n` standbys.
-    private final BinSet[] covered;
-    /// The bins that each worker owns or stands by for.
-    private final Map<String, BinSet> held = new HashMap<>();
+    private final Clock clock;
+    private final StandbyRoom room;
+    private final StandbyPlacer placer;
+    private long evictedMs = Long.MIN_VALUE / 2;
+    /// Since when each lane has had bins that lack a standby.
+    private final Map<LaneId, Long> lackingSinceMs = new HashMap<>();
 
-    private boolean isHeldBack;
-
-    private Followers(Lane lane, Roster roster, CopySpacer spacer, StoreHealth store, int standbys) {
-        this.lane = lane;
+    /// @param standbys how many each bin is to have
+    public Followers(int standbys, Roster roster, Loads loads, CopySpacer spacer, StoreHealth store, Clock clock) {
+        this.standbys = standbys;
         this.roster = roster;
-        this.spacer = spacer;
         this.store = store;
-        this.covered = new BinSet[standbys + 1];
-        Arrays.fill(covered, BinSet.EMPTY);
-        covered[0] = lane.ledger().all();
+        this.clock = clock;
+        this.room = new StandbyRoom(roster, loads, clock);
+        this.placer = new StandbyPlacer(room, loads, spacer);
+    }
+
+    /// To be called once a second.
+    public void reviewRoom() {
+        room.review();
+    }
+
+    public void onEviction() {
+        evictedMs = clock.nowMs();
     }
 
     /// Returns whether a standby has to wait for the pace.
     ///
     /// @param moving the bins that each writer follows for moves, by its id
-    public static boolean adjust(
-            Lane lane, Roster roster, CopySpacer spacer, StoreHealth store, int standbys, Map<Long, BinSet> moving) {
-        Followers followers = new Followers(lane, roster, spacer, store, standbys);
+    public boolean adjust(Lane lane, Map<Long, BinSet> moving) {
         List<Member> holders =
                 lane.holders().stream().filter(holder -> !holder.isDoomed()).toList();
+        BinSet owned = holders.stream()
+                .map(holder -> holder.holding(lane.id()).newest())
+                .reduce(BinSet.EMPTY, BinSet::union);
+        // What each may keep. One whose bins wait for a new owner is about to become that.
+        Map<Member, BinSet> offers = new LinkedHashMap<>();
+        Map<Member, BinSet> unwanted = new LinkedHashMap<>();
         for (Member holder : holders) {
-            BinSet bins = holder.holding(lane.id()).tenured().union(moving.getOrDefault(holder.id(), BinSet.EMPTY));
-            followers.held.merge(holder.worker(), bins, BinSet::union);
+            BinSet spare = holder.holding(lane.id()).followed().minus(moving.getOrDefault(holder.id(), BinSet.EMPTY));
+            offers.put(holder, affordable(lane, holder, spare));
+            unwanted.put(holder, spare.minus(offers.get(holder).minus(owned)));
         }
-        holders.forEach(holder -> followers.keepOrDrop(holder, moving.getOrDefault(holder.id(), BinSet.EMPTY)));
-        if (!followers.lacking(lane.ledger().all()).isEmpty()) {
-            List<Member> takers = roster.takers();
-            holders.forEach(
-                    owner -> followers.addStandbys(owner.holding(lane.id()).newest(), takers));
+        List<Member> roomy = standbys == 0
+                ? List.of()
+                : roster.takers().stream().filter(room::hasRoom).toList();
+        BinSet settled = lane.ledger().all().minus(changingHands(lane, moving));
+        boolean mayAdd = lane.ledger().format() >= Formats.THIRD && clock.nowMs() - evictedMs >= TAKEOVER_MS;
+        boolean isHeldBack = false;
+        boolean isLacking = false;
+        for (Member owner : holders) {
+            if (standbys > 0 && !owner.holding(lane.id()).newest().isEmpty()) {
+                Site.Distance farthest = farthest(owner, roomy);
+                StandbyCount count = keep(lane, owner, farthest, offers, unwanted);
+                isLacking |= !count.lacking().isEmpty();
+                BinSet due = mayAdd ? worthLoading(lane, count.lacking().intersect(settled)) : BinSet.EMPTY;
+                if (!due.isEmpty()) {
+                    List<Member> candidates = roomy.stream()
+                            .filter(other -> !other.worker().equals(owner.worker()))
+                            .filter(other -> distance(owner, other) == farthest)
+                            .toList();
+                    isHeldBack |= placer.add(lane, owner, due, count, standbys, candidates, moving);
+                }
+            }
         }
-        return followers.isHeldBack;
+        if (!isLacking) {
+            lackingSinceMs.remove(lane.id());
+        }
+        unwanted.forEach((holder, bins) -> dropOrRenew(lane, holder, bins));
+        return isHeldBack;
     }
 
-    private void keepOrDrop(Member follower, BinSet moving) {
-        BinSet spare = follower.holding(lane.id()).followed().minus(moving);
-        if (spare.isEmpty()) {
-            return;
+    private BinSet worthLoading(Lane lane, BinSet bins) {
+        if (bins.isEmpty()
+                || clock.nowMs() - lackingSinceMs.computeIfAbsent(lane.id(), _ -> clock.nowMs()) > RECENT_MS) {
+            return bins;
         }
-        BinSet kept = roster.isEmptying(follower)
-                ? BinSet.EMPTY
-                : useful(spare.minus(stranded(follower, spare)).minus(badlyPinned(follower, spare)), follower);
-        count(kept, follower);
-        if (!kept.equals(spare)) {
-            lane.unfollow(spare.minus(kept), follower);
+        long recentMs = clock.wallMs() - RECENT_MS;
+        return BinSet.of(bins.stream().filter(bin -> {
+            long takenMs = lane.ledger().status(bin).current().takenMs();
+            return takenMs == 0 || takenMs > recentMs;
+        }));
+    }
+
+    /// Their old owner may become their standby, with nothing to copy.
+    private static BinSet changingHands(Lane lane, Map<Long, BinSet> moving) {
+        BinSet bins = moving.values().stream().reduce(BinSet.EMPTY, BinSet::union);
+        for (Member holder : lane.holders()) {
+            LaneShare share = holder.holding(lane.id());
+            bins = bins.union(share.tenured().minus(share.newest()));
+        }
+        return bins;
+    }
+
+    private static Site.Distance farthest(Member owner, List<Member> others) {
+        return others.stream()
+                .filter(other -> !other.worker().equals(owner.worker()))
+                .map(other -> distance(owner, other))
+                .max(Comparator.naturalOrder())
+                .orElse(Site.Distance.PROCESS);
+    }
+
+    private static Site.Distance distance(Member one, Member other) {
+        return one.heartbeat().site().distanceTo(other.heartbeat().site());
+    }
+
+    /// Takes the best standbys of an owner's bins out of `unwanted`. One that is nearer than it need be stays only
+    /// until a farther one is warm, and is not in the count that is returned.
+    private StandbyCount keep(
+            Lane lane, Member owner, Site.Distance farthest, Map<Member, BinSet> offers, Map<Member, BinSet> unwanted) {
+        BinSet bins = owner.holding(lane.id()).newest();
+        StandbyCount far = new StandbyCount(bins, owner.worker(), standbys);
+        StandbyCount warm = new StandbyCount(bins, owner.worker(), standbys);
+        List<Member> followers = offers.keySet().stream()
+                .sorted(Comparator.comparing((Member other) -> distance(owner, other))
+                        .reversed())
+                .toList();
+        for (boolean onlyWarm : new boolean[] {true, false}) {
+            for (Member follower : followers) {
+                BinSet offer = offers.getOrDefault(follower, BinSet.EMPTY);
+                offer = onlyWarm ? offer.intersect(follower.followed(lane.id()).warm()) : offer;
+                BinSet kept;
+                if (distance(owner, follower).compareTo(farthest) >= 0) {
+                    kept = far.add(offer, follower);
+                    var _ = warm.add(onlyWarm ? kept : BinSet.EMPTY, follower);
+                } else {
+                    kept = warm.add(offer, follower);
+                }
+                unwanted.merge(follower, kept, BinSet::minus);
+            }
+        }
+        return far;
+    }
+
+    /// Those of a follower's bins that it could go on standing by for, the warm ones first.
+    private BinSet affordable(Lane lane, Member follower, BinSet bins) {
+        if (standbys == 0 || roster.isEmptying(follower)) {
+            return BinSet.EMPTY;
+        }
+        BinSet sound = bins.minus(stranded(lane, follower, bins)).minus(badlyPinned(lane, follower, bins));
+        int limit = room.limit(follower, lane.id());
+        if (sound.size() <= limit) {
+            return sound;
+        }
+        BinSet warm = BinSet.of(
+                sound.intersect(follower.followed(lane.id()).warm()).stream().limit(limit));
+        return warm.union(BinSet.of(sound.minus(warm).stream().limit(limit - warm.size())));
+    }
+
+    /// A follower that has asked for it starts again from the current checkpoint, with the files that it has.
+    private static void dropOrRenew(Lane lane, Member follower, BinSet unwanted) {
+        BinSet outdated = follower.followed(lane.id())
+                .outdated()
+                .intersect(follower.holding(lane.id()).followed());
+        BinSet renewed = pinned(lane, follower, outdated.minus(unwanted), (pin, current) -> !pin.equals(current));
+        if (!unwanted.isEmpty() || !renewed.isEmpty()) {
+            lane.unfollow(unwanted.union(renewed), follower);
+        }
+        if (!renewed.isEmpty()) {
+            lane.follow(renewed, follower);
         }
     }
 
-    /// The bins that it is stuck on, and for which a newer pin may help: [NeededInput] lets an old one's input go.
-    private BinSet stranded(Member follower, BinSet bins) {
+    /// The bins that it is stuck on, and for which a newer pin may help, since an old one's input is let go.
+    private static BinSet stranded(Lane lane, Member follower, BinSet bins) {
         Member.Trouble trouble = follower.trouble(lane.id(), bins);
         return trouble == null
                 ? BinSet.EMPTY
-                : BinSet.of(trouble.bins().stream()
-                        .filter(bin -> isPinBehind(lane.ledger().status(bin), follower)));
-    }
-
-    private static boolean isPinBehind(BinStatus status, Member follower) {
-        Checkpoint pin = status.pins().get(follower.id());
-        return pin != null && pin.offset() < status.current().offset();
+                : pinned(lane, follower, trouble.bins(), (pin, current) -> pin.offset() < current.offset());
     }
 
     /// The bins whose pin is damaged for good, and so holds up trimming, though there is a newer checkpoint.
-    private BinSet badlyPinned(Member follower, BinSet bins) {
-        return !store.isDamaged(lane.id())
+    private BinSet badlyPinned(Lane lane, Member follower, BinSet bins) {
+        return pinned(
+                lane,
+                follower,
+                store.isDamaged(lane.id()) ? bins : BinSet.EMPTY,
+                (pin, current) ->
+                        store.isBeyondRepair(lane.id(), pin.id()) && !pin.id().equals(current.id()));
+    }
+
+    private static BinSet pinned(
+            Lane lane, Member follower, BinSet bins, BiPredicate<Checkpoint, Checkpoint> pinAndCurrent) {
+        return BinSet.of(bins.stream().filter(bin -> {
+            BinStatus status = lane.ledger().status(bin);
+            Checkpoint pin = status.pins().get(follower.id());
+            return pin != null && pinAndCurrent.test(pin, status.current());
+        }));
+    }
+
+    /// The bins that another worker could take over at once, with nothing to read from the store.
+    public BinSet covered(Lane lane) {
+        BinSet covered = BinSet.EMPTY;
+        for (Member holder : standbys == 0 ? List.<Member>of() : lane.holders()) {
+            if (roster.isResponsive(holder) && !roster.isEmptying(holder)) {
+                covered = covered.union(holder.holding(lane.id())
+                        .followed()
+                        .intersect(holder.followed(lane.id()).warm()));
+            }
+        }
+        return covered;
+    }
+
+    /// Checkpoints stay frequent where one is damaged, where a follower has yet to load one, and on a writer that is
+    /// stopping. What that writer follows is about to be dropped, and is not worth setting apart.
+    ///
+    /// @param moving as for [#adjust]
+    public Roles roles(Lane lane, Member member, Map<Long, BinSet> moving) {
+        if (standbys == 0 || member.heartbeat().leaving()) {
+            return new Roles(lane.id(), member.holding(lane.id()).pinned(), BinSet.EMPTY);
+        }
+        BinSet covered = store.isDamaged(lane.id())
                 ? BinSet.EMPTY
-                : BinSet.of(bins.stream().filter(bin -> {
-                    BinStatus status = lane.ledger().status(bin);
-                    Checkpoint pin = status.pins().get(follower.id());
-                    return pin != null
-                            && store.isBeyondRepair(lane.id(), pin.id())
-                            && !pin.id().equals(status.current().id());
-                }));
-    }
-
-    private void addStandbys(BinSet bins, List<Member> takers) {
-        while (!lacking(bins).isEmpty()) {
-            int size = bins.size();
-            Member best = null;
-            int bestRank = Integer.MAX_VALUE;
-            for (Member taker : takers) {
-                int rank = taker.count(LaneShare::pinned) + (taker.holdings().containsKey(lane.id()) ? 0 : size / 2);
-                if (rank < bestRank && !useful(bins, taker).isEmpty()) {
-                    best = taker;
-                    bestRank = rank;
-                }
-            }
-            if (best == null) {
-                return;
-            }
-            if (!spacer.admits(best.worker())) {
-                isHeldBack = true;
-                return;
-            }
-            spacer.pass(best.worker(), Pacer.SMALL_STEP);
-            BinSet added = useful(bins, best);
-            lane.follow(added, best);
-            count(added, best);
+                : covered(lane).intersect(member.holding(lane.id()).head());
+        for (Member holder : lane.holders()) {
+            covered = covered.minus(holder.holding(lane.id())
+                    .followed()
+                    .minus(holder.followed(lane.id()).warm()));
         }
-    }
-
-    private BinSet lacking(BinSet bins) {
-        return bins.minus(covered[covered.length - 1]);
-    }
-
-    /// Those of the bins for which the writer would be a standby that is still wanted.
-    private BinSet useful(BinSet bins, Member member) {
-        return lacking(bins).minus(held.getOrDefault(member.worker(), BinSet.EMPTY));
-    }
-
-    private void count(BinSet bins, Member standby) {
-        held.merge(standby.worker(), bins, BinSet::union);
-        for (int n = covered.length - 1; n > 0; n--) {
-            covered[n] = covered[n].union(covered[n - 1].intersect(bins));
-        }
+        return new Roles(lane.id(), moving.getOrDefault(member.id(), BinSet.EMPTY), covered);
     }
 }

@@ -1,10 +1,12 @@
 package dev.tidewater.core.coordinator.placement;
 
 import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.load.Loads;
 import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.membership.StartupGate;
+import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -30,13 +33,20 @@ public final class Placer {
     /// bins of every lane, stall on all their ledgers, be evicted, and come back empty.
     private static final int LANES_PER_SHARE = 4;
 
+    /// A writer has no time to spare if it works for this share of the time, and for that much more than most do.
+    private static final double BUSY = 0.5;
+
+    private static final double BUSIER = 0.1;
+
     private record Orphans(Lane lane, BinSet bins) {}
 
     private final Layout layout;
     private final Roster roster;
+    private final Loads loads;
     private final StartupGate startupGate;
 
-    public Placer(Layout layout, Roster roster, StartupGate startupGate) {
+    public Placer(Layout layout, Roster roster, Loads loads, StartupGate startupGate) {
+        this.loads = loads;
         this.layout = layout;
         this.roster = roster;
         this.startupGate = startupGate;
@@ -73,7 +83,25 @@ public final class Placer {
                 }
             }
         }
-        left.forEach(orphans -> spread(orphans.lane(), orphans.bins(), takers, share));
+        List<Member> unhurried = withTimeToSpare(takers);
+        left.forEach(orphans -> spread(orphans.lane(), orphans.bins(), share ? takers : unhurried, share));
+    }
+
+    /// Bins that no follower has must be loaded and replayed, which on a busy thread would take long and delay its own.
+    /// The less busy half always counts, so that the bins are still spread wide.
+    private List<Member> withTimeToSpare(List<Member> takers) {
+        ToDoubleFunction<Member> busy = taker -> loads.isLagging(taker)
+                ? 1
+                : loads.last(taker).map(WorkerMessage.Load::busy).orElse(0.0);
+        double median = takers.stream()
+                .mapToDouble(busy)
+                .sorted()
+                .skip(takers.size() / 2)
+                .findFirst()
+                .orElse(0);
+        return takers.stream()
+                .filter(taker -> busy.applyAsDouble(taker) <= Math.max(BUSY, median + BUSIER))
+                .toList();
     }
 
     /// A drained worker is better than none.
@@ -131,7 +159,7 @@ public final class Placer {
                         && roster.isResponsive(holder)
                         && !holder.heartbeat().leaving()) {
                     LaneShare holding = holder.holding(lane.id());
-                    BinSet warm = holder.followed(lane.id()).ready().union(holding.head());
+                    BinSet warm = holder.followed(lane.id()).warm().union(holding.head());
                     BinSet held = onlyReady ? holding.pinned().intersect(warm) : holding.pinned();
                     rest = give(lane, rest, rest.intersect(held), holder);
                 }

@@ -114,7 +114,7 @@ public final class Survey {
                     standbys.add(new ClusterSnapshot.Standby(
                             host,
                             share.followed()
-                                    .intersect(holder.followed(lane.id()).ready())));
+                                    .intersect(holder.followed(lane.id()).warm())));
                 }
             }
             List<ClusterSnapshot.Promised> promised = new ArrayList<>();

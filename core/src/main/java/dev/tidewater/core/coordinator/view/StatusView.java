@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /// @param running whether every bin has a living owner that has started
 /// @param bins of all stages
 /// @param binsWaiting how many of them have no such owner
+/// @param binsWithoutStandby how many have no warm standby, so that a takeover would load them from the store
 /// @param movesPending the steps of applied plans that have neither completed nor rolled back
 /// @param handoffs how many steps have completed since the job was created
 /// @param handoffsFellBack how many of them did not cut at the agreed time
@@ -23,6 +24,7 @@ public record StatusView(
         boolean running,
         int bins,
         int binsWaiting,
+        int binsWithoutStandby,
         List<WorkerView> workers,
         int movesPending,
         long handoffs,

@@ -47,6 +47,10 @@ public final class Checkpointer {
 
     /// In a backlog the same cells change many times over, and output is late already, so checkpoints are rarer.
     private static final int BACKLOG_STRETCH = 2;
+    /// With a warm standby, a checkpoint is for the loss of both copies. Their takers replay at most so many events.
+    private static final long MOST_REPLAYED_EVENTS = 2_000_000;
+    /// A ledger forgets decisions to reject only at checkpoints.
+    private static final int MOST_REJECTIONS = 2_048;
 
     private sealed interface Phase {}
 
@@ -79,6 +83,8 @@ public final class Checkpointer {
     private final BitSet stale = new BitSet();
 
     private long refreshedMs;
+    /// The bins that have a warm standby.
+    private BinSet covered = BinSet.EMPTY;
 
     public Checkpointer(WriterContext context, LaneId lane, LaneLedger ledger, Cursors cursors, Outlet outlet) {
         this.context = context;
@@ -168,6 +174,29 @@ public final class Checkpointer {
                 .forEach(group -> group.bins().stream().forEach(stale::set));
     }
 
+    public void setCovered(BinSet bins) {
+        covered = bins;
+    }
+
+    /// How much of its time between checkpoints a bin has used up. Only a warm standby gives it more than one rest, and
+    /// only marks let that take over without reading all since the checkpoint.
+    private double ripeness(Cursor cursor, int bin) {
+        Checkpoint current = ledger.status(bin).current();
+        Stage stage = context.layout().stage(lane.stage());
+        if (!covered.contains(bin)
+                || !Marker.isMarked(stage, ledger)
+                || ledger.rejections().kept().size() > MOST_REJECTIONS
+                || !current.versions().equals(cursor.versions())) {
+            return 1;
+        }
+        double events = (cursor.position() - current.offset())
+                * (double) cursor.members().size()
+                / stage.binsPerLane();
+        double ageMs = Math.abs(context.presentMs() - current.takenMs());
+        return Math.max(
+                events / MOST_REPLAYED_EVENTS, ageMs / context.settings().rareCheckpointMs());
+    }
+
     private Phase rest() {
         int turns = cursors.all().stream()
                 .mapToInt(cursor -> Math.ceilDiv(cursor.sending().size(), MOST_BINS))
@@ -203,7 +232,7 @@ public final class Checkpointer {
         BinSet sending = cursor.sending();
         for (int bin = sending.firstFrom(0); bin >= 0; bin = sending.firstFrom(bin + 1)) {
             long rank = 2 * ledger.status(bin).current().offset() + (stale.get(bin) ? 0 : 1);
-            Holding holding = rank < leastRank ? cursor.member(bin) : null;
+            Holding holding = rank < leastRank && ripeness(cursor, bin) >= 1 ? cursor.member(bin) : null;
             if (holding != null && isWanted.test(holding) && canCapture(holding)) {
                 neediest = holding;
                 leastRank = rank;
@@ -237,6 +266,7 @@ public final class Checkpointer {
         return IntStream.range(first, first + bins)
                 .mapToObj(number -> cursor.member(number % bins))
                 .filter(Objects::nonNull)
+                .filter(holding -> ripeness(cursor, holding.number) >= 0.5)
                 .filter(Checkpointer::canCapture)
                 .limit(MOST_BINS)
                 .sorted(Comparator.comparingInt(holding -> holding.number))

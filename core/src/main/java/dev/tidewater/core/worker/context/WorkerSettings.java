@@ -18,6 +18,16 @@ public record WorkerSettings(
     public static final WorkerSettings DEFAULT =
             new WorkerSettings(200, 5_000, 32 << 20, 32 << 20, 64 << 20, 1_000, 512);
 
+    /// The time between the checkpoints of a bin that has a warm standby.
+    public long rareCheckpointMs() {
+        return 60 * checkpointMs;
+    }
+
+    /// For how long a standby builds on one checkpoint.
+    public long pinMs() {
+        return 6 * rareCheckpointMs();
+    }
+
     /// The least time between two marks of a lane's bins.
     public long markMs() {
         return Math.clamp(checkpointMs / 5, 1, 1_000);

@@ -12,6 +12,12 @@ final class Allowance {
 
     private int grantedSkips;
     private int skips;
+    private boolean isLoad = true;
+
+    /// Says whether the items count towards their bins' load. What is done in spare time does not.
+    void countAsLoad(boolean isLoad) {
+        this.isLoad = isLoad;
+    }
 
     /// Replaces whatever is left.
     void grant(int items) {
@@ -33,13 +39,13 @@ final class Allowance {
 
     /// Counts the items towards the bin's load too.
     void spend(Holding holding, int items) {
-        holding.countItems(items);
+        holding.countItems(isLoad ? items : 0);
         skips -= items * SKIPS_PER_ITEM;
     }
 
     /// For a record that has only been put in the bin's agenda.
     void spendOnBuffering(Holding holding) {
-        holding.countItems(1);
+        holding.countItems(isLoad ? 1 : 0);
         skips -= SKIPS_PER_ITEM / 4;
     }
 

@@ -12,22 +12,25 @@ import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.message.Account.Activity;
 import dev.tidewater.core.message.Account.Hold;
+import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.holding.BinCursor;
 import dev.tidewater.core.worker.holding.Holding;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// A place in a lane, with the bins that have applied exactly the records before it.
 ///
 /// Bins loaded from a checkpoint start on a cursor of their own, so that their catching up and their cold reads hold
-/// up no others. Warm cursors merge when they meet.
+/// up no others. Warm cursors merge when they meet, except that standbys keep to themselves.
 ///
 /// Millions of timers can fall due in one millisecond. While a source's cursor is level with the present, it lets
 /// events pass them and works them off in between. No channel's order changes, so this need not be deterministic.
@@ -42,6 +45,8 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     /// An exchange's records come from every writer, and are of no use until a frontier follows them.
     private static final long EXCHANGE_GATHER_MS = 4;
+    /// Nobody waits for a standby, and large batches cost its thread and the brokers less.
+    private static final long STANDBY_GATHER_MS = 50;
 
     /// Hears of the handoff records that a cursor meets.
     public interface Listener {
@@ -77,6 +82,11 @@ public final class Cursor implements BinCursor, AutoCloseable {
     private boolean isWarm;
     private boolean isPrompt;
     private boolean isReplaying = true;
+    private boolean isStandby;
+    /// When the first of its bins was loaded.
+    private long loadedMs;
+    /// When it last stood at the lane's end.
+    private long levelMs = Long.MIN_VALUE / 2;
     private @Nullable String gap;
     private @Nullable Skip skip;
     private long neededBefore;
@@ -102,6 +112,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
         this.position = start.offset();
         this.ownMs = runner.hasRewound() ? start.timeMs() : -1;
         this.startLandmark = start.landmark();
+        this.loadedMs = context.clock().nowMs();
     }
 
     /// Applies records before `limit`, for up to `items` of them and their timers. Returns whether it got anywhere.
@@ -111,10 +122,11 @@ public final class Cursor implements BinCursor, AutoCloseable {
         }
         if (reader == null) {
             reader = open(position);
-            reader.gather(stage.kind() == Stage.Kind.EXCHANGE ? EXCHANGE_GATHER_MS : 0);
+            reader.gather(gatherMs());
         }
         long presentMs = context.presentMs();
         mayDefer = stage.kind() == Stage.Kind.SOURCE
+                && !isStandby
                 && presentMs - timeMs() < FRESH_MS
                 && timeMs() - frontierMs() < LONGEST_DEFERRAL_MS;
         Activity before = context.account().turnTo(activity(Activity.EVENTS));
@@ -129,6 +141,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
         }
         boolean worked = allowance.isUsed();
         isReplaying = isReplaying && !isAtEnd();
+        levelMs = isAtEnd() ? presentMs : levelMs;
         hasFreshEventsWaiting = mayDefer && !isMidRecord && !allowance.remains();
         if (isMidRecord && !isInExchange() && !sending().isEmpty()) {
             context.account().onHeld(Hold.CELL_OR_TIMERS);
@@ -140,6 +153,13 @@ public final class Cursor implements BinCursor, AutoCloseable {
         }
         context.account().turnTo(before);
         return worked;
+    }
+
+    private long gatherMs() {
+        if (isStandby) {
+            return STANDBY_GATHER_MS;
+        }
+        return isInExchange() ? EXCHANGE_GATHER_MS : 0;
     }
 
     private Activity activity(Activity inSource) {
@@ -258,14 +278,87 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     /// Takes over the bins of a cursor that has applied the same records.
     void absorb(Cursor other) {
-        timetable.absorb(other.timetable, Math.max(position, other.position));
-        isMidRecord |= other.isMidRecord;
         isPrompt |= other.isPrompt;
         isReplaying &= other.isReplaying;
+        takeFrom(other, List.copyOf(other.members()));
+    }
+
+    /// Moves some of its bins to a new cursor at the same place.
+    Cursor splitOff(Predicate<Holding> which) {
+        Checkpoint here = new Checkpoint(CheckpointId.ORIGIN, position, timeMs(), List.of(), versions());
+        Cursor part = new Cursor(context, lane, runner, listener, here.with(position, List.of(), landmark()));
+        part.isWarm = isWarm;
+        part.neededBefore = neededBefore;
+        part.takeFrom(this, members().stream().filter(which).toList());
+        return part;
+    }
+
+    private void takeFrom(Cursor other, List<Holding> holdings) {
+        timetable.absorb(other.timetable, Math.max(position, other.position));
+        isMidRecord |= other.isMidRecord;
+        loadedMs = Math.min(loadedMs, other.loadedMs);
+        levelMs = Math.max(levelMs, other.levelMs);
         dispatcher.absorb(other.dispatcher);
         upgrades.absorb(other.upgrades);
-        other.members().forEach(this::add);
-        List.copyOf(other.members()).forEach(other::remove);
+        holdings.forEach(this::add);
+        holdings.forEach(other::remove);
+    }
+
+    /// Says whether it only stands by for its bins. One that no longer does has to catch up like any other follower.
+    void setStandby(boolean standsBy) {
+        if (standsBy || isStandby) {
+            isPrompt = unassigned().size() < members().size();
+            isReplaying = true;
+        }
+        isStandby = standsBy;
+        allowance.countAsLoad(!standsBy);
+        if (reader != null) {
+            reader.gather(gatherMs());
+        }
+    }
+
+    public boolean isStandby() {
+        return isStandby;
+    }
+
+    /// See [CursorMembers#takeChanged].
+    boolean takeChanged() {
+        return members.takeChanged();
+    }
+
+    /// The bins in which the ledger has no tenure for this writer.
+    public BinSet unassigned() {
+        return members.unassigned();
+    }
+
+    /// Whether it is warm, and no further behind than the lane's end or this writer's own bins.
+    public boolean isLevel() {
+        return isWarm && gap == null && (isAtEnd() || !sending().isEmpty());
+    }
+
+    /// Whether it is warm, and could be level at once.
+    public boolean isKeepingUp() {
+        return isWarm && gap == null && behindMs() <= WorkerMessage.Followed.WARM_MS;
+    }
+
+    /// About how much of the lane it lacks. The time of an exchange, or of a lane that has been quiet, says too much.
+    public long behindMs() {
+        return isAtEnd() ? 0 : Math.max(0, context.presentMs() - Math.max(levelMs, timeMs()));
+    }
+
+    public long ageMs() {
+        return context.clock().nowMs() - loadedMs;
+    }
+
+    /// How much its followers have left to copy, which takes a look at each of their files.
+    public long missingBytes() {
+        return isWarm
+                ? 0
+                : members().stream()
+                        .filter(holding -> holding.ownership() == null)
+                        .mapToLong(
+                                holding -> CursorMembers.binOf(holding).cells().missingBytes())
+                        .sum();
     }
 
     @Override
@@ -287,7 +380,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
     }
 
     /// The bins in which this writer has no started tenure.
-    BinSet following() {
+    public BinSet following() {
         return members.following();
     }
 
@@ -338,7 +431,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
         return isReplaying;
     }
 
-    boolean isWarm() {
+    public boolean isWarm() {
         return isWarm;
     }
 

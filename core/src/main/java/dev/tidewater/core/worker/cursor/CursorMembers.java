@@ -15,7 +15,9 @@ final class CursorMembers {
     private final HoldingSet all;
     private final BitSet sendingBits = new BitSet();
     private final BitSet followingBits = new BitSet();
+    private final BitSet unassignedBits = new BitSet();
     private @Nullable BinSet sending;
+    private boolean hasChanged;
 
     CursorMembers(int binsPerLane) {
         all = new HoldingSet(binsPerLane);
@@ -61,10 +63,23 @@ final class CursorMembers {
         return BinSet.copyOf(followingBits);
     }
 
+    BinSet unassigned() {
+        return BinSet.copyOf(unassignedBits);
+    }
+
+    /// Whether a bin has come, gone or changed its phase since the last call.
+    boolean takeChanged() {
+        boolean taken = hasChanged;
+        hasChanged = false;
+        return taken;
+    }
+
     void ownershipChanged(Holding holding) {
         boolean isMember = all.get(holding.number) != null;
         sendingBits.set(holding.number, isMember && holding.isSending());
         followingBits.set(holding.number, isMember && holding.ownership() == null);
+        unassignedBits.set(holding.number, isMember && !holding.isAssigned());
         sending = null;
+        hasChanged = true;
     }
 }

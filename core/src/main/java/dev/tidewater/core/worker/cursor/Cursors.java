@@ -19,7 +19,10 @@ public final class Cursors implements AutoCloseable {
     private final List<Cursor> cursors = new ArrayList<>();
     private final FollowerPace catchUp;
     private boolean isCatchingUp;
-    private long missingBytes;
+    /// The bins that are followed for moves, or null while no leader has said which those are.
+    private @Nullable BinSet awaited;
+
+    private boolean isAwaitedNews;
     private int turn;
 
     public Cursors(WriterContext context, Outlet outlet) {
@@ -36,10 +39,47 @@ public final class Cursors implements AutoCloseable {
         cursors.add(cursor);
     }
 
+    /// Has it only stand by for the bins that it follows, apart from these.
+    public void await(BinSet bins) {
+        isAwaitedNews |= !bins.equals(awaited);
+        awaited = bins;
+    }
+
+    /// Keeps standbys off the cursors of other bins, which would wait for their events, timers and cold cells.
+    private void setStandbysApart() {
+        for (int i = cursors.size() - 1; i >= 0; i--) {
+            Cursor cursor = cursors.get(i);
+            if ((cursor.takeChanged() || isAwaitedNews) && awaited != null) {
+                BinSet standbys = cursor.unassigned().minus(awaited);
+                int others = cursor.members().size() - standbys.size();
+                boolean keepsStandbys = others == 0 || (cursor.isStandby() && standbys.size() > others);
+                if (others > 0 && !standbys.isEmpty()) {
+                    cursors.add(cursor.splitOff(holding -> standbys.contains(holding.number) != keepsStandbys));
+                    cursors.getLast().setStandby(!keepsStandbys);
+                }
+                cursor.setStandby(keepsStandbys);
+            }
+        }
+        isAwaitedNews = false;
+    }
+
+    /// Gives a few items to the first standbys that have use for them, and returns whether there were any.
+    ///
+    /// @param keepingUp whether those are meant that keep up with the lane, or the others
+    public boolean advanceStandbys(boolean keepingUp, int items) {
+        for (Cursor cursor : cursors) {
+            if (cursor.isStandby() && cursor.isWarm() && cursor.isKeepingUp() == keepingUp && advance(cursor, items)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /// Gives a slice to each source's cursor that keeps up with the lane. The other prompt ones are bulk work, as
     /// is the rearmost follower. The rest wait for it to take them along, so that the lane is read once for all.
     public boolean advance() {
-        context.unacknowledged().share(outlet, !cursors.isEmpty());
+        setStandbysApart();
+        context.unacknowledged().share(outlet, maySend());
         if (context.state().isFull() || outlet.isFull()) {
             context.account().onHeld(context.state().isFull() ? Hold.MEMORY : Hold.OUTPUT_BACKLOG);
             return false;
@@ -51,6 +91,9 @@ public final class Cursors implements AutoCloseable {
         for (int i = 0; i < cursors.size(); i++) {
             Cursor cursor = cursors.get((turn + i) % cursors.size());
             cursor.setLogCongested(isCongested);
+            if (cursor.isStandby()) {
+                continue;
+            }
             if (cursor.isPrompt()) {
                 worked |= (cursor.isInExchange() || cursor.isReplaying())
                         ? context.bulk().offer(items -> advance(cursor, items))
@@ -70,6 +113,15 @@ public final class Cursors implements AutoCloseable {
             }
         }
         return worked;
+    }
+
+    private boolean maySend() {
+        for (Cursor cursor : cursors) {
+            if (!cursor.isStandby()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean catchUp(Cursor cursor, int items) {
@@ -121,6 +173,7 @@ public final class Cursors implements AutoCloseable {
         Cursor nearest = null;
         for (Cursor other : cursors) {
             if (!other.equals(cursor)
+                    && other.isStandby() == cursor.isStandby()
                     && canMerge(other)
                     && other.hasLanesTime()
                     && other.position() >= cursor.position()
@@ -129,13 +182,6 @@ public final class Cursors implements AutoCloseable {
             }
         }
         return nearest;
-    }
-
-    /// Whether a cursor is warm, and no further behind than the lane's end or this writer's own bins.
-    private static boolean isLevel(Cursor cursor) {
-        return cursor.isWarm()
-                && cursor.gap() == null
-                && (cursor.isAtEnd() || !cursor.sending().isEmpty());
     }
 
     public boolean hasFreshEventsWaiting() {
@@ -159,22 +205,6 @@ public final class Cursors implements AutoCloseable {
 
     public int sendingCount() {
         return cursors.stream().mapToInt(cursor -> cursor.sending().size()).sum();
-    }
-
-    /// Finds how much the followers have left to copy, which takes a look at each of their files.
-    public void countMissingBytes() {
-        missingBytes = cursors.stream()
-                .filter(cursor -> !cursor.isWarm())
-                .flatMap(cursor -> cursor.members().stream())
-                .filter(holding -> holding.ownership() == null)
-                .mapToLong(holding -> CursorMembers.binOf(holding).cells().missingBytes())
-                .sum();
-    }
-
-    public WorkerMessage.Followed followed(LaneId lane) {
-        BinSet ready =
-                cursors.stream().filter(Cursors::isLevel).map(Cursor::following).reduce(BinSet.EMPTY, BinSet::union);
-        return new WorkerMessage.Followed(lane, ready, missingBytes);
     }
 
     public Stream<WorkerMessage.Problem> problems(LaneId lane) {

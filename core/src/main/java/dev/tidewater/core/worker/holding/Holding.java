@@ -77,11 +77,13 @@ public final class Holding implements Consumer<Output> {
         held.dropBefore(checkpointOffset);
         Waiting waiting = status.hasTenure(writer) ? Waiting.ASSIGNED : Waiting.FOLLOWING;
         Tenure head = status.head();
-        if (phase instanceof Waiting) {
+        if (phase instanceof Waiting && phase != waiting) {
             phase = waiting;
+            ownershipChanged();
         } else if (phase instanceof Owning(Ownership tenure)
                 && (head == null || head.generation() != tenure.generation)) {
             phase = waiting;
+            reachedMs = 0;
             ownershipChanged();
         }
     }

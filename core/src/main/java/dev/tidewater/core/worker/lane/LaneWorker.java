@@ -7,6 +7,7 @@ import dev.tidewater.core.ledger.LedgerReader;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.log.TrimmedException;
+import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
@@ -55,6 +56,7 @@ public final class LaneWorker implements AutoCloseable {
     private final BinLoader loader;
     private final Checkpointer checkpointer;
     private final Marker marker;
+    private final FollowerReport followerReport;
     private final LaneHoldings holdings;
     private final Tenures tenures;
     private final Rejecter rejecter;
@@ -84,6 +86,7 @@ public final class LaneWorker implements AutoCloseable {
         this.rejecter = new Rejecter(context, id, ledger, runner, holdings, loader, controls);
         this.checkpointer = new Checkpointer(context, id, ledger, cursors, outlet);
         this.marker = new Marker(context, id, ledger, cursors, outlet, controls);
+        this.followerReport = new FollowerReport(context, id, ledger, cursors);
         this.bridge = stage.kind() == Stage.Kind.BRIDGE ? new Bridge(context, id, ledger, outlet, controls) : null;
         this.isTicked = stage.kind() == Stage.Kind.SOURCE && !context.layout().hasSourceTime(stage);
     }
@@ -195,7 +198,7 @@ public final class LaneWorker implements AutoCloseable {
         holdings.checkSome(thoroughly);
         rejecter.tend();
         if (thoroughly && isFollowing()) {
-            cursors.countMissingBytes();
+            followerReport.survey();
             prepareToSend();
         }
     }
@@ -216,7 +219,7 @@ public final class LaneWorker implements AutoCloseable {
 
     /// Its progress with the bins that others own, or null if there are none.
     public WorkerMessage.@Nullable Followed followed() {
-        return isFollowing() ? cursors.followed(id) : null;
+        return isFollowing() ? followerReport.take(holdings().size()) : null;
     }
 
     /// See [SinkScan#expired].
@@ -245,6 +248,11 @@ public final class LaneWorker implements AutoCloseable {
 
     public @Nullable Holding holding(int bin) {
         return holdings.get(bin);
+    }
+
+    public void heed(CoordinatorMessage.Roles roles) {
+        cursors.await(roles.awaited());
+        checkpointer.setCovered(roles.covered());
     }
 
     public void onDamaged(List<CheckpointId> checkpoints) {

@@ -4,6 +4,7 @@ import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.Site;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.lane.LaneWorker;
 import java.util.ArrayList;
@@ -17,13 +18,15 @@ public final class Heartbeats {
     private final Link link;
     private final LossWitness witness;
     private final boolean isFirst;
+    private final Site site;
     private List<BinSet> announcedReady = List.of();
     private boolean isFollowing;
     private long sentMs = Long.MIN_VALUE / 2;
     private long stalledMs;
     private volatile boolean isLeaving;
 
-    public Heartbeats(WriterContext context, Link link, LossWitness witness, boolean isFirst) {
+    public Heartbeats(WriterContext context, Link link, LossWitness witness, Site site, boolean isFirst) {
+        this.site = site;
         this.witness = witness;
         this.context = context;
         this.link = link;
@@ -55,7 +58,8 @@ public final class Heartbeats {
                     stalledMs,
                     followed,
                     problems(lanes),
-                    context.state().suspects()));
+                    context.state().suspects(),
+                    site));
         }
     }
 

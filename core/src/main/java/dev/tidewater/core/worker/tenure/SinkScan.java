@@ -42,8 +42,7 @@ import org.jspecify.annotations.Nullable;
 /// Finds where fenced writers' output ends for some bins, by reading the lane's sinks up to the fences.
 ///
 /// It reads from the bin's mark on, which counts all records before it. If the checkpoint is newer, it reads from
-/// there.
-/// Only the bin's copy then knows how many records came before, and the result waits for that, as any output has to.
+/// there, and only the bin's copy knows how many records came before. The result then waits for that.
 ///
 /// Exchanges and forwards are sent again from the last cut, mark or checkpoint. The exchanges' ends are read all the
 /// same, so that a [ReplayCheck] can tell if that would send something else.

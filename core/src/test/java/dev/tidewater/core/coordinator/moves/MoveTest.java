@@ -76,7 +76,9 @@ class MoveTest {
         rig.run(3_000);
         assertThat(rig.worker("w0").bins()).isZero();
         assertThat(rig.leader().plans()).hasSize(1);
-        assertThat(rig.records(Unfollow.class)).isEmpty();
+        assertThat(rig.records(Unfollow.class))
+                .extracting(Unfollow::writer)
+                .containsOnly(rig.writer("w0").writer.id());
     }
 
     @Test

@@ -1,0 +1,124 @@
+package dev.tidewater.core.coordinator.placement;
+
+import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.load.CopySpacer;
+import dev.tidewater.core.coordinator.load.Loads;
+import dev.tidewater.core.coordinator.membership.LaneShare;
+import dev.tidewater.core.coordinator.membership.Member;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.plan.Pacer;
+import dev.tidewater.core.plan.Step;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/// Chooses the writers that are to stand by for an owner's bins, and gives them a few more at a time.
+final class StandbyPlacer {
+    /// Among so many writers one owner's bins in a lane are shared. Each gets that much more to do if it is lost, and
+    /// each has to read the lane.
+    private static final int SPREAD = 3;
+
+    private final StandbyRoom room;
+    private final Loads loads;
+    private final CopySpacer spacer;
+
+    StandbyPlacer(StandbyRoom room, Loads loads, CopySpacer spacer) {
+        this.room = room;
+        this.loads = loads;
+        this.spacer = spacer;
+    }
+
+    /// Returns whether a standby has to wait for the pace.
+    ///
+    /// @param bins those of the owner's that may be given standbys now
+    /// @param candidates all that have room, and are as far from the owner as can be
+    /// @param moving the bins that each writer follows for moves, by its id; those writers get none for now
+    boolean add(
+            Lane lane,
+            Member owner,
+            BinSet bins,
+            StandbyCount count,
+            int standbys,
+            List<Member> candidates,
+            Map<Long, BinSet> moving) {
+        BinSet owned = owner.holding(lane.id()).newest();
+        List<Member> chosen = choose(lane, owned, candidates, Math.max(SPREAD, standbys));
+        boolean isHeldBack = false;
+        for (Member standby : chosen) {
+            BinSet pinned = standby.holding(lane.id()).pinned();
+            BinSet wanted = count.wantedOf(standby).intersect(bins).minus(pinned);
+            int share = Math.ceilDiv(owned.size() * standbys, chosen.size());
+            int left = share - pinned.intersect(owned).size();
+            if (left <= 0 && !isWantedOfAnother(wanted, standby, chosen, count, lane, owned, share)) {
+                left = share;
+            }
+            BinSet piece = moving.containsKey(standby.id()) ? BinSet.EMPTY : pieceOf(lane, wanted, left, standby);
+            if (!piece.isEmpty() && !spacer.admits(standby.worker())) {
+                isHeldBack = true;
+            } else if (!piece.isEmpty()) {
+                spacer.pass(standby.worker(), Pacer.SMALL_STEP);
+                room.onAdded(standby, loads.bytes(lane.id(), piece));
+                lane.follow(count.add(piece, standby), standby);
+            }
+        }
+        return isHeldBack;
+    }
+
+    /// Whether one that does not have its share yet could take some of these bins.
+    private static boolean isWantedOfAnother(
+            BinSet bins, Member full, List<Member> chosen, StandbyCount count, Lane lane, BinSet owned, int share) {
+        return chosen.stream()
+                .filter(other -> !other.equals(full))
+                .filter(other ->
+                        other.holding(lane.id()).pinned().intersect(owned).size() < share)
+                .anyMatch(other -> !count.wantedOf(other).intersect(bins).isEmpty());
+    }
+
+    /// Those that stand by for the owner already come first, and then those that hold least, by preference among the
+    /// lane's readers.
+    private static List<Member> choose(Lane lane, BinSet owned, List<Member> candidates, int most) {
+        record Ranked(Member member, int rank) {}
+        return candidates.stream()
+                .map(member -> {
+                    boolean reads = member.holdings().containsKey(lane.id());
+                    boolean standsBy = reads
+                            && !member.holding(lane.id())
+                                    .pinned()
+                                    .intersect(owned)
+                                    .isEmpty();
+                    int held = member.count(LaneShare::pinned);
+                    return new Ranked(member, standsBy ? -1 : held + (reads ? 0 : owned.size() + held / 2));
+                })
+                .sorted(Comparator.comparingInt(Ranked::rank))
+                .limit(most)
+                .map(Ranked::member)
+                .toList();
+    }
+
+    /// As much as one step copies, less what the writer is still copying. A move to it then never queues behind more.
+    private BinSet pieceOf(Lane lane, BinSet wanted, int mostBins, Member standby) {
+        if (wanted.isEmpty()) {
+            return wanted;
+        }
+        long coldBytes = standby.holdings().entrySet().stream()
+                .mapToLong(held -> loads.bytes(
+                        held.getKey(),
+                        held.getValue()
+                                .followed()
+                                .minus(standby.followed(held.getKey()).warm())))
+                .sum();
+        long freeBytes = room.freeBytes(standby);
+        IntStream.Builder piece = IntStream.builder();
+        long bytes = 0;
+        for (int bin : wanted.stream().limit(Math.max(0, mostBins)).toArray()) {
+            boolean isFirst = coldBytes + bytes == 0;
+            bytes += loads.bytes(lane.id(), BinSet.of(bin));
+            if (bytes > freeBytes || (coldBytes + bytes > Step.MAX_BYTES && !isFirst)) {
+                break;
+            }
+            piece.add(bin);
+        }
+        return BinSet.of(piece.build());
+    }
+}

@@ -1,0 +1,109 @@
+package dev.tidewater.core.worker.lane;
+
+import dev.tidewater.core.ledger.BinStatus;
+import dev.tidewater.core.ledger.Checkpoint;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.cursor.Cursor;
+import dev.tidewater.core.worker.cursor.Cursors;
+import java.util.function.BiPredicate;
+
+/// Sums up for the leader how far a writer is with the bins that it follows in one lane.
+final class FollowerReport {
+    /// A checkpoint of up to this age leaves little to replay.
+    private static final long RECENT_MS = 15_000;
+    /// A standby loads so small a share of its bins anew at once, since they are not warm meanwhile.
+    private static final int RENEWED_PARTS = 4;
+
+    private final WriterContext context;
+    private final LaneId lane;
+    private final LaneLedger ledger;
+    private final Cursors cursors;
+    private long missingBytes;
+    private BinSet outdated = BinSet.EMPTY;
+
+    FollowerReport(WriterContext context, LaneId lane, LaneLedger ledger, Cursors cursors) {
+        this.context = context;
+        this.lane = lane;
+        this.ledger = ledger;
+        this.cursors = cursors;
+    }
+
+    /// Finds what takes a look at each bin.
+    void survey() {
+        missingBytes = cursors.all().stream().mapToLong(Cursor::missingBytes).sum();
+        boolean areAllWarm = cursors.all().stream().allMatch(Cursor::isKeepingUp);
+        outdated = BinSet.EMPTY;
+        for (Cursor cursor : cursors.all()) {
+            if (!cursor.isKeepingUp()) {
+                outdated = outdated.union(startedTooEarly(cursor));
+            } else if (areAllWarm && cursor.isStandby()) {
+                outdated = outdated.union(pinnedTooLong(cursor));
+            }
+        }
+    }
+
+    /// The bins whose pin was old already when they were loaded, and has since been followed by a newer checkpoint.
+    /// The time that loading takes does not count, or a large bin would start again and again.
+    private BinSet startedTooEarly(Cursor cursor) {
+        return where(
+                cursor,
+                (pin, current) -> cursor.position() < current.offset()
+                        && pin.takenMs() > 0
+                        && current.takenMs() - pin.takenMs() > RECENT_MS + 2 * cursor.ageMs());
+    }
+
+    /// A pin keeps its files in the store and its input in the lane, and after a promotion all that has changed since
+    /// has to be uploaded.
+    private BinSet pinnedTooLong(Cursor cursor) {
+        long pinMs = context.settings().pinMs();
+        if (cursor.ageMs() < pinMs) {
+            return BinSet.EMPTY;
+        }
+        long recentMs = context.presentMs() - RECENT_MS;
+        BinSet old = where(
+                cursor, (pin, current) -> current.takenMs() > recentMs && current.takenMs() - pin.takenMs() > pinMs);
+        return BinSet.of(old.stream().limit(Math.ceilDiv(cursor.members().size(), RENEWED_PARTS)));
+    }
+
+    private BinSet where(Cursor cursor, BiPredicate<Checkpoint, Checkpoint> pinAndCurrent) {
+        return BinSet.of(cursor.unassigned().stream().filter(bin -> {
+            BinStatus status = ledger.status(bin);
+            Checkpoint pin = status.pins().get(context.writer().id());
+            return pin != null && pinAndCurrent.test(pin, status.current());
+        }));
+    }
+
+    /// @param heldBins how many the writer holds, with those that are not on a cursor yet
+    WorkerMessage.Followed take(int heldBins) {
+        BinSet ready = BinSet.EMPTY;
+        BinSet warm = BinSet.EMPTY;
+        long behindMs = 0;
+        long standbyBehindMs = 0;
+        int loadedBins = 0;
+        boolean areCopied = true;
+        for (Cursor cursor : cursors.all()) {
+            BinSet following = cursor.following();
+            loadedBins += cursor.members().size();
+            ready = cursor.isLevel() && !cursor.isStandby() ? ready.union(following) : ready;
+            warm = cursor.isLevel() || cursor.isKeepingUp() ? warm.union(following) : warm;
+            if (cursor.isStandby()) {
+                standbyBehindMs = Math.max(standbyBehindMs, cursor.isWarm() ? cursor.behindMs() : 0);
+            } else if (!following.isEmpty()) {
+                areCopied &= cursor.isWarm();
+                behindMs = Math.max(behindMs, cursor.behindMs());
+            }
+        }
+        return new WorkerMessage.Followed(
+                lane,
+                ready,
+                missingBytes,
+                warm,
+                outdated,
+                areCopied && loadedBins == heldBins ? behindMs : null,
+                standbyBehindMs);
+    }
+}

@@ -1,0 +1,60 @@
+package dev.tidewater.core.worker.schedule;
+
+import dev.tidewater.core.model.Clock;
+
+/// Gives standbys some of the time in which a thread would otherwise sleep. They have no share of their own, so they
+/// give way at once, and nobody has to decide that. See `journal/standbys.md`.
+public final class SpareTime {
+    /// An event that arrives meanwhile sits this out.
+    static final long SLICE_NS = 200_000;
+
+    private static final int TURN_ITEMS = 32;
+    /// Standbys rest while the thread works for more than this share of the time. Its sockets, the compiler and the
+    /// state's files need the rest of the core.
+    static final double BUSIEST = 2 / 3.0;
+
+    private static final long MOST_CREDIT_NS = 5_000_000;
+    private static final long MOST_DEBT_NS = 20_000_000;
+
+    private final Clock clock;
+    private long creditNs = MOST_CREDIT_NS;
+    private long settledNs;
+    private boolean isResting;
+
+    public SpareTime(Clock clock) {
+        this.clock = clock;
+        this.settledNs = clock.nowNs();
+    }
+
+    /// Ends a duty cycle in which there was other work.
+    public void onBusy(long cycleStartNs) {
+        long nowNs = clock.nowNs();
+        long earnedNs = (long) ((cycleStartNs - settledNs) * BUSIEST);
+        long spentNs = (long) ((nowNs - cycleStartNs) * (1 - BUSIEST));
+        creditNs = Math.max(Math.min(creditNs + earnedNs, MOST_CREDIT_NS) - spentNs, -MOST_DEBT_NS);
+        settledNs = nowNs;
+    }
+
+    /// Ends one in which there was none with a slice of a job. Returns whether that got anywhere.
+    public boolean offer(long cycleStartNs, BulkScheduler.Job job) {
+        isResting = creditNs + (cycleStartNs - settledNs) * BUSIEST < 0;
+        if (isResting) {
+            return false;
+        }
+        long untilNs = clock.nowNs() + SLICE_NS;
+        int turns = 0;
+        // The count of turns ends a slice under a clock that stands still, as a simulated one does.
+        for (boolean mayGoOn = true; mayGoOn && job.run(TURN_ITEMS); ) {
+            mayGoOn = ++turns < 16 && clock.nowNs() < untilNs;
+        }
+        if (turns > 0) {
+            onBusy(cycleStartNs);
+        }
+        return turns > 0;
+    }
+
+    /// Whether the last offer was refused, so that the thread has to wake for the next.
+    public boolean isResting() {
+        return isResting;
+    }
+}

@@ -1,0 +1,177 @@
+package dev.tidewater.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.coordinator.planning.Start;
+import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.ledger.LedgerRecord.Assign;
+import dev.tidewater.core.ledger.LedgerRecord.Evicted;
+import dev.tidewater.core.ledger.LedgerRecord.Follow;
+import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.message.CoordinatorMessage.Roles;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Site;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StandbysTest {
+    private static final int BINS = 248;
+
+    private static Rig covered(int workers) {
+        Rig rig = Rig.running(workers, 1);
+        rig.run(5_000);
+        assertThat(uncovered(rig)).isZero();
+        return rig;
+    }
+
+    private static int uncovered(Rig rig) {
+        return rig.leader().status().binsWithoutStandby();
+    }
+
+    private static List<Integer> followed(Rig rig) {
+        return rig.leader().status().workers().stream()
+                .map(StatusView.WorkerView::followedBins)
+                .toList();
+    }
+
+    @Test
+    void aLostWorkersBinsGoToTheirStandbysInEqualPartsAndGetNewOnes() {
+        Rig rig = covered(4);
+        int follows = rig.records(Follow.class).size();
+        rig.kill("w0");
+        rig.run(800);
+
+        assertThat(rig.leader().status().running()).isTrue();
+        assertThat(rig.bins()).containsExactlyInAnyOrder(0, 82, 83, 83);
+        assertThat(rig.records(Follow.class)).hasSize(follows);
+        assertThat(uncovered(rig)).isBetween(120, 128);
+
+        rig.run(8_000);
+        assertThat(uncovered(rig)).isZero();
+    }
+
+    @Test
+    void aSilenceIsBorneForLessOnlyWhileEveryBinHasAWarmStandby() {
+        Rig rig = covered(4);
+        rig.writer("w0").running = false;
+        rig.run(1_150);
+        assertThat(rig.worker("w0").bins()).isZero();
+
+        rig.writer("w1").running = false;
+        rig.run(1_150);
+        assertThat(rig.worker("w1").bins()).isPositive();
+    }
+
+    @Test
+    void aLeaderThatHearsOnlyOneWorkerHurriesNoEviction() {
+        Rig rig = covered(4);
+        List.of("w0", "w1", "w2").forEach(worker -> rig.writer(worker).running = false);
+        rig.run(2_000);
+        assertThat(rig.records(Evicted.class)).isEmpty();
+    }
+
+    @Test
+    void aNewLeaderKeepsTheStandbysAndEvictsNobody() {
+        Rig rig = covered(4);
+        rig.coordinators.clear();
+        rig.startCoordinator("c0");
+        rig.run(10_000);
+
+        assertThat(uncovered(rig)).isZero();
+        assertThat(rig.records(Unfollow.class)).isEmpty();
+        assertThat(rig.records(Evicted.class)).isEmpty();
+    }
+
+    @Test
+    void afterAHandoffToItsStandbyABinsOldOwnerStandsByWithNothingToCopy() {
+        Rig rig = covered(2);
+        int follows = rig.records(Follow.class).size();
+        rig.await(rig.leader().move(0, BinSet.range(0, 30), "w1", Tenure.AT_ONCE, Start.NOW));
+        rig.run(3_000);
+
+        assertThat(rig.bins()).containsExactly(94, 154);
+        assertThat(followed(rig)).containsExactly(154, 94);
+        assertThat(rig.records(Follow.class)).hasSize(follows);
+    }
+
+    @Test
+    void standbysMoveToAnotherRackAndTheOldOnesStayUntilThoseAreWarm() {
+        Rig rig = covered(3);
+        rig.writers.values().forEach(writer -> writer.site = new Site("a", writer.writer.worker()));
+        StubWriter far = rig.startWriter("w3");
+        far.site = new Site("b", "w3");
+        far.copies = false;
+        rig.run(10_000);
+        assertThat(rig.worker("w3").followedBins()).isEqualTo(BINS);
+        assertThat(uncovered(rig)).isZero();
+
+        far.copies = true;
+        rig.run(2_000);
+        assertThat(followed(rig)).containsExactly(0, 0, 0, BINS);
+    }
+
+    @Test
+    void aWriterWhoseStandbysLoseGroundGivesSomeUpAndRestsTwiceAsLongTheNextTime() {
+        Rig rig = covered(2);
+        for (int restSeconds : new int[] {30, 60}) {
+            for (int second = 1; second <= 6; second++) {
+                rig.writer("w0").standbyBehindMs = 2_000 + 500L * second;
+                rig.run(1_000);
+            }
+            rig.writer("w0").standbyBehindMs = 0;
+            rig.run((restSeconds - 3) * 1_000L);
+            assertThat(followed(rig)).containsExactly(62, 124);
+
+            rig.run(6_000);
+            assertThat(uncovered(rig)).isZero();
+        }
+    }
+
+    @Test
+    void standbysLeaveADiskThatHasNoRoomForThem() {
+        Rig rig = covered(2);
+        rig.writer("w0").diskBytes = 220L << 20;
+        rig.writer("w1").diskBytes = 1L << 30;
+        rig.run(120_000);
+
+        assertThat(rig.worker("w0").followedBins()).isBetween(1, 41);
+        assertThat(rig.worker("w1").followedBins()).isEqualTo(124);
+        int unfollows = rig.records(Unfollow.class).size();
+        rig.run(120_000);
+        assertThat(rig.records(Unfollow.class)).hasSize(unfollows);
+    }
+
+    @Test
+    void anOwnerIsToldThatItsBinsAreCoveredOnlyWhileTheirStandbyIsWarm() {
+        Rig rig = covered(2);
+        assertThat(coveredOn(rig, "w0")).isEqualTo(124);
+
+        rig.writer("w1").copies = false;
+        rig.run(1_000);
+        assertThat(coveredOn(rig, "w0")).isZero();
+    }
+
+    private static int coveredOn(Rig rig, String worker) {
+        return rig.writer(worker).directions.roles().stream()
+                .map(Roles::covered)
+                .mapToInt(BinSet::size)
+                .sum();
+    }
+
+    @Test
+    void binsWithNoStandbyAvoidAWorkerThatHasNoTimeToSpare() {
+        Rig rig = Rig.running(5, 0);
+        rig.writers.values().forEach(writer -> writer.diskBytes = 1L << 40);
+        rig.writer("w1").busy = 0.9;
+        rig.run(1_000);
+        int assigned = rig.records(Assign.class).size();
+        int before = rig.worker("w1").bins();
+        rig.kill("w0");
+        rig.run(1_000);
+
+        assertThat(rig.records(Assign.class)).hasSizeGreaterThan(assigned);
+        assertThat(rig.worker("w0").bins()).isZero();
+        assertThat(rig.worker("w1").bins()).isEqualTo(before);
+    }
+}

@@ -1,0 +1,53 @@
+package dev.tidewater.core.worker.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.tidewater.core.model.Clock;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SpareTimeTest {
+    private static final long MS = 1_000_000;
+    private static final long TURN_NS = 50_000;
+
+    private long nowNs;
+    private long standbyNs;
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.3, 0.6, 0.8})
+    void standbysGetShortSlicesOfWhatTheOwnWorkLeavesOfTwoThirds(double ownShare) {
+        SpareTime spare = new SpareTime(new Clock() {
+            @Override
+            public long nowNs() {
+                return nowNs;
+            }
+
+            @Override
+            public long wallMs() {
+                return nowNs / MS;
+            }
+        });
+        long ownNs = 0;
+        while (nowNs < 2_000 * MS) {
+            long startNs = nowNs;
+            if (ownNs < ownShare * nowNs) {
+                ownNs += MS;
+                nowNs += MS;
+                spare.onBusy(startNs);
+            } else if (spare.offer(startNs, this::turn)) {
+                assertThat(nowNs - startNs).isLessThanOrEqualTo(SpareTime.SLICE_NS);
+            } else {
+                assertThat(spare.isResting()).isTrue();
+                nowNs += MS / 4;
+            }
+        }
+        assertThat(standbyNs / (double) nowNs).isCloseTo(Math.max(0, SpareTime.BUSIEST - ownShare), within(0.02));
+    }
+
+    private boolean turn(int items) {
+        nowNs += TURN_NS;
+        standbyNs += TURN_NS;
+        return items > 0;
+    }
+}
