@@ -172,6 +172,13 @@ final class StatusViews {
             problems.add("%s is evicted again and again, lately because: %s"
                     .formatted(worker, evicted.getLast().doom()));
         }
+        alive.stream()
+                .mapToLong(member -> member.heartbeat().logThrottledMs())
+                .filter(throttledMs -> throttledMs > 0)
+                .max()
+                .ifPresent(throttledMs ->
+                        problems.add("%s is slowed by a Kafka quota, which holds its requests for up to %d ms"
+                                .formatted(worker, throttledMs)));
         for (Member member : alive) {
             if (member.heartbeat().logStalledMs() > AHEAD_MS) {
                 problems.add("%s has waited %d s for the log"

@@ -20,6 +20,7 @@ public sealed interface WorkerMessage {
     /// @param first its thread has had no other writer since the process started
     /// @param leaving the process wants to stop, as soon as its bins have been moved away
     /// @param logStalledMs see [dev.tidewater.core.log.Log#stalledMs]
+    /// @param logThrottledMs see [dev.tidewater.core.log.Log#throttledMs]
     /// @param followed its bins that other writers own, for each lane that has some
     /// @param format the newest of the [dev.tidewater.core.model.Formats] that it reads
     /// @param coordinatorsFormat see [Link#coordinatorsFormat]
@@ -31,6 +32,7 @@ public sealed interface WorkerMessage {
             boolean first,
             boolean leaving,
             long logStalledMs,
+            long logThrottledMs,
             List<Followed> followed,
             List<Problem> problems,
             @Nullable List<SuspectFile> suspects,

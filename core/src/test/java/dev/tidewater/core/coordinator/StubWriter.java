@@ -44,6 +44,7 @@ public final class StubWriter {
     public boolean broken;
 
     long logStalledMs;
+    long logThrottledMs;
     /// If it is set, the writer reports this disk, and that every bin of its lanes has a mebibyte.
     public long diskBytes;
     public Directions directions;
@@ -88,7 +89,17 @@ public final class StubWriter {
             }
         }
         return new Heartbeat(
-                writer, format, coordinatorsFormat, first, leaving, logStalledMs, followed, problems, List.of(), site);
+                writer,
+                format,
+                coordinatorsFormat,
+                first,
+                leaving,
+                logStalledMs,
+                logThrottledMs,
+                followed,
+                problems,
+                List.of(),
+                site);
     }
 
     WorkerMessage.Load load() {

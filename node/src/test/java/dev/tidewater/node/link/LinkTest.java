@@ -80,7 +80,7 @@ class LinkTest {
         WriterLink link = link(Config.empty(), server(Config.empty(), 0, inbox).port());
         eventually(() -> greets(link, inbox));
         WorkerMessage beat = new WorkerMessage.Heartbeat(
-                new Writer(WRITER, "w", 0), 2, 2, true, false, 0, List.of(), List.of(), List.of(), Site.UNKNOWN);
+                new Writer(WRITER, "w", 0), 2, 2, true, false, 0, 0, List.of(), List.of(), List.of(), Site.UNKNOWN);
 
         link.sendToAll(beat);
 

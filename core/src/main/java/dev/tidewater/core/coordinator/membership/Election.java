@@ -26,8 +26,12 @@ public final class Election {
     /// A standby whose own log has stalled for this long may simply not be getting the pulse.
     private static final long DOUBT_MS = 1_000;
 
+    /// Kafka averages a rate over 11 s, and after a burst may answer no fetch for as long, and then for as long again.
+    private static final long QUOTA_MS = 30_000;
+
     /// @param writers how many the leader hears
-    record Pulse(long term, int writers, boolean stalled) {}
+    /// @param throttledMs see [Log#throttledMs]
+    record Pulse(long term, int writers, boolean stalled, long throttledMs) {}
 
     private final String name;
     private final long timeoutMs;
@@ -44,6 +48,7 @@ public final class Election {
 
     private long claimed;
     private long lifeMs;
+    private long leaderThrottledMs;
 
     public Election(
             String name, long timeoutMs, Log log, Layout layout, ClusterLedger ledger, Roster roster, Clock clock) {
@@ -78,12 +83,21 @@ public final class Election {
             return maybePulse(nowMs);
         }
         long quietMs = nowMs - lifeMs;
-        if (claimed <= term
-                && (vacant || (quietMs > timeoutMs && (log.stalledMs() < DOUBT_MS || quietMs > STALL_MS)))) {
+        if (claimed <= term && (vacant || (quietMs > timeoutMs && quietMs > excusedMs()))) {
             claimAfter(term);
             return true;
         }
         return false;
+    }
+
+    /// For how long the log may be the reason that no pulse comes. A quota holds the leader's back too, and would do
+    /// the same to any successor. A standby appends nothing, so it learns of that from the writers.
+    private long excusedMs() {
+        long throttledMs = Math.max(Math.max(log.throttledMs(), leaderThrottledMs), roster.throttledMs());
+        if (throttledMs > 0) {
+            return QUOTA_MS + 2 * throttledMs;
+        }
+        return log.stalledMs() >= DOUBT_MS ? STALL_MS : 0;
     }
 
     /// Claims the term after one, unless it has claimed a later one already.
@@ -99,7 +113,8 @@ public final class Election {
         if (appender.appended() - appender.acknowledged() > 2 || !pulses.isDue(nowMs)) {
             return false;
         }
-        LedgerCodec.append(appender, new Pulse(term, roster.responsive().size(), log.stalledMs() > STALL_MS));
+        LedgerCodec.append(
+                appender, new Pulse(term, roster.responsive().size(), log.stalledMs() > STALL_MS, log.throttledMs()));
         return true;
     }
 
@@ -112,8 +127,10 @@ public final class Election {
         }
         try {
             for (LogRecord raw; (raw = reader.peek()) != null; reader.advance()) {
-                if (isGoodEnough(LedgerCodec.decode(raw, Pulse.class))) {
+                Pulse pulse = LedgerCodec.decode(raw, Pulse.class);
+                if (isGoodEnough(pulse)) {
                     lifeMs = nowMs;
+                    leaderThrottledMs = pulse.throttledMs();
                 }
             }
         } catch (LogGapException _) { // Pulses are kept only briefly, and only new ones matter.

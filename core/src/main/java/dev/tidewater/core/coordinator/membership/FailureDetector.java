@@ -48,9 +48,13 @@ public final class FailureDetector {
         ownStallMs = clock.nowMs();
     }
 
-    /// Whether the log has lately served this coordinator, which reads from every broker. If not, a broker is to
-    /// blame for what writers fail to do.
+    /// If not, a broker or its quota is to blame for what writers fail to do in time.
     public boolean isLogHealthy() {
+        return hasLogServedLately() && roster.throttledMs() == 0;
+    }
+
+    /// A coordinator reads from every broker.
+    private boolean hasLogServedLately() {
         return clock.nowMs() - ownStallMs > RECOVERY_MS;
     }
 
@@ -79,7 +83,7 @@ public final class FailureDetector {
                     && mayHurry(member, nowMs)) {
                 roster.doom(member, "no heartbeat for " + silenceMs(member, nowMs) + " ms, and it has standbys");
             } else if (member.heartbeat().logStalledMs() > Math.max(stallLimitMs, STALLED_MS * member.patience(nowMs))
-                    && isLogHealthy()
+                    && hasLogServedLately()
                     && othersReachLog(member)) {
                 roster.doom(member, "it cannot reach the log, and other workers can");
             }

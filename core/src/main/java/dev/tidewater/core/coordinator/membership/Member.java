@@ -50,7 +50,17 @@ public final class Member {
 
     Member(Writer writer) {
         heartbeat = new Heartbeat(
-                writer, Formats.FIRST, Formats.FIRST, false, false, 0, List.of(), List.of(), List.of(), Site.UNKNOWN);
+                writer,
+                Formats.FIRST,
+                Formats.FIRST,
+                false,
+                false,
+                0,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                Site.UNKNOWN);
     }
 
     /// A pin names only the writer's id.
@@ -76,7 +86,17 @@ public final class Member {
 
     void name(Writer writer) {
         heartbeat = new Heartbeat(
-                writer, Formats.FIRST, Formats.FIRST, false, false, 0, List.of(), List.of(), List.of(), Site.UNKNOWN);
+                writer,
+                Formats.FIRST,
+                Formats.FIRST,
+                false,
+                false,
+                0,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                Site.UNKNOWN);
     }
 
     public Heartbeat heartbeat() {

@@ -167,6 +167,14 @@ public final class Roster {
         return member.heartbeat().leaving() || drained.contains(member.worker());
     }
 
+    /// The longest wait that a quota has lately imposed on a writer, or 0.
+    public long throttledMs() {
+        return responsive().stream()
+                .mapToLong(member -> member.heartbeat().logThrottledMs())
+                .max()
+                .orElse(0);
+    }
+
     /// The writers that may be given bins, by worker and thread.
     public List<Member> takers() {
         List<Member> willing =

@@ -56,6 +56,7 @@ public final class Heartbeats {
                     isFirst,
                     isLeaving,
                     stalledMs,
+                    context.log().throttledMs(),
                     followed,
                     problems(lanes),
                     context.state().suspects(),
