@@ -103,6 +103,7 @@ public final class LaneWorker implements AutoCloseable {
     /// @throws TrimmedException if records of the ledger that it had to act on are gone
     public boolean doWork() {
         boolean worked = readLedger();
+        runner.setFormat(ledger.format());
         if (isEvicted()) {
             return true;
         }
