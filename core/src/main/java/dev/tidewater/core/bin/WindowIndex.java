@@ -31,8 +31,15 @@ final class WindowIndex {
     private int usedSlots;
 
     static int hash(int keyHash, int node, long startMs) {
-        long window = ((startMs * 0x9e3779b97f4a7c15L) >>> 20) + node;
-        return (int) (((window * 31 + keyHash) * 0xd6e8feb86659fd93L) >>> Integer.SIZE);
+        return hash(keyHash, seed(node, startMs));
+    }
+
+    static long seed(int node, long startMs) {
+        return (((startMs * 0x9e3779b97f4a7c15L) >>> 20) + node) * 31;
+    }
+
+    static int hash(int keyHash, long seed) {
+        return (int) (((seed + keyHash) * 0xd6e8feb86659fd93L) >>> Integer.SIZE);
     }
 
     /// The place of the key's window that closes after `nowMs`, or [#NOWHERE].

@@ -152,7 +152,7 @@ final class WindowTable {
 
     /// Loads a row into the processor's cache. The result means nothing.
     int touch(int row) {
-        return rows[row] + rows[Math.min(row + 56, length - 1)];
+        return rows[row] + rows[Math.min(row + 56, length - 1)] + window.node();
     }
 
     /// The first row that has not been removed, in the order of adding, or -1.

@@ -7,6 +7,7 @@ import dev.tidewater.core.bin.WindowTable.Window;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.wire.ByteReader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -53,6 +54,9 @@ final class WindowTables {
     /// The table that nearly all new rows go to.
     private @Nullable WindowTable filling;
 
+    /// The same table's, which saves each event two misses of the processor's cache where bins are many.
+    private long likelySeed;
+
     private long nextTurn = Turn.NEVER;
     private int rows;
     private long borrowedBytes;
@@ -91,7 +95,10 @@ final class WindowTables {
         }
         index.add(hash, table, table.add(key, total, room));
         rows++;
-        filling = filling == null || table.size() > 1 ? table : filling;
+        if (filling == null || table.size() > 1) {
+            filling = table;
+            likelySeed = WindowIndex.seed(window.node(), window.startMs());
+        }
         return true;
     }
 
@@ -212,25 +219,22 @@ final class WindowTables {
 
     /// The tables for [#nextTurn], in the order in which a key's rows close.
     List<WindowTable> next() {
-        return all().takeWhile(table -> table.window.closingMs() == nextMs())
+        return Stream.concat(closing.stream(), unsorted.values().stream())
+                .takeWhile(table -> table.window.closingMs() == nextMs())
                 .sorted(WindowTable::compareWindow)
                 .toList();
     }
 
-    /// By closing time.
-    private Stream<WindowTable> all() {
-        return Stream.concat(closing.stream(), unsorted.values().stream());
-    }
-
     /// The hash by which a key's next event is likely to look for its window.
     int likelyHash(int keyHash) {
-        return filling == null ? 0 : WindowIndex.hash(keyHash, filling.window.node(), filling.window.startMs());
+        return WindowIndex.hash(keyHash, likelySeed);
     }
 
     /// Takes the tables as they are now, cheaply. The result writes them out, on any thread.
     Consumer<ByteWriter> capture() {
-        List<Map.Entry<Window, Slice>> tables =
-                all().map(table -> Map.entry(table.window, table.share())).toList();
+        List<Map.Entry<Window, Slice>> tables = new ArrayList<>(closing.size() + unsorted.size());
+        closing.forEach(table -> tables.add(Map.entry(table.window, table.share())));
+        unsorted.forEach((name, table) -> tables.add(Map.entry(name.window, table.share())));
         return out -> {
             int lengthAt = out.reserve(Integer.BYTES);
             for (Map.Entry<Window, Slice> table : tables) {
