@@ -24,12 +24,9 @@ import org.HdrHistogram.Histogram;
 ///
 /// -Dvehicles, -Drate, -Dbins, -Dseed, -Dclosings; -Dformat=2 keeps windows in cells; -Dtimers=true is the job with
 /// timers of its own; -Dextra=NS is spent on each event as the Kafka client would; with -Dcold=N one
-/// read in about N waits for -Dread=MS.
+/// read in about N waits for -Dread=MS. The version in c0b8177 fits the builds from 15919c8 to f81d69d.
 public final class Closings {
     static final long START_MS = 1_800_000_000_000L;
-    /// Earlier builds have none.
-    static final java.lang.reflect.Method AWAIT_SETTLING =
-            Arrays.stream(Cursor.class.getMethods()).filter(method -> method.getName().equals("awaitSettling")).findAny().orElse(null);
     static long offsetNs = System.nanoTime();
 
     static long nowNs() { return System.nanoTime() - offsetNs; }
@@ -131,7 +128,8 @@ public final class Closings {
         StateBackend state = StateHost.open("job", dir.resolve("cache"), store, 2700L << 20, Long.MAX_VALUE).backend(1, () -> {});
         BulkScheduler bulk = new BulkScheduler(clock, 512);
         WriterContext context = new WriterContext(new Writer(1, "w", 0), layout, null, WorkerSettings.DEFAULT, log, state, clock,
-                new Signer(layout.spec()), new HeldOutput.Budget(1 << 20), bulk, new TimeAccount(clock));
+                new Signer(layout.spec()), new HeldOutput.Budget(1 << 20), bulk, new TimeAccount(clock),
+                new AgendaBudget(200 << 20), new OutputBudget(Long.MAX_VALUE));
         Stage stage = layout.stage(0);
         LaneId lane = new LaneId(0, 0);
         BinRunner runner = new BinRunner(layout, lane, context.signer());
@@ -143,10 +141,9 @@ public final class Closings {
         long[][] made = new long[stage.channels().size()][1 << 20];
         int[] counts = new int[made.length];
         List<Bin> bins = new ArrayList<>();
-        AgendaReserve reserve = new AgendaReserve(128 << 20);
         for (int number = 0; number < stage.binsPerLane(); number++) {
             Holding holding = new Holding(number, outlet, context.held());
-            Bin bin = new Bin(COLD_ONE_IN == 0 ? state.empty(lane, number) : new SometimesCold(state.empty(lane, number)), stage, 1 << 15, reserve, output -> {
+            Bin bin = new Bin(COLD_ONE_IN == 0 ? state.empty(lane, number) : new SometimesCold(state.empty(lane, number)), stage, context.agendas(), output -> {
                 made[output.channel][counts[output.channel]++] = output.timeMs;
                 holding.accept(output);
             });
@@ -189,7 +186,7 @@ public final class Closings {
             }
             Arrays.fill(counts, 0);
             cursor.checkWarmth();
-            if (sentMs >= checkpointMs && AWAIT_SETTLING != null) AWAIT_SETTLING.invoke(cursor);
+            if (sentMs >= checkpointMs) cursor.awaitSettling();
             if (sentMs >= checkpointMs && cursor.isSettled()) {
                 checkpointMs += 5_000;
                 long captureFromNs = System.nanoTime();
