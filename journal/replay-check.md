@@ -56,7 +56,7 @@ logical time is hours or years old. Checkpoints and marks now say when they were
 further, for the brokers' clocks. Its stretches grow to 65,536 records and no more, which bounds what it reads in vain. The price is that a
 takeover waits for the read wherever those seconds hold more than the old bound. We did not time that case.
 
-Exchanges are not fenced, so what a paused writer adds after that read is still not compared.
+What a paused writer added after that read was not compared, until [exchanges were fenced](fenced-exchanges.md).
 
 ## A wrong guess
 

@@ -18,6 +18,7 @@ import dev.tidewater.sim.invariant.CheckpointsCoverTheirPast;
 import dev.tidewater.sim.invariant.CheckpointsKeepTheirFormat;
 import dev.tidewater.sim.invariant.CutsAreTrue;
 import dev.tidewater.sim.invariant.DiskIsOnlyACache;
+import dev.tidewater.sim.invariant.ExchangesAreFenced;
 import dev.tidewater.sim.invariant.FirstStageWaitsForNobody;
 import dev.tidewater.sim.invariant.ForwardsHaveNoGap;
 import dev.tidewater.sim.invariant.FrontiersStopAtHandoffs;
@@ -133,6 +134,7 @@ public final class Simulation {
         ledgers.watch(new TenuresTile());
         ledgers.watch(new CutsAreTrue(layout, ledgers));
         ledgers.watch(new OneSender());
+        ledgers.watch(new ExchangesAreFenced(world.layout(), world.brokers()));
         ledgers.watch(new KeysAreDecidedInOrder());
         ledgers.watch(new SummariesAreTrue(layout));
         ledgers.watch(new OutputHasNoGapOrRepeat());

@@ -113,6 +113,16 @@ public final class Layout {
                 .toList();
     }
 
+    /// Every lane of the exchanges that a stage sends to.
+    public List<Partition> exchangesFedBy(int stage) {
+        return stage(stage).channels().stream()
+                .filter(Channel.Exchange.class::isInstance)
+                .map(channel -> stage(((Channel.Exchange) channel).stage()))
+                .distinct()
+                .flatMap(next -> IntStream.range(0, next.lanes()).mapToObj(next::partition))
+                .toList();
+    }
+
     /// Holds what concerns the whole cluster, such as terms and plans.
     public Partition clusterLedger() {
         return new Partition(graph.name() + ".ledger", 0);

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 
 /// Has each of a writer's sinks confirmed by every lane that writes to it. Stages share the rejects.
 ///
-/// Exchanges and forwards need no guard: they are never fenced, and their readers drop repeats.
+/// Exchanges and forwards have no guard, which would delay the records of quiet ones. Their readers drop repeats.
 final class GuardedSinks {
     private final Log log;
     private final List<LaneWorker> lanes;

@@ -1,6 +1,7 @@
 package dev.tidewater.core.coordinator.lanes;
 
 import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -14,11 +15,12 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/// Fences evicted writers on a lane's sinks, and records that once every fence has been read back.
+/// Fences evicted writers on a lane's sinks and on the exchanges that it feeds, and records that once every fence has
+/// been read back. A successor that looks at either then sees all that its predecessors will ever have sent.
 public final class Fencer {
     private static final long RETRY_MS = 5_000;
 
-    /// A writer's fence on one lane's sinks.
+    /// A writer's fence on all that one lane writes to.
     public record Fence(LaneId lane, long writer) {}
 
     private record Attempt(Lane lane, long startedMs, List<CompletableFuture<Long>> markers, BooleanSupplier isClear) {}
@@ -49,11 +51,17 @@ public final class Fencer {
         return new Attempt(lane, clock.nowMs(), place(fence), clearance.apply(lane));
     }
 
-    /// Gives the offset of each marker.
+    /// Gives the offset of each marker, with the sinks' first.
     List<CompletableFuture<Long>> place(Fence fence) {
-        return layout.stage(fence.lane().stage()).sinks(fence.lane().index()).stream()
-                .map(sink -> log.fence(sink, fence.writer()))
+        return Stream.concat(
+                        sinksOf(fence).stream(),
+                        layout.exchangesFedBy(fence.lane().stage()).stream())
+                .map(partition -> log.fence(partition, fence.writer()))
                 .toList();
+    }
+
+    private List<Partition> sinksOf(Fence fence) {
+        return layout.stage(fence.lane().stage()).sinks(fence.lane().index());
     }
 
     /// Returns whether it recorded a fence.
@@ -74,6 +82,7 @@ public final class Fencer {
                         .fenced(
                                 fence.writer(),
                                 attempt.markers().stream()
+                                        .limit(sinksOf(fence).size())
                                         .map(CompletableFuture::join)
                                         .toList());
                 each.remove();

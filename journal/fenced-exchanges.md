@@ -1,0 +1,22 @@
+# Exchanges are fenced too
+
+**The problem.** The design left exchanges unfenced: a record has the same identity on every replay, so a woken writer can only add repeats. Recorded
+[rejections](bad-records.md) ended that. An input may succeed on a paused writer and fail on its successor, which looks through the exchange, finds nothing
+and rejects it. The first writer then wakes and sends its records. The manual stated this as a limit. Simulator seed 720453 then gave a later stage one
+record too many, after a writer had slept for 90 s. That this was the way is inferred from its trace.
+
+| Option | For | Against |
+|---|---|---|
+| Fence the exchanges' lanes with the sinks | Fifteen lines, and no new format. It also closes the [replay check's](replay-check.md#exchanges) gap | A takeover writes a marker to each lane of each exchange that the lane feeds |
+| Receivers drop what an evicted generation sent | No markers | A later stage would depend on every upstream ledger, and on when it read them |
+| Fence them only before a rejection | Nothing in an ordinary takeover | Workers cannot fence, and the replay check's gap stays |
+
+We chose the first, and built only that. A takeover already reads those lanes' ends, so it waits for no further partition.
+
+**No lease.** A writer sends to a sink only [after a recent proof that it is not fenced](forgotten-fences.md). On an exchange that would put a read of the ledger in front of
+most alerts, since a writer's lanes there are often quiet for seconds. What is left takes three things at once: a sleep that outlasts the brokers' memory of the fence, an input that
+succeeds on one worker and fails on the next, and a send before the woken writer reads its eviction.
+
+**Evidence.** `ExchangesAreFenced` asks the brokers at each `Fenced` record, and 2,500 new seeds passed with it. Seed 720453 came from a tree whose draws differ from
+main's, and was not replayed with the fix. The markers' cost was not timed by itself. With 32 lanes in each of two exchanges it is 64 more for each evicted writer and lane,
+so the loss of many workers at once has to be timed again.
