@@ -47,6 +47,10 @@ public final class StubWriter {
     long logThrottledMs;
     /// If it is set, the writer reports this disk, and that every bin of its lanes has a mebibyte.
     public long diskBytes;
+    public long lagMs;
+    /// How far behind it says that its followers are, whether or not it [#copies].
+    public Long behindMs;
+
     public Directions directions;
 
     private final Layout layout;
@@ -82,7 +86,7 @@ public final class StubWriter {
             }
             if (!held.equals(owned)) {
                 BinSet ready = copies && !broken ? held.minus(owned) : BinSet.EMPTY;
-                followed.add(new Followed(lane, ready, 0, ready, BinSet.EMPTY, null, standbyBehindMs));
+                followed.add(new Followed(lane, ready, 0, ready, BinSet.EMPTY, behindMs, standbyBehindMs));
             }
             if (broken) {
                 problems.add(new Problem(lane, held, "the disk is full"));
@@ -110,7 +114,7 @@ public final class StubWriter {
             lanes.add(new WorkerMessage.LaneLoad(
                     lane, clock.wallMs(), bins, idle, idle, Collections.nCopies(bins.size(), 1L << 20)));
         });
-        return new WorkerMessage.Load(writer.id(), busy, 0, 0, 0, 0, 0, diskBytes, null, lanes);
+        return new WorkerMessage.Load(writer.id(), busy, 0, 0, 0, 0, lagMs, diskBytes, null, lanes);
     }
 
     private void act(LaneId lane, LaneLedger ledger, LaneLedger.Group group, Tenure head) {

@@ -36,6 +36,9 @@ public final class Move {
     /// How often a step that has copied ahead is looked at. A plan may have thousands, and wait for minutes.
     private static final long RESTING_MS = 1_000;
 
+    /// Until then, what a destination says of a lane may be about other bins than the step's.
+    private static final long HEARD_MS = 600;
+
     private static final long SHUN_MS = 60_000;
     /// For how long an owner may fail to release before it is evicted. It is less if it says that it cannot.
     private static final long RELEASE_MS = 60_000;
@@ -247,7 +250,7 @@ public final class Move {
             enter(Phase.COPYING, to.worker() + " to start copying");
         } else if (trouble != null) {
             enter(Phase.COPYING, to.worker() + ", which reports: " + trouble.text());
-        } else if (!followed.ready().containsAll(bins) || !roster.isResponsive(to)) {
+        } else if (!(followed.ready().containsAll(bins) || isNearEnough(to, followed)) || !roster.isResponsive(to)) {
             long missingMb = Math.ceilDiv(followed.missingBytes(), 1 << 20);
             enter(Phase.COPYING, to.worker() + (missingMb > 0 ? " to copy " + missingMb + " MiB" : " to catch up"));
         } else if (!mayCommit) {
@@ -260,6 +263,16 @@ public final class Move {
             lane.assign(bins, to, plan.plannedMs(), new Transfer.Cause(planId, index, requireNonNull(startedMs)));
             enter(Phase.ASSIGNED, step.from().worker() + " to release the bins");
         }
+    }
+
+    /// An overloaded owner releases where it stands, so a follower that went on to the lane's end would compute output
+    /// only to drop it. Handing over now at most doubles the lag. An overloaded destination would never get there.
+    private boolean isNearEnough(Member to, Followed followed) {
+        Long behindMs = followed.behindMs();
+        return behindMs != null
+                && clock.wallMs() - requireNonNull(startedMs) > HEARD_MS
+                && followed.outdated().intersect(step.bins()).isEmpty()
+                && (behindMs < 2 * sourceLagMs() || destinationLagMs(to) > 0);
     }
 
     /// Whether it only evens out load.

@@ -225,8 +225,7 @@ public final class AutoPlanner {
                                 .mapToInt(taker -> taker.count(LaneShare::newest))
                                 .sum()
                         / SURVEY_BINS_PER_MS;
-        Supplier<ClusterSnapshot> surveyed = () ->
-                survey.take(takers, Survey.Evacuees.NONE, true, need == Autopilot.Need.NONE ? latelyMoved() : Map.of());
+        Supplier<ClusterSnapshot> surveyed = () -> survey.take(takers, Survey.Evacuees.NONE, true, staying(need));
         planningQueue.start(surveyed, picture -> picture.planner().imbalance(), imbalance -> {
             if (autopilot.observe(imbalance, need, nowMs)) {
                 plans.start(
@@ -249,6 +248,20 @@ public final class AutoPlanner {
         return takers.stream().allMatch(taker -> owners.contains(taker.worker()))
                 ? Autopilot.Need.NONE
                 : Autopilot.Need.IDLE_WORKER;
+    }
+
+    /// Relief moves only the bins of overloaded writers. While they lag, too little is known to even out the others.
+    private Map<LaneId, BinSet> staying(Autopilot.Need need) {
+        return switch (need) {
+            case NONE -> latelyMoved();
+            case IDLE_WORKER -> Map.of();
+            case RELIEF ->
+                roster.latest().stream()
+                        .filter(member -> loads.overloadLagMs(member) == 0)
+                        .flatMap(member -> member.holdings().entrySet().stream())
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, held -> held.getValue().newest(), BinSet::union));
+        };
     }
 
     /// By the autopilot, under any leader.
