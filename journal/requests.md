@@ -9,6 +9,7 @@ cut that could be measured was paid for in latency, so the default still favours
 Runs are `experiments/latency/trial` on one 8-core VM, shared by three brokers, the load and the engine, in `replicated` mode. Cases are halved:
 *T4* and *L1* have two workers and two lanes, at 100,000 and 50,000 events/s, and *S0* has four workers of 5,000 events/s in two lanes, and eight
 lanes for each exchange. Every run's outputs were checked. Up to 8 s of CPU time were stolen in a run. Requests are those of all clients and replicas.
+The wake-ups may be a little low: a thread that ended in the phase then took its whole count out of the sum.
 The whole of S0 starved this VM in its one run, with a p99 of 85 ms.
 
 ## Counts first

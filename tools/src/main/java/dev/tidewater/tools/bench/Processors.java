@@ -7,7 +7,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /// Which processors processes may use, and what they have used. Linux only.
@@ -46,15 +48,15 @@ final class Processors {
                 / 1e9;
     }
 
-    /// How often the processes' living threads have gone to sleep, and so been woken.
-    static long wakeUps(List<Long> pids) throws IOException {
-        long sum = 0;
+    /// How often each of the processes' living threads has gone to sleep, and so been woken.
+    static Map<Path, Long> wakeUps(List<Long> pids) throws IOException {
+        Map<Path, Long> counts = new HashMap<>();
         for (long pid : pids) {
             try (Stream<Path> threads = Files.list(Path.of("/proc", Long.toString(pid), "task"))) {
-                sum += threads.mapToLong(Processors::wakeUps).sum();
+                threads.forEach(thread -> counts.put(thread, wakeUps(thread)));
             }
         }
-        return sum;
+        return counts;
     }
 
     private static long wakeUps(Path thread) {

@@ -3,6 +3,7 @@ package dev.tidewater.tools.bench;
 import com.sun.tools.attach.AttachNotSupportedException;
 import com.sun.tools.attach.VirtualMachine;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +29,7 @@ final class UsageMeter implements AutoCloseable {
     private final List<Long> brokers;
     private final List<JMXConnector> metrics = new ArrayList<>();
     private Map<String, Double> first = Map.of();
+    private Map<Path, Long> firstWakeUps = Map.of();
     private long startNs;
 
     /// It loads code into the brokers, so it is made well before the phase.
@@ -59,6 +61,7 @@ final class UsageMeter implements AutoCloseable {
     void start() throws IOException {
         startNs = System.nanoTime();
         first = totals();
+        firstWakeUps = Processors.wakeUps(engine.pids());
     }
 
     /// What each second has cost since [#start].
@@ -66,6 +69,11 @@ final class UsageMeter implements AutoCloseable {
         double seconds = (System.nanoTime() - startNs) / 1e9;
         Map<String, Double> figures = totals();
         figures.replaceAll((name, total) -> (total - first.getOrDefault(name, 0.0)) / seconds);
+        // By thread, since one that has ended takes its whole count with it.
+        long wakeUps = Processors.wakeUps(engine.pids()).entrySet().stream()
+                .mapToLong(thread -> Math.max(0, thread.getValue() - firstWakeUps.getOrDefault(thread.getKey(), 0L)))
+                .sum();
+        figures.put("engine_wake_ups_per_s", wakeUps / seconds);
         return figures;
     }
 
@@ -73,7 +81,6 @@ final class UsageMeter implements AutoCloseable {
         Map<String, Double> totals = new LinkedHashMap<>();
         totals.put(ENGINE_CORES, Processors.cpuSeconds(engine.pids()));
         totals.put("broker_cores", Processors.cpuSeconds(brokers));
-        totals.put("engine_wake_ups_per_s", (double) Processors.wakeUps(engine.pids()));
         for (Map.Entry<String, String> kind : REQUESTS) {
             for (JMXConnector broker : metrics) {
                 double count = count(broker, kind.getValue());
