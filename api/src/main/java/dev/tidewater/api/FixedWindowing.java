@@ -2,25 +2,18 @@ package dev.tidewater.api;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.CheckedMerge;
 import dev.tidewater.api.graph.FixedWindows;
-import dev.tidewater.api.graph.Mergeable;
 import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.graph.Settled;
-import dev.tidewater.api.graph.Subtotal;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
-import java.util.function.Function;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /// Tumbling and sliding windows. An open window is one entry and one timer, both named by the window's start.
 final class FixedWindowing<K, V, A>
-        implements KeyedFunction<K, V, Windowed<A>>, Settled, OwnTimers, FixedWindows<V, A>, Mergeable<V, A> {
+        implements KeyedFunction<K, V, Windowed<A>>, Settled, OwnTimers, FixedWindows<V, A> {
     private final Windows<V> windows;
     private final Aggregate<V, A> aggregate;
-    private final @Nullable CheckedMerge<A> merge;
 
     /// Each total is stamped with its closing time. One that has outlived it is left from a result that was rejected,
     /// and has no timer: values added to it would never come out.
@@ -33,7 +26,6 @@ final class FixedWindowing<K, V, A>
     FixedWindowing(Windows<V> windows, Aggregate<V, A> aggregate) {
         this.windows = windows;
         this.aggregate = aggregate;
-        this.merge = aggregate.merge() == null ? null : new CheckedMerge<>(aggregate);
         this.totals = new MapState<>("windows-" + windows.shape(), Codecs.longs(), Stamped.codec(aggregate.codec()));
         this.undecoded = new MapState<>(totals.name(), Codecs.longs(), Stamped.codec(Codecs.bytes()));
         this.totalCodec = aggregate.codec().forUse(Use.STORED);
@@ -50,24 +42,7 @@ final class FixedWindowing<K, V, A>
                 "size", windows.sizeMs + " ms", "slide", windows.slideMs + " ms", "closing", windows.closingInWords);
     }
 
-    @Override
-    public Aggregate<V, A> aggregate() {
-        return aggregate;
-    }
-
-    @Override
-    public void forEachStart(V value, long nowMs, LongConsumer action) {
-        long timeMs = windows.timeOf(value, nowMs);
-        long startMs = Math.subtractExact(timeMs, Math.floorMod(timeMs, windows.slideMs));
-        for (;
-                Math.addExact(startMs, windows.sizeMs) > timeMs;
-                startMs = Math.subtractExact(startMs, windows.slideMs)) {
-            action.accept(startMs);
-        }
-    }
-
-    @Override
-    public long closingMs(long startMs, long nowMs) {
+    private long closingMs(long startMs, long nowMs) {
         return windows.closing.timeMs(startMs, startMs + windows.sizeMs, nowMs);
     }
 
@@ -78,20 +53,17 @@ final class FixedWindowing<K, V, A>
 
     @Override
     public void add(V value, long nowMs, Open<A> open) {
-        if (value instanceof Subtotal(long startMs, Object total)) {
-            add(Erasure.<A>erase(total), startMs, nowMs, Function.identity(), requireNonNull(merge)::apply, open);
-        } else {
-            forEachStart(value, nowMs, startMs -> add(value, startMs, nowMs, aggregate.first(), aggregate.add(), open));
-        }
-    }
-
-    private <T> void add(
-            T value, long startMs, long nowMs, Function<T, A> first, BiFunction<A, T, A> add, Open<A> open) {
-        A total = open.total(startMs);
-        if (total == null) {
-            open.open(startMs, closingMs(startMs, nowMs), first.apply(value));
-        } else {
-            open.update(startMs, add.apply(total, value));
+        long timeMs = windows.timeOf(value, nowMs);
+        long startMs = Math.subtractExact(timeMs, Math.floorMod(timeMs, windows.slideMs));
+        for (;
+                Math.addExact(startMs, windows.sizeMs) > timeMs;
+                startMs = Math.subtractExact(startMs, windows.slideMs)) {
+            A total = open.total(startMs);
+            if (total == null) {
+                open.open(startMs, closingMs(startMs, nowMs), aggregate.first().apply(value));
+            } else {
+                open.update(startMs, aggregate.add().apply(total, value));
+            }
         }
     }
 

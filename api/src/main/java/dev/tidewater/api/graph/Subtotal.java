@@ -1,4 +1,0 @@
-package dev.tidewater.api.graph;
-
-/// The total of some values for the window that starts at `startMs`.
-public record Subtotal(long startMs, Object total) {}
