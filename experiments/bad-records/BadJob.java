@@ -65,6 +65,18 @@ public final class BadJob implements Job {
                     }
                 }
             }
+            // Java's own classes are not rewritten, and nor are those of a job of the first format.
+            case "stubborn" -> {
+                while (true) new java.util.concurrent.FutureTask<>(() -> halve(0), null).run();
+            }
+            case "native" -> {
+                try {
+                    java.nio.channels.Pipe.open().source().read(java.nio.ByteBuffer.allocate(1));
+                } catch (java.io.IOException e) {
+                    throw new IllegalStateException(e);
+                }
+            }
+            case "monitor" -> blockOn(new Object());
             case "deep" -> depth(30_000);
             case "bottomless" -> depth(-1);
             case "array" -> context.emit("" + new long[1 << 30].length);
@@ -83,6 +95,20 @@ public final class BadJob implements Job {
                 if (Files.exists(Path.of(System.getenv("BAD_MARK")))) throw new NoClassDefFoundError("Marked");
             }
             default -> throw new IllegalArgumentException(trick);
+        }
+    }
+
+    static void blockOn(Object lock) {
+        var isHeld = new java.util.concurrent.Semaphore(0);
+        Thread.ofPlatform().daemon().start(() -> {
+            synchronized (lock) {
+                isHeld.release();
+                while (true) java.util.concurrent.locks.LockSupport.park();
+            }
+        });
+        isHeld.acquireUninterruptibly();
+        synchronized (lock) {
+            lock.notify();
         }
     }
 

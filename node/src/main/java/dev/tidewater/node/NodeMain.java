@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.slf4j.Logger;
@@ -44,20 +45,21 @@ public final class NodeMain {
             Thread warmUp = Thread.ofPlatform().name("warm-up").start(WarmUp::run);
             Cluster cluster = awaitJob(config);
             warmUp.join();
-            Waits.until(Waits.FOREVER, POLL, start(launch, cluster, data));
+            Waits.until(Waits.FOREVER, POLL, start(launch, cluster, data, new Restart(NodeMain.class, List.of(args))));
             Files.writeString(data.resolve(READY_FILE), "");
             LOG.info("{} has joined the job {}", launch.name(), cluster.job().name());
             Thread.currentThread().join();
         }
     }
 
-    private static BooleanSupplier start(Launch launch, Cluster cluster, Path data) throws IOException {
+    private static BooleanSupplier start(Launch launch, Cluster cluster, Path data, Restart restart)
+            throws IOException {
         if (launch.role() == Role.COORDINATOR) {
             onSignal(() -> LOG.info("Stopping"));
             return new CoordinatorNode(launch.name(), cluster, data)::isReady;
         }
         checkBrokers(cluster);
-        WorkerNode worker = new WorkerNode(launch.name(), cluster, data);
+        WorkerNode worker = new WorkerNode(launch.name(), cluster, data, restart);
         onSignal(worker::leave);
         return worker::isReady;
     }

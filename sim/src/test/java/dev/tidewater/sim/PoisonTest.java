@@ -30,5 +30,6 @@ class PoisonTest {
                     .as(kind)
                     .isGreaterThan(10);
         }
+        assertThat(decisions).anyMatch(json -> json.contains("hangs everywhere"));
     }
 }

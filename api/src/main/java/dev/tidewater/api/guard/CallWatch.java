@@ -7,7 +7,8 @@ import java.util.function.BooleanSupplier;
 /// Follows one [Guard]'s present call, and stops it if it runs too long or fills the heap.
 ///
 /// Only the call's own doing counts as time: its thread's processor time in user mode, and half of what it spends
-/// asleep. A paused process, a starved thread and a slow disk add nothing.
+/// asleep. A paused process, a starved thread and a slow disk add nothing. A call that outlasts its stops, or
+/// waits for as long where none would reach it, is a [Hang].
 final class CallWatch {
     /// The most that one look adds, in case a virtual machine was frozen and its clocks have jumped.
     private static final long MOST_NS_PER_LOOK = 10 * Watchdog.TICK.toNanos();
@@ -17,7 +18,13 @@ final class CallWatch {
     /// A call that lasts so many times its limit swallows every stop, and its worker had better be evicted.
     private static final int UNSTOPPABLE_STRETCH = 3;
 
-    private static final String STATE = "dev.tidewater.state.";
+    /// For how long a call may go on after it was first stopped, which leaves time to close its resources.
+    private static final long GRACE_NS = 2_000_000_000L;
+
+    /// However often calls have been stopped in its method, a shorter wait is not worth a process.
+    private static final long LEAST_WAIT_NS = 1_000_000_000L;
+
+    static final String STATE = "dev.tidewater.state.";
     private static final String FORK_JOIN = "java.util.concurrent.ForkJoin";
 
     /// Loaded only once a call has been long.
@@ -31,6 +38,11 @@ final class CallWatch {
     private int looks;
     private long userNs;
     private long spentNs;
+    private long blockedNs;
+    /// What those two added up to when the call was first stopped, or the greatest long.
+    private long stoppedAtNs;
+
+    private boolean isGivenUp;
     private long allocatedBefore;
     private boolean isHungry;
 
@@ -51,6 +63,10 @@ final class CallWatch {
     /// Whether the call takes memory fast enough to need closer watching.
     boolean isHungry() {
         return isHungry;
+    }
+
+    boolean follows(long threadId) {
+        return guard.thread.threadId() == threadId;
     }
 
     boolean isOver() {
@@ -75,6 +91,9 @@ final class CallWatch {
         if (looks++ == 0) {
             userNs = nowUserNs;
             spentNs = 0;
+            blockedNs = 0;
+            stoppedAtNs = Long.MAX_VALUE;
+            isGivenUp = false;
             allocatedBefore = allocated;
             isHungry = true; // It has been running for a while, and may have taken much already.
         }
@@ -82,13 +101,42 @@ final class CallWatch {
         userNs = nowUserNs;
         addedNs += isAsleep(thread) ? sleptNs / 2 : 0;
         spentNs += addedNs;
-        if (addedNs > 0 && spentNs < UNSTOPPABLE_STRETCH * limits.time().toNanos()) {
+        boolean isBlocked = addedNs == 0 && !isGivenUp && Waits.isBlocked(guard, Meters.THREADS);
+        blockedNs += isBlocked ? sleptNs : 0;
+        if ((addedNs > 0 || isBlocked)
+                && spentNs < UNSTOPPABLE_STRETCH * limits.time().toNanos()) {
             guard.timedNs = System.nanoTime();
         }
         checkHeap(thread, limits, allocated);
         if (spentNs >= limits.leastTime().toNanos()) {
             checkTime(thread, limits);
         }
+        if (!isGivenUp && spentNs + blockedNs - GRACE_NS >= stoppedAtNs) {
+            giveUp("it went on after every error that was thrown in it", thread.getStackTrace(), true);
+        } else if (isBlocked && blockedNs >= limits.leastTime().toNanos()) {
+            checkWait(thread, limits);
+        }
+    }
+
+    private void checkWait(Thread thread, Limits limits) {
+        StackTraceElement[] stack = thread.getStackTrace();
+        if (blockedNs >= Math.max(limitNs(stack, limits), LEAST_WAIT_NS)) {
+            String place = thread.getState() == Thread.State.BLOCKED ? "for a monitor" : "in native code";
+            giveUp("it had waited " + place + " for " + blockedNs / 1_000_000 + " ms", stack, false);
+        }
+    }
+
+    private void giveUp(String why, StackTraceElement[] stack, boolean isOwnDoing) {
+        isGivenUp = true;
+        if (guard.call() == call) {
+            guard.giveUp(new Hang(why, Patience.methodOf(stack), Failure.textOf(stack), isOwnDoing));
+        }
+    }
+
+    private long limitNs(StackTraceElement[] stack, Limits limits) {
+        return isInitialising(stack)
+                ? (long) (limits.time().toNanos() * INITIALISER_STRETCH)
+                : patience.limitNs(stack, limits, System.nanoTime());
     }
 
     /// Waiting for the state, or for helpers that may be starved, is not the call's own doing.
@@ -117,9 +165,7 @@ final class CallWatch {
 
     private void checkTime(Thread thread, Limits limits) {
         StackTraceElement[] stack = thread.getStackTrace();
-        long limitNs = isInitialising(stack)
-                ? (long) (limits.time().toNanos() * INITIALISER_STRETCH)
-                : patience.limitNs(stack, limits, System.nanoTime());
+        long limitNs = limitNs(stack, limits);
         if (spentNs >= limitNs
                 && stop(thread, new LimitExceeded("it had run for " + spentNs / 1_000_000 + " ms"), () -> true)) {
             patience.onStopped(stack, limitNs, System.nanoTime());
@@ -136,6 +182,7 @@ final class CallWatch {
             error.setStackTrace(stack);
             error.isRepeated = guard.stop != null;
             guard.stop = error;
+            stoppedAtNs = Math.min(stoppedAtNs, spentNs + blockedNs);
             return true;
         });
     }

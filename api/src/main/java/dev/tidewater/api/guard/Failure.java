@@ -118,7 +118,18 @@ public record Failure(Blame blame, Throwable thrown) {
 
     /// The innermost frames of the first cause, one on each line.
     public String stack() {
-        return Arrays.stream(causesOf(thrown).getLast().getStackTrace())
+        return thrown instanceof LimitExceeded.OfHang hang
+                ? hang.stack
+                : textOf(causesOf(thrown).getLast().getStackTrace());
+    }
+
+    /// Whether to try the input again may cost the process.
+    public boolean isHang() {
+        return thrown instanceof LimitExceeded.OfHang;
+    }
+
+    static String textOf(StackTraceElement[] stack) {
+        return Arrays.stream(stack)
                 .limit(FRAMES)
                 .map(StackTraceElement::toString)
                 .collect(joining("\n"));

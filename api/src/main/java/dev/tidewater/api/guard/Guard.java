@@ -1,6 +1,8 @@
 package dev.tidewater.api.guard;
 
+import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,9 @@ public final class Guard {
     /// The owner, or a thread with a deeper stack that it waits for.
     volatile Thread thread = owner;
 
+    volatile @Nullable Path status = Waits.statusOfThisThread();
+    private volatile Predicate<Hang> rescuer = _ -> false;
+
     volatile Limits limits = Limits.USUAL;
     volatile @Nullable LimitExceeded stop;
     volatile long timedNs = System.nanoTime() - TIMED_LATELY_NS;
@@ -30,6 +35,32 @@ public final class Guard {
     /// Has the means of stopping a call loaded in the background. That takes longer than a call needs to fill the heap.
     public static void prepare() {
         Watchdog.shouldPrepare = true;
+    }
+
+    /// Has calls in a method run out of time sooner, since so many have lately hung there.
+    public static void expectHangs(String method, int times) {
+        Watchdog.PATIENCE.onHung(method, times, System.nanoTime());
+    }
+
+    /// Names who hears of a call that hangs, on another thread, and says whether it will replace the process.
+    public void onHang(Predicate<Hang> listener) {
+        rescuer = listener;
+    }
+
+    /// Gives the present call up. Returns whether the process is going to be replaced.
+    public boolean giveUp(Hang hang) {
+        return rescuer.test(hang);
+    }
+
+    /// Returns a new number for the present call or else the next, by which [#isIn] knows it.
+    public long announce() {
+        long call = calls.getPlain() + 2;
+        calls.setOpaque(call);
+        return call | 1;
+    }
+
+    public boolean isIn(long call) {
+        return calls.get() == call;
     }
 
     public void enter() {
@@ -63,14 +94,17 @@ public final class Guard {
     /// The same on a thread with the stack that some limits allow, while this one waits.
     public @Nullable Throwable runWithin(Limits allowed, Runnable call) {
         Limits before = limits;
+        Path ownStatus = status;
         limits = allowed;
         try {
             return onDeepThread(allowed.stackBytes(), () -> {
                 thread = Thread.currentThread();
+                status = Waits.statusOfThisThread();
                 return run(call);
             });
         } finally {
             thread = owner;
+            status = ownStatus;
             limits = before;
         }
     }

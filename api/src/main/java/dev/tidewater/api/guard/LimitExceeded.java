@@ -23,4 +23,14 @@ public class LimitExceeded extends Error {
             super("it was filling the heap");
         }
     }
+
+    /// Stands for a call that hung in another process.
+    static final class OfHang extends LimitExceeded {
+        final String stack;
+
+        OfHang(Hang hang) {
+            super(hang.why());
+            stack = hang.stack();
+        }
+    }
 }

@@ -11,7 +11,7 @@ final class Watchdog {
     private static final Duration SHORT_TICK = Duration.ofMillis(2);
 
     private static final List<CallWatch> WATCHES = new CopyOnWriteArrayList<>();
-    private static final Patience PATIENCE = new Patience();
+    static final Patience PATIENCE = new Patience();
 
     static volatile boolean shouldPrepare;
 
@@ -26,6 +26,10 @@ final class Watchdog {
     static Guard watch(Guard guard) {
         WATCHES.add(new CallWatch(guard, PATIENCE));
         return guard;
+    }
+
+    static boolean isWatching(long threadId) {
+        return WATCHES.stream().anyMatch(watch -> watch.follows(threadId));
     }
 
     private static void run() {

@@ -2,7 +2,14 @@ package dev.tidewater.api.guard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Pipe;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -61,6 +68,66 @@ class GuardTest {
         }
         caller.join();
         assertThat(thrown[0]).isNull();
+    }
+
+    @Test
+    void aWaitInNativeCodeIsAHangAndACallThatWaitsForItsMonitorIsNot() throws Exception {
+        Pipe pipe = Pipe.open();
+        CountDownLatch isLocked = new CountDownLatch(1);
+        Runnable read = () -> {
+            synchronized (pipe) {
+                isLocked.countDown();
+                try {
+                    pipe.source().read(ByteBuffer.allocate(1));
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+        };
+        CompletableFuture<Hang> first = hangOf(read, new Limits(Duration.ofSeconds(2), SHORT.time(), 1 << 20, 1, 0));
+        isLocked.await();
+        CompletableFuture<Hang> second = hangOf(read, SHORT);
+
+        assertThat(first.get().why()).contains("in native code");
+        assertThat(first.get().isOwnDoing()).isFalse();
+        assertThat(second).isNotDone();
+        pipe.sink().close();
+    }
+
+    @Test
+    void aLoopThatSwallowsEveryStopIsAHangOfItsOwnDoing() throws Exception {
+        AtomicBoolean isOver = new AtomicBoolean();
+        Runnable spin = () -> {
+            while (!isOver.get()) {
+                Thread.onSpinWait();
+            }
+        };
+        Hang hang = hangOf(
+                        () -> {
+                            while (!isOver.get()) {
+                                try {
+                                    spin.run();
+                                } catch (Throwable _) {
+                                    // It tries again.
+                                }
+                            }
+                        },
+                        SHORT)
+                .get();
+        isOver.set(true);
+
+        assertThat(hang.isOwnDoing()).isTrue();
+        assertThat(hang.failure().stack()).contains("GuardTest");
+    }
+
+    private static CompletableFuture<Hang> hangOf(Runnable call, Limits limits) {
+        CompletableFuture<Hang> hang = new CompletableFuture<>();
+        Thread.ofPlatform().daemon().start(() -> {
+            Guard.ofThisThread().onHang(hang::complete);
+            Guard.ofThisThread().runWithin(limits, call);
+            hang.completeExceptionally(new AssertionError("the call has ended"));
+        });
+        return hang;
     }
 
     @Test

@@ -31,6 +31,9 @@ final class Step {
     Consumer<ByteWriter> cause = _ -> {};
 
     Object key = "";
+    /// See [Guard#announce].
+    long call;
+
     long timeMs;
     int sentToExchanges;
     /// Whether the input is run ahead of its turn, to no effect. How it fails then says nothing about its real run.
@@ -54,6 +57,7 @@ final class Step {
 
     void begin(Bin inputBin, long time, Slice inputKey) {
         bin = inputBin;
+        call = guard.announce();
         effects.clear();
         cells.begin(inputBin.cells, inputKey);
         windows.begin();

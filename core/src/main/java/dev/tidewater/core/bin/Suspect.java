@@ -48,7 +48,11 @@ public final class Suspect {
         this.cause = cause;
         this.key = key;
         this.failure = failure;
-        this.keyId = UUID.nameUUIDFromBytes(key).getMostSignificantBits();
+        this.keyId = keyIdOf(key);
+    }
+
+    static long keyIdOf(byte[] key) {
+        return UUID.nameUUIDFromBytes(key).getMostSignificantBits();
     }
 
     public Failure failure() {

@@ -2,18 +2,25 @@ package dev.tidewater.core.bin;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.guard.Failure;
+import dev.tidewater.api.guard.Hang;
 import dev.tidewater.api.guard.InputId;
 import dev.tidewater.api.guard.LimitExceeded;
+import dev.tidewater.core.ledger.HungCall;
+import dev.tidewater.core.ledger.HungCalls;
 import dev.tidewater.core.ledger.Rejection;
+import dev.tidewater.core.ledger.Rejections;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.BinState;
 import java.lang.ref.WeakReference;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +54,9 @@ public final class Suspects {
     private final ByteWriter cause = new ByteWriter();
     private final Map<InputId, Suspect> waiting = new LinkedHashMap<>();
     private final Map<InputId, Decision> rejected = new HashMap<>();
+    private final Map<InputId, Failure> hung = new HashMap<>();
+    /// Those that have hung elsewhere, and have since got through here.
+    private final Set<InputId> cleared = new HashSet<>();
     /// For each bin that has one, the time of its latest such input.
     private final Map<Integer, Long> latestByBin = new HashMap<>();
 
@@ -80,7 +90,8 @@ public final class Suspects {
         }
         Suspect suspect = waiting.get(id);
         if (suspect == null) {
-            return judge(step.guard.run(call), call);
+            Failure hang = hung.get(id);
+            return hang != null ? conclude(hang) : judge(step.guard.run(call), call);
         }
         if (!suspect.isRetryDue) {
             return holdUp(suspect);
@@ -90,6 +101,9 @@ public final class Suspects {
             suspect.isRetryDue = false;
             if (failure == null || failure.blame() == Failure.Blame.CERTAIN) {
                 waiting.remove(id);
+                if (hung.remove(id) != null) {
+                    cleared.add(id);
+                }
             }
         }
         return conclude(failure);
@@ -190,6 +204,33 @@ public final class Suspects {
         // No checkpoint falls among the timers or an exchange's records of one time.
         Decision decision = rejected.get(rejection.input());
         return !suspect.isEvent() && decision != null && !decision.metBy.refersTo(copy.cells);
+    }
+
+    /// Has the inputs that are to blame become suspects without a call, and keeps rehearsals from all that have hung.
+    public void heed(HungCalls calls, Rejections rejections) {
+        hung.clear();
+        cleared.retainAll(calls.all().stream().map(HungCall::input).toList());
+        for (HungCall call : calls.all()) {
+            watch(call.bin(), call.timeMs() + (call.input() == null ? UNREHEARSED_MS : 0));
+            if (call.input() != null && !cleared.contains(call.input()) && calls.blames(call, rejections)) {
+                hung.put(call.input(), call.hang().failure());
+            }
+        }
+    }
+
+    /// Describes a hang, if it is in this lane's step. It only reads, since another thread calls it.
+    public @Nullable HungCall describe(Hang hang, Writer writer, long nowMs, Rejections rejections) {
+        long call = step.call;
+        if (!step.guard.isIn(call)) {
+            return null;
+        }
+        ByteWriter itsCause = new ByteWriter();
+        step.cause.accept(itsCause);
+        InputId input = step.isRehearsal || step.isCold ? null : InputId.of(step.timeMs, itsCause.toArray());
+        long keyId = Suspect.keyIdOf(step.keyBytes.toArray());
+        HungCall described = new HungCall(
+                writer, nowMs, binOfStep(), step.timeMs, input, keyId, HungCalls.lastOfKey(keyId, rejections), hang);
+        return step.guard.isIn(call) ? described : null;
     }
 
     /// Whether an input has failed since the last search for more, in a way that makes another search worth its cost.

@@ -57,6 +57,7 @@ public final class LaneLedger {
     /// @param rewinds null unless a loss of input has been accepted
     /// @param bridged null unless a bridge has recorded any progress
     /// @param marks null in a summary that was stored without them
+    /// @param hung null unless a call has hung
     public record Snapshot(
             int format,
             long term,
@@ -74,7 +75,8 @@ public final class LaneLedger {
             Rejections.@Nullable Stored rejections,
             @Nullable Rewinds rewinds,
             @Nullable Progress bridged,
-            @Nullable List<Mark> marks) {}
+            @Nullable List<Mark> marks,
+            @Nullable List<HungCall> hung) {}
 
     private final Checkpoint origin;
     private final Statuses statuses;
@@ -89,6 +91,7 @@ public final class LaneLedger {
     private final Marks marks;
     private final Transfers transfers;
     private final Rejections rejections = new Rejections();
+    private final HungCalls hung = new HungCalls();
     private final Set<Long> evicted = new TreeSet<>();
     private final Set<Long> unfenced = new TreeSet<>();
     private final Map<Long, Long> published = new TreeMap<>();
@@ -163,6 +166,10 @@ public final class LaneLedger {
             }
             case LedgerRecord.Rejected(int by, Rejection rejection) -> onRejected(by, rejection);
             case LedgerRecord.Resumed resumed -> resumed.term() == term ? onResumed(resumed) : Verdict.IGNORED;
+            case LedgerRecord.Hung(HungCall call) -> {
+                hung.add(call);
+                yield Verdict.NOTED;
+            }
             case Summary _ -> Verdict.NOTED;
         };
     }
@@ -452,6 +459,10 @@ public final class LaneLedger {
         return new Footing(generation, starts, List.copyOf(writers), rewinds, bridged, rejections.store());
     }
 
+    public HungCalls hung() {
+        return hung;
+    }
+
     public Snapshot snapshot() {
         Map<Integer, Cut> byBin = new TreeMap<>();
         IntStream.range(0, statuses.size()).forEach(bin -> byBin.put(bin, cuts.get(bin)));
@@ -472,13 +483,15 @@ public final class LaneLedger {
                 rejections.store(),
                 rewinds.equals(Rewinds.NONE) ? null : rewinds,
                 bridged.equals(Progress.NONE) ? null : bridged,
-                marks.store());
+                marks.store(),
+                hung.store());
     }
 
     /// Jumps from any earlier state to a summary's.
     void load(Snapshot snapshot) {
         format = Math.max(format, snapshot.format());
         term = snapshot.term();
+        hung.load(snapshot.hung());
         generation = snapshot.generation();
         snapshot.groups().forEach(statuses::set);
         unscanned = snapshot.unscanned();

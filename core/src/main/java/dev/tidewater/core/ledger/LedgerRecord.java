@@ -86,6 +86,17 @@ public sealed interface LedgerRecord {
         }
     }
 
+    /// A call of job code has hung, and its process is being replaced. It is true whoever writes it, and decides
+    /// nothing.
+    record Hung(HungCall call) implements LedgerRecord, Versioned {
+        public static final int FORMAT = 3;
+
+        @Override
+        public int format() {
+            return FORMAT;
+        }
+    }
+
     /// Bins of a checkpoint that share a tenure, and the checkpoint that they build on.
     record Part(BinSet bins, int generation, CheckpointId base) {}
 

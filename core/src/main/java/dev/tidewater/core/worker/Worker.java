@@ -3,7 +3,10 @@ package dev.tidewater.core.worker;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tidewater.api.guard.Hang;
+import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.message.Account.Activity;
 import dev.tidewater.core.message.CoordinatorMessage;
@@ -37,6 +40,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /// One writer, as a state machine. Its driver calls [#doWork] in a loop, and moves the log's bytes in between.
@@ -311,6 +315,19 @@ public final class Worker implements AutoCloseable {
             isDone &= retirement.hasBegun() || witness.stops(lane.id) || lane.park();
         }
         return isDone || context.log().failure() != null || lanes.stream().anyMatch(LaneWorker::isEvicted);
+    }
+
+    /// For another thread, while this one hangs in job code: hands on the record to append, with its ledger, before the
+    /// process is replaced. Returns false if there is none, so that a successor could only hang in the same way.
+    public boolean report(Hang hang, BiConsumer<Partition, LedgerRecord.Hung> recorder) {
+        for (LaneWorker lane : List.copyOf(lanes)) {
+            LedgerRecord.Hung record = lane.recordOf(hang);
+            if (record != null) {
+                recorder.accept(context.layout().ledger(lane.id), record);
+                return true;
+            }
+        }
+        return false;
     }
 
     /// Whether it has a tenure that has not ended.

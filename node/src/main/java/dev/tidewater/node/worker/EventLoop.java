@@ -1,6 +1,7 @@
 package dev.tidewater.node.worker;
 
 import dev.tidewater.api.graph.JobEnvironment;
+import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Site;
 import dev.tidewater.core.model.VersionLoader;
@@ -38,7 +39,8 @@ final class EventLoop implements Runnable {
             WorkerSettings settings,
             KafkaConfig kafka,
             StateHost state,
-            LinkClient links) {}
+            LinkClient links,
+            HangReport hangs) {}
 
     private final Shared shared;
     private final int thread;
@@ -83,6 +85,7 @@ final class EventLoop implements Runnable {
                     StallWatch stalls = StallWatch.ofThisThread()) {
                 LOG.info("Writer {} has started", writer);
                 link = opened;
+                Guard.ofThisThread().onHang(hang -> worker.report(hang, shared.hangs::begin));
                 drive(worker, log, stalls);
                 link = null;
                 LOG.warn("Writer {} has retired: {}", writer, worker.retired());

@@ -5,6 +5,7 @@ import dev.tidewater.core.model.Site;
 import dev.tidewater.core.worker.context.WorkerSettings;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.node.Cluster;
+import dev.tidewater.node.Restart;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.Tls;
@@ -25,7 +26,7 @@ public final class WorkerNode {
     private final List<EventLoop> loops;
 
     /// @param data holds its cache
-    public WorkerNode(String name, Cluster cluster, Path data) throws IOException {
+    public WorkerNode(String name, Cluster cluster, Path data, Restart restart) throws IOException {
         this.name = name;
         this.cluster = cluster;
         Config config = cluster.config();
@@ -48,7 +49,8 @@ public final class WorkerNode {
                         config.get(Setting.COORDINATORS),
                         Tls.client(config),
                         Token.of(config),
-                        cluster.job().id()));
+                        cluster.job().id()),
+                new HangReport(cluster.kafka(), restart));
         MemoryWatch.start(memory, shared.state());
         loops = IntStream.range(0, memory.threads())
                 .mapToObj(thread -> new EventLoop(shared, thread))

@@ -1,7 +1,12 @@
 package dev.tidewater.sim.cluster;
 
+import dev.tidewater.core.ledger.LedgerCodec;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Site;
 import dev.tidewater.sim.state.Drive;
+import dev.tidewater.sim.world.Actor;
 import dev.tidewater.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +18,7 @@ public final class WorkerNode implements Node {
     private final Drive drive;
     private final List<WriterThread> threads = new ArrayList<>();
     private boolean leaving;
+    private boolean isRestarting;
 
     WorkerNode(Cluster cluster, Machine machine) {
         this.cluster = cluster;
@@ -56,6 +62,7 @@ public final class WorkerNode implements Node {
         machine.kill();
         drive.abandon();
         threads.clear();
+        isRestarting = false;
         leaving = false;
     }
 
@@ -73,6 +80,25 @@ public final class WorkerNode implements Node {
 
     public boolean isLeaving() {
         return leaving;
+    }
+
+    /// Records the first of its calls that hangs, and starts afresh once that is acknowledged or has taken too long.
+    void restartAfter(Partition ledger, LedgerRecord.Hung record) {
+        if (isRestarting) {
+            return;
+        }
+        isRestarting = true;
+        Actor actor = machine.newActor();
+        Appender appender = cluster.world().brokers().connect(actor).appender(ledger);
+        LedgerCodec.append(appender, record);
+        long deadlineMs = machine.nowMs() + 5_000;
+        actor.start(() -> {
+            if (appender.acknowledged() > 0 || machine.nowMs() >= deadlineMs) {
+                kill();
+                start();
+            }
+            return 10_000_000;
+        });
     }
 
     void replace(int index) {

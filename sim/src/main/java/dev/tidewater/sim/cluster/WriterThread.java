@@ -1,5 +1,6 @@
 package dev.tidewater.sim.cluster;
 
+import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
@@ -28,6 +29,7 @@ public final class WriterThread implements Link {
     private boolean leaving;
     private boolean parking;
     private boolean parked;
+    private boolean hangs;
 
     WriterThread(Cluster cluster, WorkerNode node, int index, boolean isFirst) {
         this.cluster = cluster;
@@ -54,6 +56,10 @@ public final class WriterThread implements Link {
     }
 
     private long dutyCycle() {
+        if (hangs) {
+            return PARKED_POLL_NS;
+        }
+        Guard.ofThisThread().onHang(hang -> hangs = worker.report(hang, node::restartAfter));
         if (parking) {
             parked = worker.park();
             node.exitIfLeft();

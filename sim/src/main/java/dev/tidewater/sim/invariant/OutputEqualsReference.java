@@ -17,6 +17,7 @@ import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.log.Stored.Payload;
 import dev.tidewater.sim.workload.Editions;
+import dev.tidewater.sim.workload.Hangs;
 import dev.tidewater.sim.workload.Poison;
 import dev.tidewater.testkit.Decisions;
 import dev.tidewater.testkit.Input;
@@ -118,6 +119,9 @@ public final class OutputEqualsReference implements Invariant {
             bridge.onDecision(lane, record, bins);
         }
         if (record instanceof LedgerRecord.Rejected(int _, Rejection rejection)) {
+            if (rejection.reason().contains(Hangs.OF_MACHINE)) {
+                throw broken("an input is rejected for the fault of one machine: " + rejection);
+            }
             decisions.add(lane.stage(), rejection.input(), rejection.reason());
             if (!rejection.reason().contains(Poison.ALWAYS)) {
                 restart();

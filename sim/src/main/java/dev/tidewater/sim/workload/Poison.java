@@ -32,12 +32,14 @@ public final class Poison {
     private final double alwaysShare;
     private final double sometimesShare;
     private final Map<Double, Integer> failuresByDraw = new HashMap<>();
+    private final Hangs hangs;
     private int chanceFailures;
 
     private Poison(Dice dice) {
         this.dice = dice;
         this.alwaysShare = dice.oneOf(0, 1, 5, 30) / 100.0;
         this.sometimesShare = dice.oneOf(0, 2, 10) / 100.0;
+        this.hangs = new Hangs(dice.split());
     }
 
     /// The same traffic, for a poisoned job. The result serves one run.
@@ -96,6 +98,9 @@ public final class Poison {
         double draw = new SplittableRandom((timeMs * 1_000_003 + hash) * 1_009 + place).nextDouble();
         if (draw < alwaysShare) {
             throw new NoClassDefFoundError(ALWAYS);
+        }
+        if (draw >= alwaysShare + sometimesShare && hangs.mayStrike() && isOnWorker()) {
+            hangs.strike(draw);
         }
         if (draw < alwaysShare + sometimesShare
                 && isOnWorker()

@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker.lane;
 
+import dev.tidewater.api.guard.Hang;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LaneLedger;
@@ -258,6 +259,11 @@ public final class LaneWorker implements AutoCloseable {
 
     public void onDamaged(List<CheckpointId> checkpoints) {
         checkpointer.onDamaged(checkpoints);
+    }
+
+    /// See [Rejecter#recordOf].
+    public LedgerRecord.@Nullable Hung recordOf(Hang hang) {
+        return rejecter.recordOf(hang);
     }
 
     public boolean isEvicted() {

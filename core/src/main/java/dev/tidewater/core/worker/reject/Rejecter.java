@@ -1,10 +1,14 @@
 package dev.tidewater.core.worker.reject;
 
 import dev.tidewater.api.guard.Failure;
+import dev.tidewater.api.guard.Guard;
+import dev.tidewater.api.guard.Hang;
 import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.Suspect;
 import dev.tidewater.core.bin.Suspects;
+import dev.tidewater.core.ledger.HungCall;
+import dev.tidewater.core.ledger.HungCalls;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerReader;
 import dev.tidewater.core.ledger.LedgerRecord;
@@ -36,6 +40,9 @@ public final class Rejecter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Rejecter.class);
 
     private static final long FIRST_RETRY_MS = 1_000;
+    /// Another hang would cost the process, so a decision gets time to come first, even after the longest scan.
+    private static final long FIRST_RETRY_OF_HANG_MS = 35_000;
+
     private static final int MOST_DOUBLINGS = 5;
     /// The other bins get at least this many times as long as a try took, before the next.
     private static final int REST_PER_TRY = 3;
@@ -103,6 +110,21 @@ public final class Rejecter implements AutoCloseable {
     public void onInformed() {
         sentCheck.onSuccession(lastRecordMs);
         ledger.rejections().kept().forEach(this::onRejected);
+        suspects.heed(ledger.hung(), ledger.rejections());
+        ledger.hung().all().forEach(this::expectMore);
+    }
+
+    private void expectMore(HungCall call) {
+        if (context.presentMs() - call.atMs() < HungCalls.RELATED_MS) {
+            Guard.expectHangs(
+                    call.hang().method(), ledger.hung().relatedTo(call).size());
+        }
+    }
+
+    /// The record of a hang, if that is in this lane and every node can read it. Another thread calls it.
+    public LedgerRecord.@Nullable Hung recordOf(Hang hang) {
+        HungCall call = suspects.describe(hang, context.writer(), context.presentMs(), ledger.rejections());
+        return call == null || ledger.format() < LedgerRecord.Hung.FORMAT ? null : new LedgerRecord.Hung(call);
     }
 
     /// Takes in each record that is read from the ledger.
@@ -112,7 +134,14 @@ public final class Rejecter implements AutoCloseable {
             return;
         }
         switch (entry.record()) {
-            case LedgerRecord.Rejected rejected -> onRejected(rejected.rejection());
+            case LedgerRecord.Rejected rejected -> {
+                onRejected(rejected.rejection());
+                suspects.heed(ledger.hung(), ledger.rejections());
+            }
+            case LedgerRecord.Hung(HungCall call) -> {
+                suspects.heed(ledger.hung(), ledger.rejections());
+                expectMore(call);
+            }
             case LedgerRecord.Released _, LedgerRecord.Scanned _ -> sentCheck.onSuccession(lastRecordMs);
             default -> {}
         }
@@ -152,7 +181,8 @@ public final class Rejecter implements AutoCloseable {
         for (Suspect suspect : List.copyOf(suspects.waiting())) {
             Case open = cases.computeIfAbsent(suspect, _ -> new Case(nowMs));
             if (open.retryMs == Long.MAX_VALUE && !suspect.isRetryDue()) {
-                long restMs = Math.max(FIRST_RETRY_MS, REST_PER_TRY * (nowMs - cycleMs));
+                long firstMs = suspect.failure().isHang() ? FIRST_RETRY_OF_HANG_MS : FIRST_RETRY_MS;
+                long restMs = Math.max(firstMs, REST_PER_TRY * (nowMs - cycleMs));
                 open.retryMs = nowMs + (restMs << Math.min(open.tries++, MOST_DOUBLINGS));
             }
             if (!pursue(suspect, open, nowMs)) {

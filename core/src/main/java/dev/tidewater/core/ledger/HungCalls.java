@@ -1,0 +1,71 @@
+package dev.tidewater.core.ledger;
+
+import dev.tidewater.api.guard.InputId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/// The latest calls of a lane that have hung, and which of their inputs are to blame.
+public final class HungCalls {
+    /// Hangs in one method count as one fault if they are so near in time.
+    public static final long RELATED_MS = 300_000;
+
+    private static final int KEPT = 32;
+    private static final int WORKERS_TO_BLAME = 2;
+    /// Bins come back to one worker so often only if there is no other.
+    private static final int PROCESSES_TO_BLAME = 3;
+
+    private final List<HungCall> calls = new ArrayList<>();
+
+    void add(HungCall call) {
+        if (calls.stream().noneMatch(known -> known.writer().equals(call.writer()))) {
+            calls.add(call);
+        }
+        if (calls.size() > KEPT) {
+            calls.removeFirst();
+        }
+    }
+
+    /// Oldest first.
+    public List<HungCall> all() {
+        return List.copyOf(calls);
+    }
+
+    /// Those in the same method at about the same time, itself included.
+    public List<HungCall> relatedTo(HungCall call) {
+        return calls.stream()
+                .filter(other -> other.hang().method().equals(call.hang().method()))
+                .filter(other -> Math.abs(other.atMs() - call.atMs()) <= RELATED_MS)
+                .toList();
+    }
+
+    /// Whether the call's input is a suspect, with no need to run it. One wait may be the machine's fault. And if
+    /// another input of its key has been rejected since, it would now meet other state.
+    public boolean blames(HungCall call, Rejections rejections) {
+        List<HungCall> related = relatedTo(call);
+        long workers = related.stream()
+                .map(other -> other.writer().worker())
+                .distinct()
+                .count();
+        boolean isProven =
+                call.hang().isOwnDoing() || workers >= WORKERS_TO_BLAME || related.size() >= PROCESSES_TO_BLAME;
+        return isProven && Objects.equals(call.lastOfKey(), lastOfKey(call.keyId(), rejections));
+    }
+
+    public static @Nullable InputId lastOfKey(long keyId, Rejections rejections) {
+        Rejection last = rejections.lastOfKey(keyId);
+        return last == null ? null : last.input();
+    }
+
+    /// Null if there are none.
+    @Nullable
+    List<HungCall> store() {
+        return calls.isEmpty() ? null : all();
+    }
+
+    void load(@Nullable List<HungCall> stored) {
+        calls.clear();
+        calls.addAll(Objects.requireNonNullElse(stored, List.of()));
+    }
+}

@@ -1,0 +1,60 @@
+package dev.tidewater.core.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.guard.Hang;
+import dev.tidewater.api.guard.InputId;
+import dev.tidewater.core.model.Writer;
+import org.junit.jupiter.api.Test;
+
+class HungCallsTest {
+    private static final long KEY = 7;
+
+    private final HungCalls calls = new HungCalls();
+    private final Rejections rejections = new Rejections();
+
+    @Test
+    void aWaitIsBlamedOnItsInputOnceTwoWorkersHaveHungInThatMethodAtAboutOneTime() {
+        HungCall first = hang(1, "a", 0, "read");
+        hang(2, "b", 0, "write");
+        hang(3, "b", HungCalls.RELATED_MS + 1, "read");
+        assertThat(calls.blames(first, rejections)).isFalse();
+
+        hang(4, "b", 1, "read");
+        assertThat(calls.blames(first, rejections)).isTrue();
+    }
+
+    @Test
+    void oneWorkerAloneHasToHangInThreeProcesses() {
+        HungCall first = hang(1, "a", 0, "read");
+        hang(2, "a", 0, "read");
+        hang(2, "a", 0, "read");
+        assertThat(calls.blames(first, rejections)).isFalse();
+
+        hang(3, "a", 0, "read");
+        assertThat(calls.blames(first, rejections)).isTrue();
+    }
+
+    @Test
+    void anInputRunsAgainIfAnotherOfItsKeyHasBeenRejectedSince() {
+        HungCall first = hang(1, "a", 0, "read");
+        hang(2, "b", 0, "read");
+        rejections.add(new Rejection(0, InputId.of(4, new byte[0]), 0, "", "", KEY, "", null));
+
+        assertThat(calls.blames(first, rejections)).isFalse();
+    }
+
+    private HungCall hang(long writer, String worker, long atMs, String method) {
+        HungCall call = new HungCall(
+                new Writer(writer, worker, 0),
+                atMs,
+                0,
+                5,
+                InputId.of(5, new byte[0]),
+                KEY,
+                null,
+                new Hang("", method, "", false));
+        calls.add(call);
+        return call;
+    }
+}

@@ -1,0 +1,71 @@
+package dev.tidewater.node;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/// Replaces this process by a fresh one with the same command and id. To the cluster that is a crash and a start, but
+/// it needs no supervisor.
+@SuppressWarnings("restricted")
+public final class Restart {
+    private static final int F_SETFD = 2;
+    private static final int FD_CLOEXEC = 1;
+    private static final int STANDARD_ERROR = 2;
+
+    private final List<String> command = new ArrayList<>();
+
+    Restart(Class<?> main, List<String> arguments) {
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
+        command.addAll(arguments);
+    }
+
+    /// It never returns.
+    public void now() {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment words = arena.allocate(ADDRESS, command.size() + 1);
+            for (int i = 0; i < command.size(); i++) {
+                words.setAtIndex(ADDRESS, i, arena.allocateFrom(command.get(i)));
+            }
+            MethodHandle execute = function("execv", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
+            MethodHandle control = function(
+                    "fcntl",
+                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
+                    Linker.Option.firstVariadicArg(2));
+            // Otherwise its sockets would stay open, with nobody behind them.
+            for (int file : openFiles()) {
+                int _ = (int) control.invokeExact(file, F_SETFD, FD_CLOEXEC);
+            }
+            int _ = (int) execute.invokeExact(words.getAtIndex(ADDRESS, 0), words);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call the C library", e);
+        }
+        throw new IllegalStateException("cannot run " + command.getFirst());
+    }
+
+    private static int[] openFiles() throws IOException {
+        try (Stream<Path> files = Files.list(Path.of("/dev/fd"))) {
+            return files.mapToInt(file -> Integer.parseInt(String.valueOf(file.getFileName())))
+                    .filter(file -> file > STANDARD_ERROR)
+                    .toArray();
+        }
+    }
+
+    private static MethodHandle function(String name, FunctionDescriptor signature, Linker.Option... options) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
+    }
+}
