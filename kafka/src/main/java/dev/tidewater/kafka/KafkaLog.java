@@ -239,8 +239,8 @@ public final class KafkaLog implements Log, AutoCloseable {
         return producer.brokerClock.offsetMs();
     }
 
-    /// The memory held by records that have been fetched and not yet passed.
-    long fetchedBytes() {
+    @Override
+    public long fetchedBytes() {
         return fetcher.heldBytes();
     }
 

@@ -37,6 +37,8 @@ final class Producer {
     private final Routes routes;
     private final LoopTime time;
     private final long lingerNs;
+    /// Less on a small heap, which the size of the fetch buffer follows.
+    private final int mostSpareBytes;
     private final Map<Partition, KafkaAppender> byPartition = new HashMap<>();
     /// Those that have something to do. A writer has one for each lane of every exchange, and most have not.
     private final List<KafkaAppender> active = new ArrayList<>();
@@ -58,6 +60,7 @@ final class Producer {
         this.routes = routes;
         this.time = network.time;
         this.lingerNs = config.lingerNs();
+        this.mostSpareBytes = Math.min(MAX_SPARE_BYTES, config.fetchBufferBytes() / 2);
     }
 
     KafkaAppender appender(Partition partition) {
@@ -199,7 +202,7 @@ final class Producer {
 
     void returnBuffer(ByteWriter buffer) {
         int size = buffer.array().length;
-        if (size <= 2 * OutgoingBatch.FULL_BYTES && spareBytes + size <= MAX_SPARE_BYTES) {
+        if (size <= 2 * OutgoingBatch.FULL_BYTES && spareBytes + size <= mostSpareBytes) {
             spareBytes += size;
             spareBuffers.add(buffer);
         }

@@ -58,6 +58,11 @@ public interface Log {
         return 0;
     }
 
+    /// The memory held by records that have been fetched and not yet passed.
+    default long fetchedBytes() {
+        return 0;
+    }
+
     /// What it has cost since the last call.
     default Map<Cost, Long> takeCosts() {
         return Map.of();

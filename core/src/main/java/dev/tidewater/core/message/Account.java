@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /// @param sendP99Us from then until its output is acknowledged
 /// @param store what its whole process has asked of the store since it started; null from older releases
 /// @param costs counts of its requests to the log and its wake-ups; null from older releases
+/// @param bufferBytes at the end of the second; null from older releases
 public record Account(
         Map<Activity, Long> spentUs,
         Map<Activity, Long> longestUs,
@@ -21,7 +22,19 @@ public record Account(
         long applyP99Us,
         long sendP99Us,
         @Nullable Map<StoreUse, StoreUse.Totals> store,
-        @Nullable Map<Cost, Long> costs) {
+        @Nullable Map<Cost, Long> costs,
+        @Nullable Map<Buffer, Long> bufferBytes) {
+    /// What a thread keeps on the heap, each within a budget.
+    public enum Buffer {
+        /// Timers, open windows, and records that wait for a frontier.
+        AGENDAS,
+        /// The output of the bins that it follows.
+        HELD_OUTPUT,
+        UNACKNOWLEDGED_OUTPUT,
+        FETCHED_INPUT,
+        COLD_READS
+    }
+
     /// What a thread does.
     public enum Activity {
         /// Applying the events of sources.

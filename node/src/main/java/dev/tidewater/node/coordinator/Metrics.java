@@ -84,6 +84,13 @@ final class Metrics {
                 "That thread's requests to Kafka, and its wake-ups.",
                 account -> requireNonNullElse(account.costs(), Map.of()),
                 count -> count);
+        labelled(
+                all,
+                "buffer_bytes",
+                "buffer",
+                "The heap that its slowest thread's buffers take.",
+                account -> requireNonNullElse(account.bufferBytes(), Map.of()),
+                bytes -> bytes);
         store(all, "store_requests_total", "Requests that it has made of the store.", StoreUse.Totals::requests);
         store(
                 all,

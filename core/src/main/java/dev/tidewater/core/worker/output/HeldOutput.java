@@ -28,6 +28,10 @@ public final class HeldOutput {
             this.limitBytes = limitBytes;
         }
 
+        public long usedBytes() {
+            return usedBytes;
+        }
+
         public boolean isOverdrawn() {
             return usedBytes > limitBytes;
         }

@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker.report;
 
+import dev.tidewater.core.message.Account.Buffer;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
@@ -10,6 +11,7 @@ import dev.tidewater.core.worker.output.AckBarrier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -132,11 +134,21 @@ public final class LoadMeter {
                                 takeP99Us(applyMs),
                                 takeP99Us(sendMs),
                                 context.state().storeTotals(),
-                                context.log().takeCosts()),
+                                context.log().takeCosts(),
+                                bufferBytes()),
                 takeDetail());
         busyNs = 0;
         reportedMs = nowMs;
         return load;
+    }
+
+    private Map<Buffer, Long> bufferBytes() {
+        return new EnumMap<>(Map.of(
+                Buffer.AGENDAS, context.agendas().usedBytes(),
+                Buffer.HELD_OUTPUT, context.held().usedBytes(),
+                Buffer.UNACKNOWLEDGED_OUTPUT, context.unacknowledged().usedBytes(),
+                Buffer.FETCHED_INPUT, context.log().fetchedBytes(),
+                Buffer.COLD_READS, context.state().coldReadBytes()));
     }
 
     private @Nullable List<WorkerMessage.LaneLoad> takeDetail() {

@@ -57,7 +57,12 @@ final class TimeAccount {
     }
 
     /// All since the last call.
-    public Account take(long applyP99Us, long sendP99Us, Map<StoreUse, StoreUse.Totals> store, Map<Cost, Long> costs) {
+    public Account take(
+            long applyP99Us,
+            long sendP99Us,
+            Map<StoreUse, StoreUse.Totals> store,
+            Map<Cost, Long> costs,
+            Map<Account.Buffer, Long> bufferBytes) {
         return new Account(
                 take(Activity.class, spentNs),
                 take(Activity.class, longestNs),
@@ -65,7 +70,8 @@ final class TimeAccount {
                 applyP99Us,
                 sendP99Us,
                 store,
-                costs);
+                costs,
+                bufferBytes);
     }
 
     private static <K extends Enum<K>> Map<K, Long> take(Class<K> kind, long[] ns) {
