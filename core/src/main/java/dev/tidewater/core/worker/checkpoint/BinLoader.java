@@ -127,12 +127,13 @@ public final class BinLoader implements AutoCloseable {
     /// Has a follower start again from the current checkpoint instead of its own. Returns false if it cannot.
     public boolean skipToCurrent(Holding holding) {
         BinStatus status = ledger.status(holding.number);
-        Checkpoint first = sourceOf(holding).checkpoint();
-        if (first.equals(status.current())) {
+        long me = context.writer().id();
+        Checkpoint pin = status.pins().get(me);
+        if (pin != null && !pin.equals(status.current()) && !status.isHeadedBy(me)) {
+            fail(holding, pin.id(), 2); // Otherwise it is the first choice again, once the copy is gone.
+        }
+        if (sourceOf(holding).checkpoint().equals(status.current())) {
             load(holding);
-        } else if (first.equals(status.pins().get(context.writer().id()))
-                && !status.isHeadedBy(context.writer().id())) {
-            fail(holding, first.id(), 2);
         }
         return holding.copy() == null;
     }
