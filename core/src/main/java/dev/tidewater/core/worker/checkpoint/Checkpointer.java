@@ -7,6 +7,7 @@ import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.message.Account.Activity;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.state.CheckpointId;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -180,21 +182,24 @@ public final class Checkpointer {
 
     /// How much of its time between checkpoints a bin has used up. Only a warm standby gives it more than one rest, and
     /// only marks let that take over without reading all since the checkpoint.
-    private double ripeness(Cursor cursor, int bin) {
-        Checkpoint current = ledger.status(bin).current();
+    private IntToDoubleFunction ripeness(Cursor cursor) {
         Stage stage = context.layout().stage(lane.stage());
-        if (!covered.contains(bin)
-                || !Marker.isMarked(stage, ledger)
-                || ledger.rejections().kept().size() > MOST_REJECTIONS
-                || !current.versions().equals(cursor.versions())) {
-            return 1;
+        if (!Marker.isMarked(stage, ledger) || ledger.rejections().kept().size() > MOST_REJECTIONS) {
+            return _ -> 1;
         }
-        double events = (cursor.position() - current.offset())
-                * (double) cursor.members().size()
-                / stage.binsPerLane();
-        double ageMs = Math.abs(context.presentMs() - current.takenMs());
-        return Math.max(
-                events / MOST_REPLAYED_EVENTS, ageMs / context.settings().rareCheckpointMs());
+        List<JobVersion> versions = cursor.versions();
+        double share = cursor.members().size() / (double) stage.binsPerLane();
+        long presentMs = context.presentMs();
+        return bin -> {
+            Checkpoint current = ledger.status(bin).current();
+            if (!covered.contains(bin) || !current.versions().equals(versions)) {
+                return 1;
+            }
+            double events = (cursor.position() - current.offset()) * share;
+            double ageMs = Math.abs(presentMs - current.takenMs());
+            return Math.max(
+                    events / MOST_REPLAYED_EVENTS, ageMs / context.settings().rareCheckpointMs());
+        };
     }
 
     private Phase rest() {
@@ -230,9 +235,10 @@ public final class Checkpointer {
         Holding neediest = null;
         long leastRank = Long.MAX_VALUE;
         BinSet sending = cursor.sending();
+        IntToDoubleFunction ripeness = ripeness(cursor);
         for (int bin = sending.firstFrom(0); bin >= 0; bin = sending.firstFrom(bin + 1)) {
             long rank = 2 * ledger.status(bin).current().offset() + (stale.get(bin) ? 0 : 1);
-            Holding holding = rank < leastRank && ripeness(cursor, bin) >= 1 ? cursor.member(bin) : null;
+            Holding holding = rank < leastRank && ripeness.applyAsDouble(bin) >= 1 ? cursor.member(bin) : null;
             if (holding != null && isWanted.test(holding) && canCapture(holding)) {
                 neediest = holding;
                 leastRank = rank;
@@ -263,10 +269,11 @@ public final class Checkpointer {
     /// The bin that has waited longest and those that follow it, round the lane. Sorting all would hold the thread.
     private List<Holding> turnOf(Cursor cursor, int first) {
         int bins = context.layout().stage(lane.stage()).binsPerLane();
+        IntToDoubleFunction ripeness = ripeness(cursor);
         return IntStream.range(first, first + bins)
                 .mapToObj(number -> cursor.member(number % bins))
                 .filter(Objects::nonNull)
-                .filter(holding -> ripeness(cursor, holding.number) >= 0.5)
+                .filter(holding -> ripeness.applyAsDouble(holding.number) >= 0.5)
                 .filter(Checkpointer::canCapture)
                 .limit(MOST_BINS)
                 .sorted(Comparator.comparingInt(holding -> holding.number))
