@@ -61,7 +61,7 @@ public record Scenario(
             durationNs *= 5; // The autopilot, and workers that come back, wait for longer than most runs last.
         }
         if (dice.chance(0.1)) {
-            Setup setup = Setup.standard(dice.between(2, 4), dice.between(1, 2));
+            Setup setup = Setup.standard(dice.between(2, 4), dice.between(1, 2)).withStandbys(seed % 3 == 0 ? 1 : 0);
             return new Scenario(seed, setup, workload, List.of(), true, durationNs);
         }
         List<Fault> usual = Arrays.stream(Fault.values())
