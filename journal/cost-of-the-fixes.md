@@ -26,4 +26,4 @@ reasoning:
 - The [scheduler](one-scheduler.md) gives a replay 1 ms of each duty cycle, where it had 64 items.
 - Searches for cold cells now run [more rehearsals](true-state.md).
 
-`bench F1` prints the account of the slowest seconds, which should tell them apart.
+They were [traced later](standbys.md#why-other-keys-suffered-more-in-020).
