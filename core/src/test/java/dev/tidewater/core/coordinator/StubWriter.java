@@ -48,6 +48,7 @@ public final class StubWriter {
     /// If it is set, the writer reports this disk, and that every bin of its lanes has a mebibyte.
     public long diskBytes;
     public long lagMs;
+    public long missingBytes;
     /// How far behind it says that its followers are, whether or not it [#copies].
     public Long behindMs;
 
@@ -86,7 +87,7 @@ public final class StubWriter {
             }
             if (!held.equals(owned)) {
                 BinSet ready = copies && !broken ? held.minus(owned) : BinSet.EMPTY;
-                followed.add(new Followed(lane, ready, 0, ready, BinSet.EMPTY, behindMs, standbyBehindMs));
+                followed.add(new Followed(lane, ready, missingBytes, ready, BinSet.EMPTY, behindMs, standbyBehindMs));
             }
             if (broken) {
                 problems.add(new Problem(lane, held, "the disk is full"));

@@ -41,7 +41,11 @@ public final class ClusterState {
     private final SortedMap<String, Long> schedules = new TreeMap<>();
     private final List<JobVersion> upgrades = new ArrayList<>();
     private ClusterRecord.Claim leader = new ClusterRecord.Claim(0, "", -1);
+    /// The autopilot relieves an overloaded worker in seconds, and follows load that shifts. It is off at first, since
+    /// it undoes what operators place by hand, and showed no gain with shifting load that workers could carry.
+    /// Turn it on where a worker may be offered more than it can do. See `journal/relief-and-autopilot.md`.
     private boolean autopilot;
+
     private long lastPlan;
     private long handoffs;
     private long fellBack;

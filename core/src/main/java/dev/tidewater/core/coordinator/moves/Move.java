@@ -266,13 +266,15 @@ public final class Move {
     }
 
     /// An overloaded owner releases where it stands, so a follower that went on to the lane's end would compute output
-    /// only to drop it. Handing over now at most doubles the lag. An overloaded destination would never get there.
+    /// only to drop it. Handing over now at most doubles the lag.
+    ///
+    /// An overloaded destination has no time to spare for a follower, so it gets the bins once it has their files.
     private boolean isNearEnough(Member to, Followed followed) {
         Long behindMs = followed.behindMs();
-        return behindMs != null
+        boolean isNear = behindMs != null && behindMs < 2 * sourceLagMs();
+        return (isNear || (destinationLagMs(to) > 0 && followed.missingBytes() == 0))
                 && clock.wallMs() - requireNonNull(startedMs) > HEARD_MS
-                && followed.outdated().intersect(step.bins()).isEmpty()
-                && (behindMs < 2 * sourceLagMs() || destinationLagMs(to) > 0);
+                && followed.outdated().intersect(step.bins()).isEmpty();
     }
 
     /// Whether it only evens out load.

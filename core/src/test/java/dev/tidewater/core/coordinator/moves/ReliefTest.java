@@ -46,11 +46,12 @@ class ReliefTest {
     @Test
     void aDrainToAnOverloadedWorkerEndsOnceItHasCopied() {
         rig.writer("w1").lagMs = 5_000;
+        rig.writer("w1").missingBytes = 1;
         rig.await(rig.leader().drain("w0"));
         rig.run(20_000);
         assertThat(rig.leader().moves()).allMatch(step -> step.state() == Step.State.PENDING);
 
-        rig.writer("w1").behindMs = 60_000L;
+        rig.writer("w1").missingBytes = 0;
         rig.run(30_000);
         assertThat(rig.worker("w0").bins()).isZero();
     }
