@@ -64,5 +64,5 @@ the median was 33 ms, so those two runs decided nothing. They ran with 2 GiB wor
 
 ## Not timed, and so not in the product
 
-`experiments/latency/pacing-by-harm.patch` keeps a closing, and lag that was there before a move, from halving the move's pace. It has
-unit tests. P1's drains took 6 to 25 s without it.
+A patch kept a closing, and lag that was there before a move, from halving the move's pace. P1's drains took 6 to 25 s without it.
+Its rule for lag [went in later](relief-and-autopilot.md), and the rest is in `experiments/latency/pacing-by-harm.patch` at be7413a.
