@@ -98,7 +98,7 @@ The first stop is still caught, since `try` with resources is such a `catch` too
 The JVM linked 706 of those with no error, and the other 13 need libraries that are absent. On a local cluster, other keys went on 11 s after such
 a loop in an event, 10 s after one in a timer and 4 s after four more behind an exchange. `verify` passed after both workers had been killed.
 
-A wait in native code or for a monitor still hangs each owner. No error reaches such a thread, and one wait proves nothing about the input: a
+A wait in native code or for a monitor still hung each owner in 0.2.0, until [calls that hang](hung-calls.md) were dealt with. No error reaches such a thread, and one wait proves nothing about the input: a
 dead disk looks the same, and a monitor may be held by another input's call. A sound rejection would take three things. The leader would have to
 keep which input each hung writer was in, and blame it only once it had hung in two processes. The next owner would have to treat it as a suspect
 without running it, so that the check for sent output still applies. And each hung process would have to be replaced, since its monitors stay
