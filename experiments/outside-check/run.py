@@ -23,7 +23,9 @@ parser.add_argument("--retention", type=int, help="input-retention in seconds; t
 parser.add_argument("--input-only", action="store_true", help="with --retention: do not wait for the ledgers to be trimmed")
 parser.add_argument("--producer", action="append", default=[], help="a setting of the producers, as NAME=VALUE")
 parser.add_argument("--transactions", action="store_true", help="add a producer that commits and aborts")
-parser.add_argument("--upgrades", action="store_true", help="change the job's grace again and again")
+parser.add_argument("--upgrades", choices=["grace", "spelling"],
+                    help="upgrade the job again and again: change the grace of a job with vehicle-windows=timers, "
+                         "or only how it is written, which is all that window tables allow")
 parser.add_argument("--at-commit", action="store_true", help="aim every fault at a step that waits for its release")
 parser.add_argument("--old", type=Path, help="a release to start with; its nodes are replaced one at a time")
 parser.add_argument("--stopped", action="store_true", help="with --old: replace them all at once, by down and up")
@@ -50,6 +52,7 @@ def tidewater(*words, stderr=None, release=args.release):
 
 def up(release):
     options = [f"--set={setting}" for setting in args.set]
+    options += ["--param=vehicle-windows=timers"] * (args.upgrades == "grace")
     tidewater("up", "--param", "window=10s", "--base-port", args.base_port, *options, release=release)
 
 
@@ -163,7 +166,8 @@ def operate(rng):
 def upgrade_job(rng, accepted):
     """A version that is due late is often overridden by the next. In an outage, lanes hear of one after its time."""
     while not faults_over.wait(rng.uniform(1, 6)):
-        grace, at = f"{rng.randrange(500, 4000)}ms", rng.choice([[], [], ["--at", "+60s"]])
+        grace = f"{rng.randrange(500, 4000)}ms" if args.upgrades == "grace" else "0" * (len(accepted) % 3) + "2000ms"
+        at = rng.choice([[], [], ["--at", "+60s"]])
         try:
             say("operator", tidewater("upgrade", "--param", f"grace={grace}", *at).strip())
             accepted.append(grace)
@@ -410,6 +414,8 @@ def record():
     (args.folder / "moves").write_text(moves)
     (args.folder / "owners").write_text(owners)
     (args.folder / "versions").write_text(tidewater("versions", "--json"))
+    if args.upgrades and not graces:
+        problems.append("no upgrade of the job was accepted")
     listed = iter(version["params"].get("grace") for version in api("GET", "versions"))
     if not all(grace in listed for grace in graces):
         problems.append(f"`versions` does not list these in order: {graces}")
