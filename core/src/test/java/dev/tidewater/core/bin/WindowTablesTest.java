@@ -83,7 +83,7 @@ class WindowTablesTest {
 
     /// With little memory few windows have rows, and timers are in pages, which events can seldom pass.
     @ParameterizedTest
-    @CsvSource({"16000000, 2000", "48000, 2000", "4000, 50"})
+    @CsvSource({"16000000, 2000", "48000, 2000", "24000, 2000", "2000, 50"})
     void rowsGiveWhatCellsDoThroughPassingAndCheckpoints(int reserveBytes, int leastPassing) {
         Random random = new Random(reserveBytes);
         OneBin patient = inCells(WindowTablesTest::mixed);
