@@ -3,12 +3,14 @@ package dev.tidewater.core.bin;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
+import dev.tidewater.api.Windows;
 import dev.tidewater.core.bin.OneBin.Event;
 import java.time.Duration;
 import java.util.List;
@@ -90,6 +92,28 @@ class OwnTimersTest {
                     in -> in.process("ring", new Ringing()).fromEvents().sink("out", Codecs.strings()));
             assertThat(pass(one)).isEqualTo(fromMs == 10 ? Passing.APPLIED : Passing.WAITS_FOR_TIMERS);
         }
+    }
+
+    @Test
+    void aWindowThatFeedsAFunctionClosesBeforeAnEventThatAnUpgradeSendsThere() {
+        OneBin one = new OneBin(0, 1 << 20, in -> appendForEvents(counts(in)));
+        one.upgrade(2, 11, in -> {
+            counts(in);
+            appendForEvents(in);
+        });
+        one.applyInTurn(Event.of(1, "b", "x"));
+
+        assertThat(pass(one)).isEqualTo(Passing.APPLIED);
+        assertThat(one.outputs.get(1)).containsExactly("11 b=1x");
+    }
+
+    private static KeyedStream<String, String> counts(KeyedStream<String, String> in) {
+        return in.window("counts", Windows.tumbling(Duration.ofMillis(10)), Aggregate.count())
+                .map(count -> count.value().toString());
+    }
+
+    private static void appendForEvents(KeyedStream<String, String> in) {
+        in.process("append", new Appending()).fromEvents().sink("out", Codecs.strings());
     }
 
     @Test
