@@ -141,11 +141,13 @@ final class SinkScan implements AutoCloseable {
 
         /// Takes in what the checkpoint covers, if the copy has come so far: all that it has produced and does not
         /// hold.
-        void countCheckpointed() {
+        void countCheckpointed(boolean isExchange) {
+            // A source's timers fire at their time, and an exchange's after it.
+            long untouchedMs = current.timeMs() + (isExchange ? 0 : 1);
             Holding.Copy copy = holding.copy();
             if (copy == null
                     || copy.cursor.position() < current.offset()
-                    || !(copy.cursor.isSettled() || holding.frontierMs() > current.timeMs())) {
+                    || !(copy.cursor.isSettled() || copy.bin.nextDueMs() >= untouchedMs)) {
                 return;
             }
             count = holding.held.isCompleteFrom(current.offset()) ? Count.EXACT : Count.GIVEN_UP;
@@ -251,7 +253,7 @@ final class SinkScan implements AutoCloseable {
         boolean isOverdue = context.clock().nowMs() >= giveUpMs;
         for (Found bin : unreported) {
             if (bin.count == Count.AWAITED) {
-                bin.countCheckpointed();
+                bin.countCheckpointed(context.layout().stage(lane.stage()).kind() == Stage.Kind.EXCHANGE);
             }
             if (bin.count == Count.AWAITED
                     && (isOverdue || ledger.status(bin.holding.number).newestGeneration() > generation)) {
