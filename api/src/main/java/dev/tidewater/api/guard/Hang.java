@@ -8,7 +8,7 @@ package dev.tidewater.api.guard;
 /// @param isOwnDoing it used up its own time and swallowed every stop; a mere wait may be the machine's fault
 public record Hang(String why, String method, String stack, boolean isOwnDoing) {
     /// What its input counts as having failed with.
-    public Failure failure() {
-        return new Failure(Failure.Blame.LIKELY, new LimitExceeded.OfHang(this));
+    public Failure failure(Failure.Blame blame) {
+        return new Failure(blame, new LimitExceeded.OfHang(this));
     }
 }

@@ -117,7 +117,7 @@ class GuardTest {
         isOver.set(true);
 
         assertThat(hang.isOwnDoing()).isTrue();
-        assertThat(hang.failure().stack()).contains("GuardTest");
+        assertThat(hang.failure(Failure.Blame.LIKELY).stack()).contains("GuardTest");
     }
 
     private static CompletableFuture<Hang> hangOf(Runnable call, Limits limits) {

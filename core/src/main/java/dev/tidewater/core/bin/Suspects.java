@@ -206,14 +206,20 @@ public final class Suspects {
         return !suspect.isEvent() && decision != null && !decision.metBy.refersTo(copy.cells);
     }
 
-    /// Has the inputs that are to blame become suspects without a call, and keeps rehearsals from all that have hung.
-    public void heed(HungCalls calls, Rejections rejections) {
+    /// Has the inputs that a worker is not to run become suspects, and keeps rehearsals from all that have hung.
+    public void heed(HungCalls calls, String worker, Rejections rejections) {
         hung.clear();
         cleared.retainAll(calls.all().stream().map(HungCall::input).toList());
         for (HungCall call : calls.all()) {
             watch(call.bin(), call.timeMs() + (call.input() == null ? UNREHEARSED_MS : 0));
-            if (call.input() != null && !cleared.contains(call.input()) && calls.blames(call, rejections)) {
-                hung.put(call.input(), call.hang().failure());
+            Failure.Blame blame = calls.blame(call, worker, rejections);
+            if (call.input() != null && !cleared.contains(call.input()) && blame != null) {
+                Failure failure = call.hang().failure(blame);
+                hung.put(call.input(), failure);
+                Suspect suspect = waiting.get(call.input());
+                if (suspect != null && suspect.failure.isHang()) {
+                    suspect.failure = failure;
+                }
             }
         }
     }

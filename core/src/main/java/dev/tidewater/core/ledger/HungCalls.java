@@ -1,5 +1,6 @@
 package dev.tidewater.core.ledger;
 
+import dev.tidewater.api.guard.Failure;
 import dev.tidewater.api.guard.InputId;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +14,8 @@ public final class HungCalls {
 
     private static final int KEPT = 32;
     private static final int WORKERS_TO_BLAME = 2;
-    /// Bins come back to one worker so often only if there is no other.
-    private static final int PROCESSES_TO_BLAME = 3;
+    /// A bin comes back to one worker only if there is no other. After so many hangs its other bins go on.
+    private static final int PROCESSES_TO_SET_ASIDE = 3;
 
     private final List<HungCall> calls = new ArrayList<>();
 
@@ -40,17 +41,27 @@ public final class HungCalls {
                 .toList();
     }
 
-    /// Whether the call's input is a suspect, with no need to run it. One wait may be the machine's fault. And if
-    /// another input of its key has been rejected since, it would now meet other state.
-    public boolean blames(HungCall call, Rejections rejections) {
-        List<HungCall> related = relatedTo(call);
-        long workers = related.stream()
+    /// Whether the job's code is at fault. Any number of waits on one worker may be its machine's doing.
+    public boolean isProven(HungCall call) {
+        long workers = relatedTo(call).stream()
                 .map(other -> other.writer().worker())
                 .distinct()
                 .count();
-        boolean isProven =
-                call.hang().isOwnDoing() || workers >= WORKERS_TO_BLAME || related.size() >= PROCESSES_TO_BLAME;
-        return isProven && Objects.equals(call.lastOfKey(), lastOfKey(call.keyId(), rejections));
+        return call.hang().isOwnDoing() || workers >= WORKERS_TO_BLAME;
+    }
+
+    /// Whose fault a worker takes the call for without running its input, or null if it has to run that. If another
+    /// input of its key has been rejected since, it would now meet other state.
+    public Failure.@Nullable Blame blame(HungCall call, String worker, Rejections rejections) {
+        if (!Objects.equals(call.lastOfKey(), lastOfKey(call.keyId(), rejections))) {
+            return null;
+        }
+        if (isProven(call)) {
+            return Failure.Blame.LIKELY;
+        }
+        boolean hasTriedEnough =
+                call.writer().worker().equals(worker) && relatedTo(call).size() >= PROCESSES_TO_SET_ASIDE;
+        return hasTriedEnough ? Failure.Blame.MACHINE : null;
     }
 
     public static @Nullable InputId lastOfKey(long keyId, Rejections rejections) {

@@ -2,12 +2,15 @@ package dev.tidewater.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.guard.Hang;
+import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.ledger.Checkpoint;
+import dev.tidewater.core.ledger.HungCall;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.LedgerRecord.Assign;
@@ -20,6 +23,7 @@ import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.CheckpointId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -145,6 +149,23 @@ class TakeoverTest {
                 .extracting(Unfollow::bins)
                 .isEqualTo(follow.bins());
         assertThat(followedBins(rig)).isEqualTo(248);
+    }
+
+    @Test
+    void aBinWhoseCallHasHungGoesToAnotherWorkerThoughItsOwnIsBackAtOnce() {
+        Rig rig = Rig.running(2, 0);
+        Assign first = rig.records(Assign.class).getFirst();
+        Writer hung = first.tenure().writer();
+        int bin = first.bins().firstFrom(0);
+        Hang hang = new Hang("it waited", "read", "", false);
+        LedgerCodec.append(
+                new MemoryLog(rig.topics, 99, rig.clock).appender(rig.layout.ledger(new LaneId(0, 0))),
+                new LedgerRecord.Hung(new HungCall(hung, 0, bin, 5, InputId.of(5, new byte[0]), 0, null, hang)));
+        rig.writer(hung.worker()).running = false;
+        rig.startWriter(hung.worker());
+        rig.run(2_000);
+
+        assertThat(rig.bins()).containsExactly(123, 125);
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.tidewater.core.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.guard.Failure;
 import dev.tidewater.api.guard.Hang;
 import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.model.Writer;
@@ -18,21 +19,22 @@ class HungCallsTest {
         HungCall first = hang(1, "a", 0, "read");
         hang(2, "b", 0, "write");
         hang(3, "b", HungCalls.RELATED_MS + 1, "read");
-        assertThat(calls.blames(first, rejections)).isFalse();
+        assertThat(calls.blame(first, "a", rejections)).isNull();
 
         hang(4, "b", 1, "read");
-        assertThat(calls.blames(first, rejections)).isTrue();
+        assertThat(calls.blame(first, "a", rejections)).isEqualTo(Failure.Blame.LIKELY);
     }
 
     @Test
-    void oneWorkerAloneHasToHangInThreeProcesses() {
+    void aWorkerThatHasHungAloneInThreeProcessesBlamesItsMachine() {
         HungCall first = hang(1, "a", 0, "read");
         hang(2, "a", 0, "read");
         hang(2, "a", 0, "read");
-        assertThat(calls.blames(first, rejections)).isFalse();
+        assertThat(calls.blame(first, "a", rejections)).isNull();
 
         hang(3, "a", 0, "read");
-        assertThat(calls.blames(first, rejections)).isTrue();
+        assertThat(calls.blame(first, "a", rejections)).isEqualTo(Failure.Blame.MACHINE);
+        assertThat(calls.blame(first, "b", rejections)).isNull();
     }
 
     @Test
@@ -41,7 +43,7 @@ class HungCallsTest {
         hang(2, "b", 0, "read");
         rejections.add(new Rejection(0, InputId.of(4, new byte[0]), 0, "", "", KEY, "", null));
 
-        assertThat(calls.blames(first, rejections)).isFalse();
+        assertThat(calls.blame(first, "a", rejections)).isNull();
     }
 
     private HungCall hang(long writer, String worker, long atMs, String method) {

@@ -35,7 +35,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/// A whole worker on a job with one bin in each stage, driven by hand. It reads the source's ledger.
+/// A whole worker on a job with one lane and by default one bin in each stage, driven by hand. It reads the source's
+/// ledger.
 public final class WorkerRig {
     public static final LaneId LANE = new LaneId(0, 0);
     public static final BinSet BIN = BinSet.of(0);
@@ -63,9 +64,13 @@ public final class WorkerRig {
     }
 
     WorkerRig(Job job, Writer writer, MemoryLog.Topics topics, int format) {
+        this(job, writer, topics, format, 1);
+    }
+
+    public WorkerRig(Job job, Writer writer, MemoryLog.Topics topics, int format, int bins) {
         this.topics = topics;
         log = new MemoryLog(topics, writer.id(), time);
-        layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, 1, 1, 1, "secret", Map.of(), format));
+        layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, bins, 1, 1, "secret", Map.of(), format));
         worker = new Worker(
                 writer, Site.UNKNOWN, true, layout, _ -> null, WorkerSettings.DEFAULT, log, state, leader, time);
         record(new LedgerRecord.Term(1));
@@ -78,6 +83,12 @@ public final class WorkerRig {
 
     public void assign(int generation, Writer writer, long plannedMs) {
         record(new LedgerRecord.Assign(1, BIN, new Tenure(generation, writer, plannedMs), null));
+    }
+
+    /// Has it only stand by for the bins that it follows, apart from these.
+    public void await(BinSet bins) {
+        List<CoordinatorMessage.Roles> roles = List.of(new CoordinatorMessage.Roles(LANE, bins, BinSet.EMPTY));
+        leader.messages.add(new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0, null, null, roles));
     }
 
     public void append(long timeMs, int keys) {

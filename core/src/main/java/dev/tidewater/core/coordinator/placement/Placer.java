@@ -6,6 +6,8 @@ import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.membership.StartupGate;
+import dev.tidewater.core.ledger.HungCall;
+import dev.tidewater.core.ledger.HungCalls;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Layout;
@@ -70,7 +72,7 @@ public final class Placer {
                     && (lane.ledger().generation() == 0 || startupGate.isCold())) {
                 placeRanges(lane, firstTakers(layout.stage(lane.id().stage()), takers));
             } else {
-                left.add(new Orphans(lane, toFollowers(lane, lane.ownerless())));
+                left.add(new Orphans(lane, toWitnesses(lane, toFollowers(lane, lane.ownerless()), takers)));
             }
             for (Member holder : List.copyOf(lane.holders())) {
                 String doom = holder.doom();
@@ -79,6 +81,7 @@ public final class Placer {
                         lane.evict(holder, doom);
                     }
                     BinSet rest = toFollowers(lane, holder.holding(lane.id()).newest());
+                    rest = toWitnesses(lane, rest, takers);
                     left.add(new Orphans(lane, toSuccessor(lane, rest, holder, takers, share)));
                 }
             }
@@ -163,6 +166,25 @@ public final class Placer {
                     BinSet held = onlyReady ? holding.pinned().intersect(warm) : holding.pinned();
                     rest = give(lane, rest, rest.intersect(held), holder);
                 }
+            }
+        }
+        return rest;
+    }
+
+    /// Gives each bin that has a hang ahead of it to another worker, since only that can tell whether the input or the
+    /// machine is at fault. Returns the rest.
+    private BinSet toWitnesses(Lane lane, BinSet orphans, List<Member> takers) {
+        BinSet rest = orphans;
+        HungCalls hung = lane.ledger().hung();
+        for (HungCall call : hung.all()) {
+            boolean isAhead =
+                    call.timeMs() >= lane.ledger().status(call.bin()).current().timeMs();
+            if (rest.contains(call.bin()) && isAhead && !hung.isProven(call)) {
+                List<Member> others = takers.stream()
+                        .filter(taker -> !taker.worker().equals(call.writer().worker()))
+                        .toList();
+                spread(lane, BinSet.of(call.bin()), others, false);
+                rest = others.isEmpty() ? rest : rest.minus(BinSet.of(call.bin()));
             }
         }
         return rest;

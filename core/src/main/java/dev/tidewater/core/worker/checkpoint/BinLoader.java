@@ -260,9 +260,6 @@ public final class BinLoader implements AutoCloseable {
         if (failures.containsKey(holding)) {
             cursor.needAllBefore(holding.checkpointOffset());
         }
-        if (holding.isApart()) {
-            cursor.makePrompt();
-        }
         if (holding.isAssigned()) {
             context.state().hurry(bin.cells());
         }

@@ -361,9 +361,9 @@ public final class Cursor implements BinCursor, AutoCloseable {
                         .sum();
     }
 
-    @Override
-    public boolean isShared() {
-        return members().size() > 1;
+    /// Whether one of its bins [Holding#isApart].
+    boolean isApart() {
+        return members.hasApart();
     }
 
     public Collection<Holding> members() {

@@ -16,6 +16,7 @@ final class CursorMembers {
     private final BitSet sendingBits = new BitSet();
     private final BitSet followingBits = new BitSet();
     private final BitSet unassignedBits = new BitSet();
+    private final BitSet apartBits = new BitSet();
     private @Nullable BinSet sending;
     private boolean hasChanged;
 
@@ -67,6 +68,10 @@ final class CursorMembers {
         return BinSet.copyOf(unassignedBits);
     }
 
+    boolean hasApart() {
+        return !apartBits.isEmpty();
+    }
+
     /// Whether a bin has come, gone or changed its phase since the last call.
     boolean takeChanged() {
         boolean taken = hasChanged;
@@ -79,6 +84,7 @@ final class CursorMembers {
         sendingBits.set(holding.number, isMember && holding.isSending());
         followingBits.set(holding.number, isMember && holding.ownership() == null);
         unassignedBits.set(holding.number, isMember && !holding.isAssigned());
+        apartBits.set(holding.number, isMember && holding.isApart());
         sending = null;
         hasChanged = true;
     }

@@ -5,10 +5,12 @@ import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.output.Outlet;
 import dev.tidewater.core.worker.schedule.FollowerPace;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,18 @@ public final class Cursors implements AutoCloseable {
     public void await(BinSet bins) {
         isAwaitedNews |= !bins.equals(awaited);
         awaited = bins;
+    }
+
+    /// Has a bin that waits at a suspect hold up only those of its cursor that pass a test, as it must itself.
+    public void setApart(Holding waiting, Predicate<Holding> waitsWithIt) {
+        Cursor cursor = cursors.stream()
+                .filter(each -> each.members().contains(waiting))
+                .findFirst()
+                .orElseThrow();
+        if (!cursor.members().stream().allMatch(waitsWithIt)) {
+            cursors.add(cursor.splitOff(waitsWithIt));
+        }
+        waiting.setApart(true);
     }
 
     /// Keeps standbys off the cursors of other bins, which would wait for their events, timers and cold cells.
@@ -94,7 +108,7 @@ public final class Cursors implements AutoCloseable {
             if (cursor.isStandby()) {
                 continue;
             }
-            if (cursor.isPrompt()) {
+            if (cursor.isPrompt() || cursor.isApart()) {
                 worked |= (cursor.isInExchange() || cursor.isReplaying())
                         ? context.bulk().offer(items -> advance(cursor, items))
                         : advance(cursor, context.settings().sliceItems());
@@ -161,12 +175,7 @@ public final class Cursors implements AutoCloseable {
     }
 
     private static boolean canMerge(Cursor cursor) {
-        return cursor.isWarm() && cursor.gap() == null && !cursor.members().isEmpty() && !isApart(cursor);
-    }
-
-    private static boolean isApart(Cursor cursor) {
-        return cursor.members().size() == 1
-                && cursor.members().iterator().next().isApart();
+        return cursor.isWarm() && cursor.gap() == null && !cursor.members().isEmpty() && !cursor.isApart();
     }
 
     private @Nullable Cursor nearestAhead(Cursor cursor) {

@@ -21,9 +21,6 @@ public interface BinCursor {
     /// Whether events are passing timers that are due.
     boolean isDeferring();
 
-    /// Whether it has more than one bin.
-    boolean isShared();
-
     /// Why the lane cannot be read from here, or null.
     @Nullable
     String gap();

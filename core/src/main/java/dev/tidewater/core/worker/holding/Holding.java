@@ -181,13 +181,16 @@ public final class Holding implements Consumer<Output> {
         return reachedMs;
     }
 
-    /// Whether it waits at a suspect, on a cursor that no other bin shares.
+    /// Whether it waits at a suspect, so that no other bins may join its cursor.
     public boolean isApart() {
         return isApart;
     }
 
     public void setApart(boolean isApart) {
-        this.isApart = isApart;
+        if (this.isApart != isApart) {
+            this.isApart = isApart;
+            ownershipChanged();
+        }
     }
 
     public void countEvents(long count) {

@@ -84,7 +84,7 @@ public final class LaneWorker implements AutoCloseable {
         this.loader = new BinLoader(context, id, ledger, this::newCursor);
         this.holdings = new LaneHoldings(context, id, outlet, loader);
         this.tenures = new Tenures(context, id, ledger, outlet, controls, loader, holdings);
-        this.rejecter = new Rejecter(context, id, ledger, runner, holdings, loader, controls);
+        this.rejecter = new Rejecter(context, id, ledger, runner, holdings, cursors, loader, controls);
         this.checkpointer = new Checkpointer(context, id, ledger, cursors, outlet);
         this.marker = new Marker(context, id, ledger, cursors, outlet, controls);
         this.followerReport = new FollowerReport(context, id, ledger, cursors);

@@ -20,6 +20,7 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.worker.checkpoint.BinLoader;
 import dev.tidewater.core.worker.context.ControlAppender;
 import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.cursor.Cursors;
 import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.holding.Ownership;
 import dev.tidewater.core.worker.tenure.LaneHoldings;
@@ -36,6 +37,7 @@ import org.slf4j.LoggerFactory;
 /// or a later decision counts on it. Every holder of the bin, the owner too, acts only on what it then reads there.
 ///
 /// A suspect that is not rejected is tried again now and then, and its bin goes on a cursor of its own meanwhile.
+/// The writer's own bins never wait for another's decision: those that it only follows leave their cursor at once.
 public final class Rejecter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Rejecter.class);
 
@@ -80,6 +82,7 @@ public final class Rejecter implements AutoCloseable {
     private final LaneLedger ledger;
     private final Suspects suspects;
     private final LaneHoldings holdings;
+    private final Cursors cursors;
     private final BinLoader loader;
     private final ControlAppender controls;
     private final SentCheck sentCheck;
@@ -94,6 +97,7 @@ public final class Rejecter implements AutoCloseable {
             LaneLedger ledger,
             BinRunner runner,
             LaneHoldings holdings,
+            Cursors cursors,
             BinLoader loader,
             ControlAppender controls) {
         this.context = context;
@@ -101,6 +105,7 @@ public final class Rejecter implements AutoCloseable {
         this.ledger = ledger;
         this.suspects = runner.suspects();
         this.holdings = holdings;
+        this.cursors = cursors;
         this.loader = loader;
         this.controls = controls;
         this.sentCheck = new SentCheck(context, lane, ledger, runner);
@@ -110,8 +115,12 @@ public final class Rejecter implements AutoCloseable {
     public void onInformed() {
         sentCheck.onSuccession(lastRecordMs);
         ledger.rejections().kept().forEach(this::onRejected);
-        suspects.heed(ledger.hung(), ledger.rejections());
+        heedHangs();
         ledger.hung().all().forEach(this::expectMore);
+    }
+
+    private void heedHangs() {
+        suspects.heed(ledger.hung(), context.writer().worker(), ledger.rejections());
     }
 
     private void expectMore(HungCall call) {
@@ -136,10 +145,10 @@ public final class Rejecter implements AutoCloseable {
         switch (entry.record()) {
             case LedgerRecord.Rejected rejected -> {
                 onRejected(rejected.rejection());
-                suspects.heed(ledger.hung(), ledger.rejections());
+                heedHangs();
             }
             case LedgerRecord.Hung(HungCall call) -> {
-                suspects.heed(ledger.hung(), ledger.rejections());
+                heedHangs();
                 expectMore(call);
             }
             case LedgerRecord.Released _, LedgerRecord.Scanned _ -> sentCheck.onSuccession(lastRecordMs);
@@ -222,9 +231,10 @@ public final class Rejecter implements AutoCloseable {
         if (nowMs >= open.retryMs) {
             open.retryMs = Long.MAX_VALUE;
             suspect.retry();
-        } else if (nowMs - open.openedMs >= PATIENCE_MS && copy.cursor.isShared()) {
-            holding.setApart(true);
-            loader.load(holding);
+        } else if (nowMs - open.openedMs >= PATIENCE_MS) {
+            cursors.setApart(holding, holding::equals);
+        } else if (ownership == null && !holding.isApart()) {
+            cursors.setApart(holding, other -> tenureOf(other) == null);
         }
         return true;
     }
@@ -239,7 +249,10 @@ public final class Rejecter implements AutoCloseable {
     private @Nullable String obstacle(
             Suspect suspect, Holding holding, Holding.Copy copy, @Nullable Ownership ownership) {
         if (suspect.failure().blame() == Failure.Blame.MACHINE) {
-            return "that may be this worker's fault; give it more memory, restart it or move the bin";
+            return "that may be this worker's fault; "
+                    + (suspect.failure().isHang()
+                            ? "start another worker, which can tell"
+                            : "give it more memory, restart it or move the bin");
         }
         if (ownership == null || ownership.isStopped()) {
             return "only its bin's owner can reject it";

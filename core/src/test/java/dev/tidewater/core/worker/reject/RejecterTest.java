@@ -15,14 +15,19 @@ import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
+import dev.tidewater.api.guard.Hang;
+import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.ledger.HungCall;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Writer;
@@ -80,6 +85,91 @@ class RejecterTest {
         follow();
         send(rig, "!");
         assertWaits("only its bin's owner");
+    }
+
+    @Test
+    void itsOwnBinsDoNotWaitWithItForAnotherOwnersDecisions() {
+        job.error = new NoClassDefFoundError("Rare");
+        followAllButTheFirstOf(4);
+        IntStream.range(1, 4).forEach(bin -> sendTo(bin, "!"));
+        rig.work();
+        sendTo(0, "a");
+        rig.time.wallMs += 1_000;
+        rig.work();
+
+        assertThat(rig.values("words")).containsExactly("a");
+    }
+
+    @Test
+    void aStandbyThatWaitsAloneStillTriesAgainOnceAMoveAwaitsIt() {
+        job.error = new NoClassDefFoundError("Rare");
+        followAllButTheFirstOf(4);
+        rig.await(BinSet.EMPTY);
+        sendTo(1, "!");
+        rig.pass(4_000);
+        rig.pass(4_000);
+        rig.await(BinSet.of(1));
+        rig.work();
+        assertThat(rig.problems()).hasSize(1);
+
+        job.error = null;
+        rig.pass(60_000);
+        assertThat(rig.problems()).isEmpty();
+    }
+
+    private void followAllButTheFirstOf(int bins) {
+        rig = new WorkerRig(job, SELF, new MemoryLog.Topics(), Formats.NEWEST, bins);
+        own(rig);
+        rig.record(new LedgerRecord.Assign(1, BinSet.range(1, bins), new Tenure(2, OTHER, Tenure.AT_ONCE), null));
+        rig.record(new LedgerRecord.Follow(1, BinSet.range(1, bins), SELF));
+        rig.pass(1_000);
+    }
+
+    private void sendTo(int bin, String value) {
+        byte[] key = IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> ("key" + number).getBytes(UTF_8))
+                .filter(name -> rig.layout.stage(0).binOf(KeyHash.of(name, 0, name.length)) == bin)
+                .findFirst()
+                .orElseThrow();
+        rig.time.wallMs = 10;
+        rig.log.appender(rig.layout.stage(0).partition(0)).append(Slice.of(key), Slice.of(value.getBytes(UTF_8)));
+    }
+
+    @Test
+    void aTakeoverDecidesAtOnceOnAnInputOfTheCheckpointsOwnMillisecond() {
+        job.error = new NoClassDefFoundError("Rare");
+        follow();
+        send(rig, "a", "!", "b");
+        List<Long> sinkEnds = Collections.nCopies(rig.layout.stage(0).sinks(0).size(), 0L);
+        rig.record(new LedgerRecord.Published(
+                new Checkpoint(new CheckpointId(OTHER.id(), 1), 1, 10, sinkEnds, List.of()),
+                List.of(new LedgerRecord.Part(BIN, 1, CheckpointId.ORIGIN))));
+        rig.record(new LedgerRecord.Evicted(1, OTHER.id(), "silent"));
+        rig.assign(2, SELF, Tenure.AT_ONCE);
+        rig.record(new LedgerRecord.Fenced(OTHER.id(), sinkEnds));
+        rig.work();
+
+        assertThat(rig.values("spelling.rejects")).containsExactly("!");
+        assertThat(rig.values("words")).containsExactly("ab");
+    }
+
+    @Test
+    void hangsOnOneWorkerAloneSetAnInputAsideButNeverRejectIt() {
+        InputId input = ownerThatGot(new NoClassDefFoundError("Rare"))
+                .decisions()
+                .getFirst()
+                .input();
+        for (long process = 10; process < 13; process++) {
+            Writer earlier = new Writer(process, SELF.worker(), 0);
+            Hang hang = new Hang("it waited", "read", "", false);
+            rig.record(new LedgerRecord.Hung(new HungCall(earlier, 10, 0, 10, input, 0, null, hang)));
+        }
+        own(rig);
+        send(rig, "a", "!");
+        assertWaits("this worker's fault");
+
+        rig.pass(60_000);
+        assertThat(rig.values("words")).containsExactly("a", "a!");
     }
 
     @Test
