@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 /// `tidewater load`.
 @Command(
         name = "load",
-        subcommands = ReportCommand.class,
+        subcommands = {ReportCommand.class, RelayCommand.class},
         description = "Sends open-loop traffic to the fleet job, and prints the latency of its outputs.")
 public final class LoadCommand implements Callable<Integer> {
     private static final Duration PROGRESS = Duration.ofSeconds(5);
@@ -44,7 +44,7 @@ public final class LoadCommand implements Callable<Integer> {
             names = "--duration",
             paramLabel = "TIME",
             converter = Converters.ToDuration.class,
-            description = "Default: 60s. With 0s, it only prefills.")
+            description = "Default: 60s. With 0s, it only prefills, or makes the floor's topics.")
     private Duration duration = Duration.ofMinutes(1);
 
     @Option(
@@ -83,11 +83,17 @@ public final class LoadCommand implements Callable<Integer> {
             description = "Times a bare relay instead of the job, through the topics JOB.floor.in and JOB.floor.out.")
     private boolean floor;
 
+    @Option(names = "--no-relay", description = "With --floor, leaves the copying to `load relay` on other machines.")
+    private boolean noRelay;
+
     @Option(names = "--log", paramLabel = "FILE", description = "Keeps each second's histograms, for `load report`.")
     private @Nullable Path log;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (noRelay && !floor) {
+            throw new IllegalArgumentException("--no-relay goes with --floor.");
+        }
         Cluster cluster = where.open();
         String input = cluster.layout().stage(0).topic();
         if (!input.equals(Output.Route.FLEET.input())) {
@@ -117,9 +123,15 @@ public final class LoadCommand implements Callable<Integer> {
         int lanes = cluster.layout().stage(0).lanes();
         Output.Route route = Relay.route(
                 cluster.kafka(),
-                cluster.job().name() + ".floor",
+                RelayCommand.floorName(cluster),
                 lanes,
                 cluster.job().durability());
+        if (duration.isZero()) {
+            return 0;
+        }
+        if (noRelay) {
+            return measure(load(cluster, kafka, route), Cohorts.NONE);
+        }
         List<Integer> own = shard.lanes(lanes);
         try (Relay relay = new Relay(cluster.kafka(), route, own, own.size())) {
             int exitCode = measure(load(cluster, kafka, route), Cohorts.NONE);

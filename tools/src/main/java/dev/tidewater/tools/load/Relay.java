@@ -23,11 +23,18 @@ public final class Relay implements AutoCloseable {
     private static final long POLL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final Output.Route route;
+    private final RelayShare share;
     private final Tasks<Boolean> threads;
     private volatile boolean stopped;
 
+    /// Copies all of these lanes' records.
     public Relay(KafkaConfig config, Output.Route route, List<Integer> lanes, int threadCount) {
+        this(config, route, lanes, threadCount, RelayShare.ALL);
+    }
+
+    Relay(KafkaConfig config, Output.Route route, List<Integer> lanes, int threadCount, RelayShare share) {
         this.route = route;
+        this.share = share;
         threads = new Tasks<>("relay", threadCount);
         try (StockKafka kafka = new StockKafka(config.clientProperties())) {
             for (List<Integer> some : Tasks.deal(lanes, threadCount)) {
@@ -41,7 +48,7 @@ public final class Relay implements AutoCloseable {
 
     /// The route `NAME.in` to `NAME.out`, whose topics it makes if they are missing.
     public static Output.Route route(KafkaConfig config, String name, int lanes, Durability durability) {
-        Output.Route route = Output.Route.passThrough(name + ".in", name + ".out");
+        Output.Route route = route(name);
         try (Topics topics = Topics.open(config)) {
             new TopicSetup(topics)
                     .create(
@@ -53,11 +60,16 @@ public final class Relay implements AutoCloseable {
         return route;
     }
 
+    static Output.Route route(String name) {
+        return Output.Route.passThrough(name + ".in", name + ".out");
+    }
+
     private boolean copy(KafkaConfig config, Map<Partition, Long> offsets) {
-        record Pipe(LogReader from, Appender to) {}
+        record Pipe(int lane, LogReader from, Appender to) {}
         try (KafkaLog log = KafkaLog.open(config)) {
             List<Pipe> pipes = offsets.entrySet().stream()
                     .map(start -> new Pipe(
+                            start.getKey().index(),
                             log.read(start.getKey(), start.getValue(), Log.Isolation.COMMITTED),
                             log.appender(new Partition(
                                     route.answers().topic(), start.getKey().index()))))
@@ -66,7 +78,9 @@ public final class Relay implements AutoCloseable {
                 log.poll(POLL_NS);
                 for (Pipe pipe : pipes) {
                     for (LogRecord record = pipe.from.peek(); record != null; record = pipe.from.peek()) {
-                        pipe.to.append(record.key(), record.value());
+                        if (share.has(pipe.lane, record.key())) {
+                            pipe.to.append(record.key(), record.value());
+                        }
                         pipe.from.advance();
                     }
                 }
