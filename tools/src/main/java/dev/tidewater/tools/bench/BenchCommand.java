@@ -1,5 +1,6 @@
 package dev.tidewater.tools.bench;
 
+import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.Values;
 import dev.tidewater.node.local.Directory;
 import dev.tidewater.node.local.Ports;
@@ -99,6 +100,13 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for Tidewater's nodes. Repeatable.")
     private Map<String, String> settings = new LinkedHashMap<>();
 
+    @Option(
+            names = "--store",
+            paramLabel = "URL",
+            description =
+                    "s3://BUCKET/PREFIX?endpoint=URL, below which each run leaves a folder. Default: a directory.")
+    private @Nullable String store;
+
     @Mixin
     private Variation variation = new Variation();
 
@@ -122,6 +130,9 @@ public final class BenchCommand implements Callable<Integer> {
         if (peers != null && !Files.isExecutable(peers.resolve("run"))) {
             throw new IllegalArgumentException(
                     "The peers are not in " + peers + ". Give --peers the checkout's benchmarks/peers.");
+        }
+        if (store != null && !store.startsWith("s3://")) {
+            throw new IllegalArgumentException("--store must begin with s3://. A directory is made under --scratch.");
         }
         Files.createDirectories(out);
         Path data = Files.createTempDirectory(Files.createDirectories(scratch), "tidewater-bench-")
@@ -198,8 +209,17 @@ public final class BenchCommand implements Callable<Integer> {
                 base,
                 traffic,
                 seconds,
-                settings,
+                settingsOfRun(data.getFileName() + "-" + results.count()),
                 limit);
+    }
+
+    /// A store is for one job alone.
+    private Map<String, String> settingsOfRun(String run) {
+        Map<String, String> own = new LinkedHashMap<>(settings);
+        if (store != null) {
+            own.put(Setting.STORE.name(), store.replaceFirst("/*(\\?|$)", "/" + run + "$1"));
+        }
+        return own;
     }
 
     private void runTidewater(Rig rig, Case spec) throws IOException, InterruptedException {

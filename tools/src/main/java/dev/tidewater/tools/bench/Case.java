@@ -29,6 +29,9 @@ final class Case {
     /// Whether a further worker starts, with no bins, before the load does.
     boolean spare;
 
+    /// How many racks the workers say that they are in, or 0 if they name none.
+    int racks;
+
     int lanes = 4;
     /// Of each later stage, or 0 for the default.
     int exchangeLanes;
@@ -39,6 +42,9 @@ final class Case {
     boolean limited;
 
     Durability durability = Durability.REPLICATED;
+    /// Whether bins have the usual standbys. The peers have none.
+    boolean standbys = true;
+
     int vehicles = 100_000;
     long stateBytes = GIB;
     int rate = 50_000;
@@ -79,13 +85,14 @@ final class Case {
     }
 
     String setUp() {
-        return "%d workers of %d threads and %s, %d lanes, %d bins, %s, %d vehicles, %s of state, %s"
+        return "%d workers of %d threads and %s, %d lanes, %d bins%s, %s, %d vehicles, %s of state, %s"
                 .formatted(
                         workers,
                         threads,
                         Values.sizeText(workerMemory),
                         lanes,
                         bins,
+                        standbys ? "" : " with no standbys",
                         Values.word(durability),
                         vehicles,
                         Values.sizeText(stateBytes),

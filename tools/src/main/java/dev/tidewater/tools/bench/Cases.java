@@ -130,6 +130,8 @@ final class Cases {
                     c.workers = 2;
                     c.limited = true;
                 }),
+                of("F1-peak", "F1 in P1's shape", c -> failsAtPeak(c, Disturbance.KILL_WORKER, 1000)),
+                of("F1-peak-pause", "F1-pause in P1's shape", c -> failsAtPeak(c, Disturbance.PAUSE_WORKER, 1500)),
                 of("F2-coordinator", "Kill the leading coordinator", c -> {
                     c.disturbance = Disturbance.KILL_LEADER;
                     c.atMost("done_s", 5);
@@ -138,6 +140,15 @@ final class Cases {
                 of("F2-broker", "Kill a broker", c -> {
                     c.disturbance = Disturbance.KILL_BROKER;
                     c.atMost("scores_max_ms", 5000);
+                }),
+                of("F3-rack", "Kill one rack of three, each with four of the fleet's workers", c -> {
+                    hasFleetWorkers(c, Disturbance.KILL_RACK);
+                    c.racks = 3;
+                    recoversByStandbys(c, 1000);
+                }),
+                of("F3-both", "Kill one of twelve such workers, and with it the chief one of its standbys", c -> {
+                    hasFleetWorkers(c, Disturbance.KILL_WORKER_AND_STANDBY);
+                    c.atMost("victim_max_ms", 10_000);
                 }),
                 of("T1", "A backlog on four cores, with 1.2 GiB of state in memory", Cases::catchesUpInMemory),
                 of("T1-long", "The same in one process, as the peers run, and long enough for the JIT", c -> {
@@ -159,10 +170,13 @@ final class Cases {
                     c.stateBytes = 8 * GIB;
                     c.rate = 2_000_000;
                     c.trimmed = true;
+                    // Their pins would keep all of the input.
+                    c.standbys = false;
                     c.atMost("steady_scores_p99_ms", 50);
                     c.atMost("scores_p99_ms", 50);
                 }),
                 of("T4", "The engine's CPU under a paced 200,000 events/s", c -> {
+                    c.standbys = false;
                     c.rate = 200_000;
                     c.atMost("scores_p99_ms", 20);
                     c.peers.put(Peer.Kind.FLINK, FLINK_FOR_THROUGHPUT);
@@ -243,6 +257,28 @@ final class Cases {
         c.atMost("others_p99_ratio", 2);
     }
 
+    private static void failsAtPeak(Case c, Disturbance how, int outageMs) {
+        hasTrueShape(c, 250_000);
+        c.disturbance = how;
+        c.stateBytes = 4 * GIB;
+        recoversByStandbys(c, outageMs);
+    }
+
+    /// Each has 5,000 events/s and 256 MiB, and three share a lane.
+    private static void hasFleetWorkers(Case c, Disturbance how) {
+        hasTrueShape(c, 60_000);
+        c.disturbance = how;
+        c.workers = 12;
+        c.workerMemory = 2 * GIB;
+        c.stateBytes = 3 * GIB;
+    }
+
+    private static void recoversByStandbys(Case c, int outageMs) {
+        c.atMost("victim_max_ms", outageMs);
+        c.atMost("victim_recovered_s", 3);
+        c.atMost("others_p99_ratio", 1.5);
+    }
+
     private static void catchesUpInMemory(Case c) {
         catchesUp(c, 12 * GIB / 10);
         c.atLeast("events_per_cpu_s", 740_000);
@@ -268,6 +304,7 @@ final class Cases {
     }
 
     private static void catchesUp(Case c, long stateBytes) {
+        c.standbys = false;
         c.stateBytes = stateBytes;
         c.lanes = 12;
         c.backlog = 11_000_000;

@@ -10,17 +10,16 @@ import dev.tidewater.node.Operator;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.http.Unavailable;
 import dev.tidewater.node.local.LocalCluster;
+import dev.tidewater.tools.verify.Ledgers;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /// Carries out a [Disturbance] on Tidewater, as an operator or a fault would.
 final class Disturber {
@@ -44,6 +43,7 @@ final class Disturber {
     private final Brokers brokers;
     private final List<Runnable> cures = new ArrayList<>();
     private String victim = "";
+    private List<String> victims = List.of();
 
     Disturber(LocalCluster nodes, Operator operator, Brokers brokers) {
         this.nodes = nodes;
@@ -51,16 +51,17 @@ final class Disturber {
         this.brokers = brokers;
     }
 
-    /// Chooses the victim, and returns the workers whose keys are expected to suffer.
-    List<String> chooseVictims(@Nullable Disturbance disturbance) {
-        victim = operator.status().workers().stream()
-                .max(Comparator.comparingLong(WorkerView::stateBytes))
-                .orElseThrow()
-                .name();
-        if (disturbance == Disturbance.MOVE_BESIDE_PAUSED_AND_SLOW) {
-            return List.of(victim, others(3).get(1));
-        }
-        return disturbance != null && disturbance.hurtsVictim ? List.of(victim) : List.of();
+    /// Chooses the victims, and returns the workers whose keys are expected to suffer.
+    List<String> chooseVictims(Case spec, Ledgers ledgers) {
+        victim = Victims.withMostState(operator.status().workers());
+        victims = switch (spec.disturbance) {
+            case null -> List.of();
+            case MOVE_BESIDE_PAUSED_AND_SLOW -> List.of(victim, others(3).get(1));
+            case KILL_RACK -> Victims.inRack(spec, 0).toList();
+            case KILL_WORKER_AND_STANDBY -> List.of(victim, Victims.chiefStandby(ledgers, victim));
+            case Disturbance other -> other.hurtsVictim ? List.of(victim) : List.of();
+        };
+        return victims;
     }
 
     /// Returns when the move is complete or the fault has been dealt with.
@@ -98,8 +99,8 @@ final class Disturber {
                 Waits.sleep(RUSH_HOURS);
                 return new PlanLog(operator.moves()).figures();
             }
-            case KILL_WORKER -> {
-                nodes.kill(victim);
+            case KILL_WORKER, KILL_RACK, KILL_WORKER_AND_STANDBY -> {
+                victims.parallelStream().forEach(nodes::kill);
                 awaitTakeover();
             }
             case PAUSE_WORKER -> {
@@ -225,7 +226,7 @@ final class Disturber {
                 "the takeover",
                 status -> status.running()
                         && status.workers().stream()
-                                .noneMatch(worker -> worker.name().equals(victim) && worker.bins() > 0));
+                                .noneMatch(worker -> victims.contains(worker.name()) && worker.bins() > 0));
     }
 
     private WorkerView victim(StatusView status) {

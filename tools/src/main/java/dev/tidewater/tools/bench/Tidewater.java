@@ -60,6 +60,9 @@ final class Tidewater implements Engine {
         if (spec.ownTimers) {
             settings.put("param.vehicle-windows", "timers");
         }
+        if (!spec.standbys) {
+            settings.put(Setting.STANDBYS.name(), "0");
+        }
         settings.putAll(rig.settings());
         blueprint = new Blueprint(spec.workers, null, null, rig.basePort(), settings);
         nodes = LocalCluster.attached(
@@ -68,8 +71,12 @@ final class Tidewater implements Engine {
                 _ -> {});
         Cluster cluster = nodes.up(blueprint);
         Layout layout = cluster.layout();
-        if (spec.backlog > 0) {
+        if (spec.backlog > 0 || spec.racks > 0) {
             nodes.down();
+        }
+        for (int rack = 0; rack < spec.racks; rack++) {
+            String name = "rack-" + rack;
+            Victims.inRack(spec, rack).forEach(worker -> nodes.configure(worker, Setting.RACK, name));
         }
         KafkaLogs logs = new KafkaLogs(rig.brokers().stock());
         operator = cluster.operator();
@@ -95,7 +102,6 @@ final class Tidewater implements Engine {
 
     @Override
     public Cohorts prepare() {
-        List<String> watched = disturber.chooseVictims(spec.disturbance);
         if (spec.spare) {
             nodes.start("worker-" + spec.workers);
         }
@@ -105,6 +111,7 @@ final class Tidewater implements Engine {
                     Duration.ofMillis(200),
                     () -> operator.status().binsWithoutStandby() == 0);
         }
+        List<String> watched = disturber.chooseVictims(spec, ledgers);
         accounts = new AccountLog(operator);
         return Cohorts.read(ledgers, Shard.ALL, watched);
     }
