@@ -6,6 +6,7 @@ that has window=10s, and you cause the faults between the lines "faults begin" a
 Creating FOLDER/end ends that time early.
 """
 import argparse, json, os, random, subprocess, sys, threading, time, urllib.request
+from collections import Counter
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
@@ -34,6 +35,8 @@ cluster = args.folder.absolute() / "cluster"
 where = ["--config", args.config] if args.config else ["--dir", cluster]
 faults_over = threading.Event()
 problems = []
+counts = Counter()
+starts_ms = {}  # By plan, for those that have a start time.
 replaced = set()  # With --old, the nodes that run the new release.
 
 
@@ -141,7 +144,7 @@ def operate(rng):
         bins = 64 if stage else 1024
         first = rng.randrange(bins)
         move = f"move?stage={stage}&bins={first}-{min(bins - 1, first + rng.randrange(bins // 3))}&worker={worker}"
-        match rng.choice(["drain", "rebalance", "move", "at closing", "pause", "cancel", "autopilot"]):
+        match rng.choice(["drain", "rebalance", "move", "at closing", "pause", "cancel", "autopilot", "preview", "start", "rest"]):
             case "drain":
                 command(f"drain?worker={worker}")
                 time.sleep(rng.uniform(0, 3))
@@ -153,6 +156,14 @@ def operate(rng):
                 command(move)
             case "at closing":
                 command(f"{move}&plannedMs={next_closing_ms() + rng.choice([-1, 0, 0, 1, 1000])}")
+            case "preview":
+                apply_preview(rng.choice(["rebalance?", f"{move}&"]), rng.choice([0, 0, 1]))
+            case "start":
+                start_ms = now_ms() + rng.randrange(1000, 8000)
+                if plan := command(f"{move}&startAtMs={start_ms}").get("id"):
+                    starts_ms[plan] = start_ms
+            case "rest":
+                faults_over.wait(rng.uniform(0, 15) if has_standbys() else 0)
             case "autopilot":
                 command("autopilot?on=" + rng.choice(["true", "false"]))
             case verb if plan := command(move).get("id"):
@@ -161,6 +172,54 @@ def operate(rng):
                 if verb == "pause":
                     time.sleep(rng.uniform(0, 2))
                     command(f"plan/{rng.choice(['resume', 'cancel'])}?id={plan}")
+
+
+def has_standbys():
+    return settings.get("standbys", "0") != "0"
+
+
+def apply_preview(path, seconds):
+    """A preview that is not refused starts the very steps that it showed."""
+    def steps(plan):
+        return sorted((step["stage"], step["bins"], step["from"], step["to"]) for step in plan["steps"])
+
+    if (shown := command(f"{path}dryRun=true")).get("preview"):
+        time.sleep(seconds)
+        if started := command(f"plan/apply?preview={shown['preview']}"):
+            counts["previews applied"] += 1
+            if steps(started) != steps(shown):
+                problems.append(f"the preview {shown} started {started}")
+
+
+def schedule():
+    """Adds a daily rebalance for each minute. Whoever leads, each gets one plan, which is for its time."""
+    wanted, plans, last_ms = set(), {}, 0
+    while True:
+        over, at_ms = faults_over.wait(1), (now_ms() + 10_000) // 60_000 * 60_000 + 60_000
+        listed = api("GET", "plans")
+        plans |= {plan["id"]: plan["startAtMs"] for plan in listed or [] if plan["kind"] == "DAILY"}
+        if over and listed and now_ms() > last_ms:
+            break
+        if not over and at_ms not in wanted and api("POST", time.strftime("schedule/add?zone=UTC&at=%H:%M", time.gmtime(at_ms / 1000))):
+            wanted.add(last_ms := at_ms)
+        time.sleep(over)
+    starts_ms.update(plans)
+    counts["daily plans"] = len(plans)
+    if len(set(plans.values())) < len(plans) or wanted - set(plans.values()):
+        problems.append(f"the schedules for {sorted(wanted)} made the plans {plans}")
+
+
+def check_starts(steps):
+    """Only a takeover or another plan may bring a step's bins before its plan's start."""
+    def arrival(step):
+        return step["stage"], step["lane"], step["to"], step["cutMs"]
+
+    completed = [step for step in steps if step["state"] == "COMPLETED"]
+    due = {arrival(step) for step in completed if step["endedMs"] >= starts_ms.get(step["plan"], 0)}
+    for step in completed:
+        counts["steps with a start time"] += step["plan"] in starts_ms
+        if not step["fellBack"] and arrival(step) not in due:
+            problems.append(f"{step} ended before its start, {starts_ms[step['plan']]}")
 
 
 def upgrade_job(rng, accepted):
@@ -200,6 +259,13 @@ class Faults:
             case "worker at a closing":
                 time.sleep(max(0, next_closing_ms() - now_ms() + rng.uniform(-150, 80)) / 1000)
                 return [rng.choice(workers)], rng.uniform(0.5, 4)
+            case "warm worker" | "owner and standby":
+                # A worker's standbys are on three others, so any two workers share some bins.
+                deadline = time.time() + 15
+                while (cold := (api("GET", "status") or {}).get("binsWithoutStandby")) != 0 and time.time() < deadline:
+                    time.sleep(0.1)
+                counts[f"faults ({kind}) with {'all' if cold == 0 else 'not all'} standbys warm"] += 1
+                return rng.sample(workers, 1 if kind == "warm worker" else 2), rng.uniform(2, 6)
             case "end of a move":
                 for _ in range(50):
                     if steps := [step for step in api("GET", "moves") or [] if step["state"] == "PENDING"]:
@@ -313,6 +379,7 @@ class Faults:
         if args.at_commit:
             return [threading.Thread(target=self.inject_at_commit, args=(random.Random(args.seed + 1),))]
         small = both("worker", "worker at a closing", "end of a move", "leader") + [("worker", SIGTERM)]
+        small += both("warm worker", "owner and standby") * 2 * has_standbys()
         large = both("broker", "broker", "coordinators", "backlog") + [("everything", SIGKILL)]
         threads = [threading.Thread(target=self.inject, args=(random.Random(args.seed + i), kinds))
                    for i, kinds in enumerate([small, large], 1)]
@@ -383,11 +450,13 @@ def record():
                    *["trimmed"] * bool(trims), *["transactions"] * args.transactions, *args.producer)
     (args.folder / "calm").write_text("".join(json.dumps(span) + "\n" for span in calm_spans()))
     faults = None if args.config else Faults()
+    command(f"move?bins=0,256,512,768&worker={workers[0]}")  # Check needs a step of the first plan.
     operator = threading.Thread(target=operate, args=(random.Random(args.seed),))
     operator.start()
     if trims:
         trims.await_first()
     threads = faults.threads() if faults else []
+    threads.append(threading.Thread(target=schedule))
     graces = []
     if args.upgrades:
         threads.append(threading.Thread(target=upgrade_job, args=(random.Random(args.seed + 3), graces)))
@@ -397,6 +466,8 @@ def record():
     deadline = time.time() + args.seconds
     while time.time() < deadline and not (args.folder / "end").exists():
         time.sleep(0.2)
+        if faults and args.old and len(replaced) < len(faults.pids()) and not problems:
+            deadline = max(deadline, time.time() + args.seconds / 2)  # The new format has its share of faults.
     faults_over.set()
     for thread in operator, *threads:
         thread.join()
@@ -413,6 +484,7 @@ def record():
     moves, owners = last_look()
     (args.folder / "moves").write_text(moves)
     (args.folder / "owners").write_text(owners)
+    check_starts(map(json.loads, moves.splitlines()))
     (args.folder / "versions").write_text(tidewater("versions", "--json"))
     if args.upgrades and not graces:
         problems.append("no upgrade of the job was accepted")
@@ -421,7 +493,7 @@ def record():
         problems.append(f"`versions` does not list these in order: {graces}")
     if trims:
         trims.finish()
-    say(tidewater("status"))
+    say(tidewater("status"), dict(counts))
     if faults:
         problems.extend(f"{name} stopped by itself" for name, pid in faults.pids().items() if not faults.runs(pid))
 

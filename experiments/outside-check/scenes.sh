@@ -41,6 +41,14 @@ scene_finish() {
     expect "the record keeps every promise" grep -qsx 0 "$RESULTS/verdict"
     [ $# = 0 ] || scene_verify
 }
+
+# watch DURATION SEED   has `chaos watch` in place of `record`, and `watched` in place of `finish`.
+scene_watch() { [ "$me" != client ] || clients watch.log tidewater chaos watch --rate 1000 --duration "$1" --seed "$2"; }
+scene_watched() {
+    [ "$me" = client ] || return 0
+    within 500 test -s "$RESULTS/verdict"
+    expect "chaos watch passes" grep -qsx 0 "$RESULTS/verdict"
+}
 scene_verify() { [ "$me" != client ] || expect "verify passes" tidewater verify; }
 
 # idle SECONDS   is for partitions, which you cause meanwhile.
@@ -103,6 +111,17 @@ scene_workers() {
     at 33 worker-1 stop start
     at 38 client well
 }
+
+# With `standbys=1` and three workers, half of each lost worker's bins have their standby on the other.
+scene_owner_and_standby() {
+    at 0 client count_cold
+    at 1 worker-2 pause; at 6 worker-2 wake
+    at 24 client count_cold
+    at 25 'worker-0|worker-1' crash empty
+    at 33 'worker-0|worker-1' start
+    at 38 client well
+}
+count_cold() { say "$(tidewater status --json | grep -o '"bins":[0-9]*,"binsWaiting":[0-9]*,"binsWithoutStandby":[0-9]*')"; }
 
 # For brokers that forget producers after 10 s. In the second pause, no leader is there to renew the fence.
 scene_long_pauses() {
