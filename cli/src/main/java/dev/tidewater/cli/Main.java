@@ -5,6 +5,7 @@ import dev.tidewater.node.config.UserError;
 import dev.tidewater.tools.bench.BenchCommand;
 import dev.tidewater.tools.chaos.ChaosCommand;
 import dev.tidewater.tools.load.LoadCommand;
+import dev.tidewater.tools.load.SeedCommand;
 import dev.tidewater.tools.verify.VerifyCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,6 +46,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             OwnersCommand.class,
             MovesCommand.class,
             KeyCommand.class,
+            SeedCommand.class,
             LoadCommand.class,
             VerifyCommand.class,
             BenchCommand.class,

@@ -86,6 +86,7 @@ class ArchitectureTest {
             files    | io memory format disk store
             transfer | io format disk store files
             cache    | io memory format disk files transfer
+            offline  | memory format store files
             """)
     void aPartOfTheStateUsesOnly(String part, String others) {
         checkPart("state", part, others);

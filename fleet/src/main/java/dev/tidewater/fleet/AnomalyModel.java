@@ -12,9 +12,8 @@ import java.util.List;
 
 /// Scores an event against what its vehicle has shown before in the same cell of the map.
 final class AnomalyModel implements KeyedFunction<String, Reading, Scored> {
-    private static final ValueState<Long> COUNT = new ValueState<>("count", Codecs.longs());
-    private static final MapState<Long, Codebook> CODEBOOKS =
-            new MapState<>("codebooks", Codecs.longs(), Codebook.CODEC);
+    static final ValueState<Long> COUNT = new ValueState<>("count", Codecs.longs());
+    static final MapState<Long, Codebook> CODEBOOKS = new MapState<>("codebooks", Codecs.longs(), Codebook.CODEC);
 
     @Override
     public List<State> states() {

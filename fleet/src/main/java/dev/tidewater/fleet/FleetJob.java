@@ -41,7 +41,7 @@ public final class FleetJob implements Job {
 
         KeyedStream<String, Scored> scored = flow.source(
                         TELEMETRY, Codecs.strings(), Codecs.protobuf(Telemetry.getDefaultInstance(), Reading.class))
-                .process("model", new AnomalyModel());
+                .process(LearnedState.NODE, new AnomalyModel());
 
         KeyedStream<String, Windowed<Totals>> closed = null;
         if (hasOwnTimers(params)) {

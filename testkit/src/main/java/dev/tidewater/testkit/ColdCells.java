@@ -12,7 +12,7 @@ final class ColdCells {
     /// Each stop repeats the reads before it. So past this many cells, only every power of two stops the call.
     private static final int ALWAYS_COLD = 32;
 
-    private static final class Stop extends Error {
+    static final class Stop extends Error {
         Stop() {
             super("the call is stopped until its state is in memory", null, false, false);
         }

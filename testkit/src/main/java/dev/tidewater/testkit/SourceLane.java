@@ -4,6 +4,7 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -62,6 +63,17 @@ public final class SourceLane {
         } else if (isEvent(input)) {
             run.apply(timeMs, Causes.ofEvent(lane, input.offset()), key, input.value());
         }
+    }
+
+    /// Has it begin with some state. It must come before the first record.
+    public void startFrom(EarlierState state) {
+        run.startFrom(state);
+    }
+
+    /// After [#startFrom], asks at once for the cells that these coming records are likely to read. It changes no
+    /// result.
+    public void lookAhead(List<Input> inputs) {
+        run.rehearse(inputs);
     }
 
     /// Has it reject the inputs that a cluster has decided to reject.

@@ -23,8 +23,10 @@ final class StageRun {
     private final Consumer<ExchangeRecord> onExchange;
     private final Store store = new Store();
     private final ColdCells cold = new ColdCells();
+    private final Inheritance inheritance = new Inheritance();
     private final List<Upgrade> upgrades = new ArrayList<>();
     private Topology topology;
+    private boolean isRehearsing;
     private Decisions decisions = new Decisions();
 
     StageRun(Topology topology, Lane lane, Consumer<Output> onOutput, Consumer<ExchangeRecord> onExchange) {
@@ -40,6 +42,10 @@ final class StageRun {
 
     ColdCells cold() {
         return cold;
+    }
+
+    void startFrom(EarlierState state) {
+        inheritance.startFrom(state);
     }
 
     void follow(Decisions recorded) {
@@ -104,6 +110,24 @@ final class StageRun {
         }
     }
 
+    /// Runs inputs to no effect, until they find all that they read of the earlier state.
+    void rehearse(List<Input> inputs) {
+        isRehearsing = true;
+        try {
+            for (List<Input> left = inputs; !left.isEmpty(); ) {
+                left = left.stream().filter(this::isStopped).toList();
+                inheritance.fetchInto(store.cells());
+            }
+        } finally {
+            isRehearsing = false;
+        }
+    }
+
+    private boolean isStopped(Input input) {
+        apply(input.timestampMs(), Causes.ofEvent(lane, input.offset()), input.key(), input.value());
+        return inheritance.takeStop();
+    }
+
     private void attempt(long timeMs, byte[] cause, Bytes key, byte @Nullable [] value, Consumer<Step> work) {
         Node root = root(key.array(), timeMs);
         Codec<Object> codec =
@@ -111,17 +135,31 @@ final class StageRun {
         Topology version = versionFor(key.array(), timeMs);
         Guard guard = Guard.ofThisThread();
         Supplier<Step> call = () -> {
-            Step tried =
-                    new Step(version, store, cold, guard, lane, timeMs, cause, key, Codecs.decode(codec, key.array()));
+            Step tried = new Step(
+                    version,
+                    store,
+                    inheritance,
+                    cold,
+                    guard,
+                    lane,
+                    timeMs,
+                    cause,
+                    key,
+                    Codecs.decode(codec, key.array()));
             work.accept(tried);
             return tried;
         };
         Step[] step = new Step[1];
-        String rejection = decisions.attempt(
-                lane.stage(),
-                timeMs,
-                cause,
+        Runnable whole = () -> inheritance.call(
                 () -> step[0] = JobEnvironment.callWith(version.graph().loader(), () -> cold.untilWarm(call)));
+        String rejection = decisions.attempt(lane.stage(), timeMs, cause, whole);
+        if (isRehearsing) {
+            return;
+        }
+        while (inheritance.takeStop()) {
+            inheritance.fetchInto(store.cells());
+            rejection = decisions.attempt(lane.stage(), timeMs, cause, whole);
+        }
         if (rejection == null) {
             step[0].commit(onOutput, onExchange);
         } else {
@@ -130,6 +168,8 @@ final class StageRun {
     }
 
     private void reject(long timeMs, byte @Nullable [] key, byte @Nullable [] value, String reason) {
-        onOutput.accept(new Output(topology.graph().rejectsTopic(), lane, timeMs, key, value, reason));
+        if (!isRehearsing) {
+            onOutput.accept(new Output(topology.graph().rejectsTopic(), lane, timeMs, key, value, reason));
+        }
     }
 }

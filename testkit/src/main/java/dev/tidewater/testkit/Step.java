@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Step {
     private final Topology topology;
     private final Store store;
+    private final Inheritance inheritance;
     private final ColdCells cold;
     private final Guard guard;
     private final Lane lane;
@@ -45,6 +46,7 @@ final class Step {
     Step(
             Topology topology,
             Store store,
+            Inheritance inheritance,
             ColdCells cold,
             Guard guard,
             Lane lane,
@@ -54,6 +56,7 @@ final class Step {
             Object key) {
         this.topology = topology;
         this.store = store;
+        this.inheritance = inheritance;
         this.cold = cold;
         this.guard = guard;
         this.lane = lane;
@@ -132,6 +135,7 @@ final class Step {
 
     void commit(Consumer<Output> onOutput, Consumer<ExchangeRecord> onExchange) {
         writes.forEach((cell, value) -> {
+            inheritance.onWritten(cell);
             if (value == null) {
                 store.cells().remove(cell);
             } else {
@@ -219,6 +223,7 @@ final class Step {
 
         private <T> @Nullable T read(Cell cell, Codec<T> codec) {
             if (!writes.containsKey(cell)) {
+                inheritance.onRead(cell);
                 cold.onRead(cell);
             }
             Bytes bytes =

@@ -160,8 +160,11 @@ public final class Bin implements AutoCloseable {
         };
     }
 
-    /// Fills an empty bin from what [#capture] gave.
+    /// Fills an empty bin from what [#capture] gave. A seeded bin has cells only, and gives no bytes.
     public void restore(ByteBuffer stored) {
+        if (!stored.hasRemaining()) {
+            return;
+        }
         byte[] bytes = new byte[stored.remaining()];
         stored.duplicate().get(bytes);
         ByteReader in = new ByteReader().reset(bytes, 0, bytes.length);

@@ -1,6 +1,5 @@
 package dev.tidewater.core.bin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
@@ -10,7 +9,6 @@ import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.KeyHash;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -36,13 +34,9 @@ final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
         this.cells = step.cells;
         this.downstream = downstream;
         this.states = node.function().states().toArray(State[]::new);
-        this.stateNumbers = Arrays.stream(states).mapToInt(this::hashOf).toArray();
-    }
-
-    /// A state's number follows from its name, so that a new version of the job finds the same cells.
-    private int hashOf(State state) {
-        byte[] name = nameOf(state).getBytes(UTF_8);
-        return KeyHash.of(name, 0, name.length);
+        this.stateNumbers = Arrays.stream(states)
+                .mapToInt(state -> CellNames.stateNumber(node.name(), state.name()))
+                .toArray();
     }
 
     private String nameOf(State state) {

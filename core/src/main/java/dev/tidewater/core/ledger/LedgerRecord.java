@@ -106,6 +106,8 @@ public sealed interface LedgerRecord {
     /// An operator has accepted the losses that halted the lane, and its writers have been fenced. It goes on from
     /// `footing`, whatever earlier records say.
     ///
+    /// With no term, as a ledger's first record, it gives a seeded lane its first checkpoints.
+    ///
     /// @param fenceOffsets for each sink, an offset beyond all that has been sent
     /// @param losses those of the lane's own partitions, for the record
     record Resumed(long term, Footing footing, List<Long> fenceOffsets, List<Sighting> losses)

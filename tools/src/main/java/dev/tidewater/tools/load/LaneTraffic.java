@@ -171,10 +171,13 @@ public final class LaneTraffic {
 
     /// A vehicle's signals scatter around a point that is fixed for each cell, which the model learns.
     private void usualSignals(int vehicle, int itsCell) {
-        long centre = new SplittableRandom((long) fields[vehicle * FIELDS + NUMBER] << 32 | itsCell).nextLong();
-        long noise = random.nextLong();
-        for (int i = 0; i < signals.length; i++, centre >>>= 8, noise >>>= 8) {
-            signals[i] = (int) (centre & 0xff) * 15 + (int) (noise & (NOISE - 1));
+        usualSignals(fields[vehicle * FIELDS + NUMBER], itsCell, random.nextLong(), signals);
+    }
+
+    static void usualSignals(int number, int itsCell, long noise, int[] into) {
+        long centre = new SplittableRandom((long) number << 32 | itsCell).nextLong();
+        for (int i = 0; i < into.length; i++) {
+            into[i] = (int) (centre >>> (8 * i) & 0xff) * 15 + (int) (noise >>> (8 * i) & (NOISE - 1));
         }
     }
 

@@ -61,7 +61,7 @@ final class Vehicles {
         return result;
     }
 
-    private static int hash(int number, byte[] key) {
+    static int hash(int number, byte[] key) {
         writeKey(number, key);
         return KeyHash.of(key, 0, KEY_BYTES) & Integer.MAX_VALUE;
     }

@@ -166,8 +166,7 @@ final class ForwardCheck {
         Marks marks = new Marks(scope.layout(), lane);
         Patience reading = new Patience(scope.patience());
         Patience waiting = new Patience(scope.patience());
-        try (Logs.Cursor cursor =
-                scope.logs().open(partition, scope.layout().spec().startOffset(partition))) {
+        try (Logs.Cursor cursor = scope.logs().open(partition, scope.start(lane))) {
             while (cursor.position() < end
                     || (debts.values().stream().anyMatch(Debt::isWaiting) && !waiting.isOver(copied))) {
                 List<ConsumerRecord<byte[], byte[]>> records = cursor.poll(Patience.POLL);

@@ -65,6 +65,7 @@ final class InputLaneCheck {
                         notes::exchange);
         if (reference != null) {
             reference.follow(RecordedDecisions.of(scope, List.of(lane)));
+            Optional.ofNullable(scope.starts().get(lane)).ifPresent(reference::startFrom);
         }
     }
 
@@ -91,7 +92,7 @@ final class InputLaneCheck {
 
     /// Returns the offset that it got to, which is past the lane's end if that was fixed in the middle of a batch.
     private long read() {
-        long next = scope.layout().spec().startOffset(partition);
+        long next = scope.start(lane);
         Patience patience = new Patience(scope.patience());
         try (Logs.Cursor cursor = reference == null
                 ? new BridgedCursor(scope.logs(), partition, next)
@@ -99,6 +100,11 @@ final class InputLaneCheck {
             while (next < scope.end(partition)) {
                 var records = cursor.poll(Patience.POLL);
                 long end = Math.max(next, scope.end(partition));
+                if (reference != null && scope.starts().containsKey(lane)) {
+                    reference.lookAhead(records.stream()
+                            .map(each -> Input.event(each.offset(), each.timestamp(), each.key(), each.value()))
+                            .toList());
+                }
                 for (ConsumerRecord<byte[], byte[]> record : records) {
                     if (record.offset() < end) {
                         onRecord(record);

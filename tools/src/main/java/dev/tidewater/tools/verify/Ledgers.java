@@ -1,13 +1,16 @@
 package dev.tidewater.tools.verify;
 
+import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.ledger.HistoryReader;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -25,6 +28,22 @@ public record Ledgers(Layout layout, Logs logs) {
                 lane,
                 (offset, records) ->
                         read(ledger, offset, logs.ends(List.of(ledger)).getOrDefault(ledger, 0L), records));
+    }
+
+    /// The checkpoints that a lane had before its first leader, if its ledger still shows any.
+    List<Footing.Start> firstCheckpoints(LaneId lane) {
+        Partition ledger = layout.ledger(lane);
+        List<Footing.Start> starts = new ArrayList<>();
+        try {
+            read(ledger, 0, Math.min(1, logs.ends(List.of(ledger)).getOrDefault(ledger, 0L)), (record, _) -> {
+                if (record instanceof LedgerRecord.Resumed first && first.term() == LedgerRecord.NO_TERM) {
+                    starts.addAll(first.footing().starts());
+                }
+            });
+        } catch (TrimmedException e) {
+            // A seeded lane never holds its first offset, so its check fails there.
+        }
+        return starts;
     }
 
     /// What the ledger's records before `end` add up to, or null if it has been trimmed too far to tell.

@@ -2,14 +2,17 @@ package dev.tidewater.tools.verify;
 
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /// What the parts of one check share.
 ///
 /// @param versions gives the job's later versions by their ids
+/// @param starts for the source lanes that do not start empty
 /// @param ends not yet known while the check follows a running job
 record Scope(
         Layout layout,
@@ -18,8 +21,17 @@ record Scope(
         Notes notes,
         Spool spool,
         Duration patience,
+        Map<LaneId, LaneStart> starts,
         CompletableFuture<Ends> ends,
         Verdict.Builder verdict) {
+    /// Where the check starts in an input lane.
+    long start(LaneId lane) {
+        LaneStart start = starts.get(lane);
+        return start != null
+                ? start.offset()
+                : layout.spec().startOffset(layout.stage(lane.stage()).partition(lane.index()));
+    }
+
     /// Where the check stops in a partition, or [Long#MAX_VALUE] while that is not known.
     long end(Partition partition) {
         return ends.isDone() ? ends.join().of(partition) : Long.MAX_VALUE;

@@ -3,18 +3,22 @@ package dev.tidewater.tools.verify;
 import static java.util.stream.Collectors.toMap;
 
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.state.store.CheckpointStore;
 import dev.tidewater.tools.Shard;
 import dev.tidewater.tools.Tasks;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /// Checks a job's logs, or one shard of them, from the job's start up to a moment. It is used once.
 ///
@@ -45,8 +49,23 @@ public final class Verifier {
                 new Notes(layout),
                 spool,
                 patience,
+                new HashMap<>(),
                 new CompletableFuture<>(),
                 new Verdict.Builder());
+    }
+
+    /// Has the lanes whose ledgers begin with checkpoints start from those. The store is asked for only if any does.
+    public Verifier startingFrom(Supplier<CheckpointStore> store) {
+        Ledgers ledgers = new Ledgers(scope.layout(), scope.logs());
+        CheckpointStore opened = null;
+        for (LaneId lane : scope.notes().inputLanes()) {
+            List<Footing.Start> starts = shard.has(lane.index()) ? ledgers.firstCheckpoints(lane) : List.of();
+            if (!starts.isEmpty()) {
+                opened = opened == null ? store.get() : opened;
+                scope.starts().put(lane, new LaneStart(scope.layout(), lane, starts, opened));
+            }
+        }
+        return this;
     }
 
     /// Checks all that the logs hold now.

@@ -11,6 +11,7 @@ import dev.tidewater.tools.Converters;
 import dev.tidewater.tools.Shard;
 import dev.tidewater.tools.StockKafka;
 import dev.tidewater.tools.Tasks;
+import dev.tidewater.tools.Unchecked;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -89,7 +90,8 @@ public final class VerifyCommand implements Callable<Integer> {
                         ? new FileSpool(Path.of(System.getProperty("java.io.tmpdir")))
                         : new KafkaSpool(kafka, cluster.layout(), Values.name(run))) {
             Verifier verifier = new Verifier(
-                    cluster.layout(), cluster.versions()::graph, new KafkaLogs(kafka), spool, shard, patience);
+                            cluster.layout(), cluster.versions()::graph, new KafkaLogs(kafka), spool, shard, patience)
+                    .startingFrom(() -> Unchecked.get(cluster::openStore));
             return follow == null ? verifier.check() : follow(verifier, follow);
         }
     }

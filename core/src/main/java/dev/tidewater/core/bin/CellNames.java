@@ -1,0 +1,23 @@
+package dev.tidewater.core.bin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.KeyHash;
+
+/// How the cells of a keyed function's state are named, for tools that read or write checkpoints.
+public final class CellNames {
+    private CellNames() {}
+
+    /// A state's number follows from its name, so that a new version of the job finds the same cells.
+    public static int stateNumber(String node, String state) {
+        byte[] name = (node + "/" + state).getBytes(UTF_8);
+        return KeyHash.of(name, 0, name.length);
+    }
+
+    /// Writes a cell's name. A map's entry follows it.
+    public static void write(ByteWriter out, int stateNumber, Slice key) {
+        StepCells.writeName(out, stateNumber, key);
+    }
+}

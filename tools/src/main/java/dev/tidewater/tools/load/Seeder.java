@@ -1,0 +1,191 @@
+package dev.tidewater.tools.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.core.ledger.Checkpoint;
+import dev.tidewater.core.ledger.Footing;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.Json;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.DamagedCheckpointException;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.fleet.FleetJob;
+import dev.tidewater.node.Cluster;
+import dev.tidewater.node.Waits;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.state.format.Sizes;
+import dev.tidewater.state.offline.CheckpointBuilder;
+import dev.tidewater.state.offline.CheckpointReader;
+import dev.tidewater.state.store.CheckpointStore;
+import dev.tidewater.tools.Shard;
+import dev.tidewater.tools.StockKafka;
+import dev.tidewater.tools.Unchecked;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/// Gives a fleet job that has never run its vehicles' state, as checkpoints that each lane's ledger begins with.
+///
+/// Their writer never appears in a ledger, so their files are never collected, and `verify` can always start from
+/// them. See `journal/full-density.md`.
+public final class Seeder {
+    /// No producer has a negative id, and -1 is the empty checkpoint's.
+    private static final long WRITER = -2;
+
+    /// Each lane begins with a tick, which is deleted. A bin whose checkpoints are all lost then waits, as in any
+    /// trimmed lane, where it would otherwise replay the lane onto no state.
+    private static final long FIRST_OFFSET = 1;
+
+    private static final Duration POLL = Duration.ofMillis(500);
+
+    private final Cluster cluster;
+    private final Layout layout;
+    private final Stage stage;
+    private final Traffic traffic;
+
+    public Seeder(Cluster cluster, Traffic traffic) {
+        this.cluster = cluster;
+        this.layout = cluster.layout();
+        this.stage = layout.stage(0);
+        this.traffic = traffic;
+    }
+
+    /// Writes this shard's part of each lane's bins. The first shard then waits for the others', and records them all.
+    public void seed(Shard shard, Duration patience) throws IOException {
+        if (!stage.topic().equals(FleetJob.TELEMETRY) || layout.spec().format() < Formats.THIRD) {
+            throw new UserError("Only a fleet job that this release has created can be seeded.");
+        }
+        try (StockKafka kafka = new StockKafka(cluster.kafka().clientProperties());
+                CheckpointStore store = cluster.openStore()) {
+            if (shard.index() == 0) {
+                demandUnused(kafka);
+            } else {
+                demandNeverLed(kafka);
+            }
+            for (int lane = 0; lane < stage.lanes(); lane++) {
+                write(store, new LaneId(stage.index(), lane), shard);
+            }
+            if (shard.index() == 0) {
+                List<Footing> footings = IntStream.range(0, stage.lanes())
+                        .mapToObj(lane -> await(store, new LaneId(stage.index(), lane), shard.count(), patience))
+                        .toList();
+                demandUnused(kafka);
+                record(kafka, footings);
+            }
+        }
+    }
+
+    private void demandUnused(StockKafka kafka) {
+        demandNeverLed(kafka);
+        if (kafka.totalEnd(kafka.partitions(stage.topic())) > 0) {
+            throw new UserError("The job has input already. Seed it straight after `tidewater create`.");
+        }
+    }
+
+    private void demandNeverLed(StockKafka kafka) {
+        if (kafka.totalEnd(kafka.partitions(layout.clusterLedger().topic())) > 0) {
+            throw new UserError(
+                    "The job has run or has been seeded. Seed it after `tidewater create`, before any coordinator starts.");
+        }
+    }
+
+    private void write(CheckpointStore store, LaneId lane, Shard shard) throws IOException {
+        Vehicles vehicles =
+                Vehicles.of(traffic, stage.lanes(), List.of(lane.index())).getFirst();
+        Map<Integer, List<Integer>> byBin = IntStream.range(0, vehicles.size())
+                .mapToObj(vehicles::number)
+                .collect(Collectors.groupingBy(
+                        number -> stage.binOf(Vehicles.hash(number, new byte[Vehicles.KEY_BYTES]))));
+        CheckpointBuilder builder = new CheckpointBuilder(store, lane, idOf(shard.index()), Sizes.DEFAULT);
+        binsOf(shard).stream().parallel().forEach(bin -> {
+            int[] numbers = byBin.getOrDefault(bin, List.of()).stream()
+                    .mapToInt(Integer::intValue)
+                    .toArray();
+            builder.add(bin, new SeededVehicles(numbers, traffic.cells()));
+        });
+        builder.finish();
+    }
+
+    private static CheckpointId idOf(int shard) {
+        return new CheckpointId(WRITER, shard + 1L);
+    }
+
+    private BinSet binsOf(Shard shard) {
+        long bins = stage.binsPerLane();
+        return BinSet.range(
+                (int) (bins * shard.index() / shard.count()), (int) (bins * (shard.index() + 1) / shard.count()));
+    }
+
+    private Footing await(CheckpointStore store, LaneId lane, int shards, Duration patience) {
+        LaneLedger blank = new LaneLedger(layout, lane);
+        List<Footing.Start> starts = new ArrayList<>();
+        for (int shard = 0; shard < shards; shard++) {
+            CheckpointId id = idOf(shard);
+            BinSet bins = binsOf(new Shard(shard, shards));
+            if (!Waits.until(patience, POLL, () -> holds(store, lane, id, bins))) {
+                throw new UserError("Shard %d/%d has not written lane %s. Every shard must run, with the same options."
+                        .formatted(shard, shards, lane));
+            }
+            Checkpoint checkpoint = new Checkpoint(id, FIRST_OFFSET, 0, blank.fenceOffsets(), List.of());
+            starts.add(new Footing.Start(bins, checkpoint, checkpoint));
+        }
+        Footing none = blank.footing();
+        return new Footing(none.generation(), starts, List.of(), none.rewinds(), none.bridged(), none.rejections());
+    }
+
+    private static boolean holds(CheckpointStore store, LaneId lane, CheckpointId id, BinSet bins) {
+        try {
+            return Unchecked.get(() -> new CheckpointReader(store, lane, id))
+                    .bins()
+                    .equals(bins);
+        } catch (DamagedCheckpointException e) {
+            return false;
+        }
+    }
+
+    private void record(StockKafka kafka, List<Footing> footings) {
+        try (Producer<byte[], byte[]> producer = kafka.producer("none")) {
+            for (int index = 0; index < footings.size(); index++) {
+                ProducerRecord<byte[], byte[]> tick = new ProducerRecord<>(stage.topic(), index, null, null);
+                tick.headers().add(Control.HEADER, new byte[0]);
+                send(producer, tick);
+                StockKafka.await(kafka.admin()
+                        .deleteRecords(Map.of(
+                                StockKafka.inKafka(stage.partition(index)), RecordsToDelete.beforeOffset(FIRST_OFFSET)))
+                        .all());
+                LaneId lane = new LaneId(stage.index(), index);
+                LedgerRecord.Resumed record = new LedgerRecord.Resumed(
+                        LedgerRecord.NO_TERM,
+                        footings.get(index),
+                        new LaneLedger(layout, lane).fenceOffsets(),
+                        List.of());
+                Partition ledger = layout.ledger(lane);
+                byte[] key = Integer.toString(record.format()).getBytes(UTF_8);
+                send(producer, new ProducerRecord<>(ledger.topic(), ledger.index(), key, Json.write(record)));
+            }
+        }
+    }
+
+    private static void send(Producer<byte[], byte[]> producer, ProducerRecord<byte[], byte[]> record) {
+        try {
+            producer.send(record).get();
+        } catch (ExecutionException | InterruptedException e) {
+            throw new IllegalStateException("cannot append to " + record.topic(), e);
+        }
+    }
+}
