@@ -47,6 +47,10 @@ final class Case {
 
     int vehicles = 100_000;
     long stateBytes = GIB;
+
+    /// Whether the state is seeded as checkpoints, and not built by a prefill.
+    boolean seeded;
+
     int rate = 50_000;
     /// Whether Kafka's own producer sends the events, unless an option says otherwise.
     boolean stockProducer;

@@ -84,6 +84,12 @@ final class Cases {
                     movesOneBin(c, 10 * GIB);
                     c.limited = true;
                 }),
+                of("M2-40g", "Move one seeded bin of 40 GB; the store and the workers need 120 GB together", c -> {
+                    movesOneBin(c, 40_000_000_000L);
+                    c.seeded = true;
+                    c.vehicles = 26_667;
+                    c.rate = 13_333;
+                }),
                 of("M3", "Move 100,000 bins with one command", c -> {
                     moves(c, Disturbance.DRAIN, GIB);
                     c.workers = 1;
@@ -180,6 +186,17 @@ final class Cases {
                     c.rate = 200_000;
                     c.atMost("scores_p99_ms", 20);
                     c.peers.put(Peer.Kind.FLINK, FLINK_FOR_THROUGHPUT);
+                }),
+                of("C1", "What two workers at full density write to the store; give --seconds 600 or more", c -> {
+                    c.workers = 2;
+                    c.lanes = 1;
+                    c.bins = 656;
+                    c.rate = 10_000;
+                    c.vehicles = 20_000;
+                    c.stateBytes = 30_000_000_000L;
+                    c.seeded = true;
+                    c.atMost("checkpoint_mb_per_worker_s", 0.6);
+                    c.atMost("checkpoint_writes_per_worker_s", 0.1);
                 }),
                 of("S0", "Eight of the fleet's workers, at 5,000 events/s each, for their requests and wake-ups", c -> {
                     c.workers = 8;

@@ -14,6 +14,11 @@ interface Engine extends AutoCloseable {
     /// The processes whose time counts as the engine's. Any thread may ask.
     List<Long> pids();
 
+    /// What it has written to the store so far, by the figure that its rate gives.
+    default Map<String, Double> storeTotals() {
+        return Map.of();
+    }
+
     /// Called once the state is built, and before the load starts.
     Cohorts prepare();
 

@@ -41,7 +41,12 @@ final class LatencyTrial {
         engine.start();
         Load load = rig.load(spec, Output.Route.FLEET);
         Rig.progress("building the state");
-        load.prefillAndWait();
+        if (spec.seeded && engine instanceof Tidewater) {
+            // Owners take checkpoints sooner once they have had some input.
+            load.backlog(spec.rate);
+        } else {
+            load.prefillAndWait();
+        }
         Path log = rig.dir().resolve("latency.hlog");
         try (Load.Run run = load.start(spec.rate, engine.prepare(), log)) {
             drive(run);

@@ -1,17 +1,22 @@
 package dev.tidewater.tools.bench;
 
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.state.StoreUse;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Operator;
 import dev.tidewater.node.Waits;
+import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.Values;
+import dev.tidewater.node.job.JobCreation;
 import dev.tidewater.node.local.Blueprint;
 import dev.tidewater.node.local.Directory;
 import dev.tidewater.node.local.LocalCluster;
 import dev.tidewater.tools.Shard;
+import dev.tidewater.tools.Unchecked;
 import dev.tidewater.tools.load.Cohorts;
 import dev.tidewater.tools.load.Latencies;
+import dev.tidewater.tools.load.Seeder;
 import dev.tidewater.tools.verify.FileSpool;
 import dev.tidewater.tools.verify.KafkaLogs;
 import dev.tidewater.tools.verify.Ledgers;
@@ -23,12 +28,15 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Tidewater, as `tidewater up` starts it on the benchmark's brokers.
 final class Tidewater implements Engine {
     /// The prefill may have made standbys give way. Where there is no room for all, the run goes on without.
     private static final Duration STANDBY_WAIT = Duration.ofSeconds(60);
+
+    private static final Duration COPY_WAIT = Duration.ofMinutes(15);
 
     private final Rig rig;
     private final Case spec;
@@ -69,7 +77,7 @@ final class Tidewater implements Engine {
                 rig.dir().resolve("cluster"),
                 node -> node.startsWith("worker-") ? rig.limit().launcher(node, spec.workerMemory) : List.of(),
                 _ -> {});
-        Cluster cluster = nodes.up(blueprint);
+        Cluster cluster = nodes.up(blueprint, this::seedIfWanted);
         Layout layout = cluster.layout();
         if (spec.backlog > 0 || spec.racks > 0) {
             nodes.down();
@@ -84,7 +92,24 @@ final class Tidewater implements Engine {
         ledgers = new Ledgers(layout, logs);
         archive = new Archive(logs, rig.brokers().firstData(), rig.dir());
         spool = new FileSpool(rig.dir());
-        verifier = new Verifier(layout, archive, spool, Shard.ALL, rig.traffic().patience());
+        verifier = new Verifier(layout, archive, spool, Shard.ALL, rig.traffic().patience())
+                .startingFrom(() -> Unchecked.get(cluster::openStore));
+    }
+
+    private void seedIfWanted(Config config) {
+        if (spec.seeded) {
+            Rig.progress("seeding the state");
+            JobCreation.ensure(config, _ -> {});
+            Seeder seeder = new Seeder(new Cluster(config), rig.traffic().traffic(spec.vehicles, spec.stateBytes));
+            Unchecked.run(() -> seeder.seed(Shard.ALL, Duration.ZERO));
+        }
+    }
+
+    /// An owner takes no checkpoint of a bin until it has all of its files.
+    private boolean hasCopiedSeeds() {
+        return ledgers.layout().lanes().stream()
+                .flatMap(lane -> ledgers.history(lane).ledger().groups().stream())
+                .noneMatch(group -> Seeder.isSeed(group.status().current().id()));
     }
 
     @Override
@@ -102,12 +127,16 @@ final class Tidewater implements Engine {
 
     @Override
     public Cohorts prepare() {
+        if (spec.seeded && !Waits.until(COPY_WAIT, Duration.ofSeconds(1), this::hasCopiedSeeds)) {
+            throw new IllegalStateException("The workers have not copied their state: "
+                    + operator.status().problems());
+        }
         if (spec.spare) {
             nodes.start("worker-" + spec.workers);
         }
         if (nodes.cluster().config().get(Setting.STANDBYS) > 0 && spec.workers > 1) {
             Waits.until(
-                    STANDBY_WAIT,
+                    spec.seeded ? COPY_WAIT : STANDBY_WAIT,
                     Duration.ofMillis(200),
                     () -> operator.status().binsWithoutStandby() == 0);
         }
@@ -122,6 +151,21 @@ final class Tidewater implements Engine {
         figures.put("bins_without_standby", (double) operator.status().binsWithoutStandby());
         figures.putAll(disturber.apply(disturbance));
         return figures;
+    }
+
+    @Override
+    public Map<String, Double> storeTotals() {
+        Map<String, Double> totals = new HashMap<>();
+        operator.status().workers().stream()
+                .flatMap(worker -> Stream.ofNullable(worker.account()))
+                .flatMap(account -> Stream.ofNullable(account.store()))
+                .flatMap(uses -> Stream.ofNullable(uses.get(StoreUse.CHECKPOINT)))
+                .forEach(written -> {
+                    totals.merge("checkpoint_mb_per_worker_s", written.bytes() / 1e6 / spec.workers, Double::sum);
+                    totals.merge(
+                            "checkpoint_writes_per_worker_s", (double) written.requests() / spec.workers, Double::sum);
+                });
+        return totals;
     }
 
     @Override

@@ -81,6 +81,7 @@ final class UsageMeter implements AutoCloseable {
         Map<String, Double> totals = new LinkedHashMap<>();
         totals.put(ENGINE_CORES, Processors.cpuSeconds(engine.pids()));
         totals.put("broker_cores", Processors.cpuSeconds(brokers));
+        totals.putAll(engine.storeTotals());
         for (Map.Entry<String, String> kind : REQUESTS) {
             for (JMXConnector broker : metrics) {
                 double count = count(broker, kind.getValue());

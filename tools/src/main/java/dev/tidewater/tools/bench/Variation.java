@@ -58,6 +58,11 @@ final class Variation {
             description = "More seconds before the steady phase, for a machine on which compiling takes longer.")
     private int extraWarmUpSeconds;
 
+    @Option(
+            names = "--seeded",
+            description = "Seeds the state as checkpoints, in place of a prefill. Default: in C1 and M2-40g.")
+    private boolean seeded;
+
     Case applyTo(Case spec) {
         if (!(scale > 0 && scale <= 100)) {
             throw new IllegalArgumentException("--scale must be above 0 and at most 100.");
@@ -73,6 +78,10 @@ final class Variation {
         spec.lanes = requireNonNullElse(lanes, spec.lanes);
         spec.bins = requireNonNullElse(bins, spec.bins);
         spec.extraWarmUpSeconds = extraWarmUpSeconds;
+        spec.seeded |= seeded;
+        if (spec.seeded && spec.backlog > 0) {
+            throw new IllegalArgumentException("--seeded does not go with " + spec.name + ", which times a backlog.");
+        }
         return spec;
     }
 }

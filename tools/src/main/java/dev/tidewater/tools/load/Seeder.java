@@ -121,6 +121,10 @@ public final class Seeder {
         builder.finish();
     }
 
+    public static boolean isSeed(CheckpointId id) {
+        return id.writer() == WRITER;
+    }
+
     private static CheckpointId idOf(int shard) {
         return new CheckpointId(WRITER, shard + 1L);
     }
