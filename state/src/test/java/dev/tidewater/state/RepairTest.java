@@ -22,12 +22,14 @@ import dev.tidewater.state.upkeep.Sweeper;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,6 +181,27 @@ class RepairTest extends OnFakeTime {
         assertThat(((DamagedCheckpointException) refusal.getCause()).spared()).isEqualTo(BinSet.of(1));
         repair(id, 2, a, b);
         b.assertFilled(b.restore(id, 0, Urgency.NOW), 20, 1_000);
+    }
+
+    @Test
+    void aLaneRestsInProportionToItsFilesUnlessItIsDamaged() throws IOException {
+        Sweeper ofMany = new Sweeper(store, 100_000, time, 1);
+        Driver a = boot(disk, 64 * MIB);
+        CheckpointId id = a.checkpoint(List.of(a.filled(0, 10_000, 1_000)));
+        Function<Sweeper, Collection<StoreFindings>> round =
+                each -> each.forEachDue(List.of(LANE), lane -> each.sweep(lane, retained(id, 1), Set.of()))
+                        .values();
+        assertThat(round.apply(sweeper)).hasSize(1);
+        assertThat(round.apply(ofMany)).hasSize(1);
+
+        time.skip(15_000);
+        assertThat(round.apply(sweeper)).hasSize(1);
+        assertThat(round.apply(ofMany)).isEmpty();
+
+        store.files.pollFirstEntry();
+        time.skip(Sweeper.LONGEST_REST_MS);
+        assertThat(round.apply(ofMany)).singleElement().matches(found -> !found.isWhole());
+        assertThat(round.apply(ofMany)).hasSize(1);
     }
 
     @Test

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +42,8 @@ final class Janitor implements Runnable {
     private final CoordinatorLoop loop;
     private final Sweeper sweeper;
     private final TopicTrimmer trimmer;
-    private long urgentMs = Long.MIN_VALUE / 2;
+    /// Each is held while its lane is swept, so that findings reach the leader in their order.
+    private final Map<LaneId, Object> turns = new ConcurrentHashMap<>();
 
     Janitor(Cluster cluster, CoordinatorLoop loop) throws IOException {
         this.cluster = cluster;
@@ -53,44 +55,38 @@ final class Janitor implements Runnable {
 
     @Override
     public void run() {
+        Thread.ofPlatform().daemon().name("janitor-urgent").start(this::sweepUrgent);
         while (true) {
-            long dueMs = clock.nowMs()
-                    + cluster.config().get(Setting.CLEANUP_INTERVAL).toMillis();
-            for (long leftMs; (leftMs = dueMs - clock.nowMs()) > 0; ) {
-                Waits.sleep(Duration.ofMillis(Math.min(leftMs, URGENT_MS)));
-                sweepUrgent();
-            }
+            Waits.sleep(cluster.config().get(Setting.CLEANUP_INTERVAL));
             if (loop.leads()) {
-                trimInput(sweepAll());
+                trimInput(sweeper.forEachDue(cluster.layout().lanes(), lane -> sweep(lane, Set.of())));
                 trimLedgers();
             }
         }
     }
 
-    /// Returns the offset up to which each lane's input can be spared.
-    private Map<LaneId, Long> sweepAll() {
-        Map<LaneId, Long> spareBefore = new HashMap<>();
-        for (LaneId lane : cluster.layout().lanes()) {
-            spareBefore.put(lane, sweep(lane, Set.of()));
-            sweepUrgent();
+    /// Output may be waiting for these, so they do not wait for a round.
+    private void sweepUrgent() {
+        while (true) {
+            Waits.sleep(Duration.ofMillis(URGENT_MS));
+            try {
+                if (loop.leads()) {
+                    loop.view(leader -> leader.needs().store().takeUrgent()).forEach(this::sweep);
+                }
+            } catch (RuntimeException e) {
+                LOG.warn("Files that workers doubt are checked later: {}", e.toString());
+            }
         }
-        return spareBefore;
     }
 
-    /// Output may be waiting for these, so they come between the lanes of a round too.
-    private void sweepUrgent() {
-        try {
-            if (loop.leads() && clock.nowMs() - urgentMs >= URGENT_MS) {
-                loop.view(leader -> leader.needs().store().takeUrgent()).forEach(this::sweep);
-                urgentMs = clock.nowMs();
-            }
-        } catch (RuntimeException e) {
-            LOG.warn("Files that workers doubt are checked later: {}", e.toString());
+    private long sweep(LaneId lane, Set<String> suspects) {
+        synchronized (turns.computeIfAbsent(lane, _ -> new Object())) {
+            return sweepInTurn(lane, suspects);
         }
     }
 
     /// Returns the first offset of the lane that its checkpoints need, or 0 unless the store holds them whole.
-    private long sweep(LaneId lane, Set<String> suspects) {
+    private long sweepInTurn(LaneId lane, Set<String> suspects) {
         try {
             Optional<RecoveryNeeds> needed =
                     loop.view(leader -> Optional.ofNullable(leader.needs().recovery(lane)));

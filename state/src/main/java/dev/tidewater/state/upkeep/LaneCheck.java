@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class LaneCheck {
     /// All of a large lane is read in this time.
     static final long PASS_MS = 86_400_000;
-    /// The most time for which unused rate is saved up.
+    /// The most time for which unused rate is saved up, unless the lane is so large that it rests for longer.
     static final long BURST_MS = 60_000;
     /// How often a damaged pack is read again though no worker has touched it, since an operator may have.
     static final long AGAIN_MS = 15_000;
@@ -117,7 +117,9 @@ final class LaneCheck {
         long liveBytes = live.packs.values().stream().mapToLong(this::cost).sum();
         double bytesPerMs = Math.max(leastBytesPerMs, (double) liveBytes / PASS_MS);
         long nowMs = clock.nowMs();
-        creditBytes = Math.min(creditBytes + (nowMs - creditedMs) * bytesPerMs, BURST_MS * bytesPerMs);
+        double mostBytes =
+                Math.max(BURST_MS * bytesPerMs, (double) liveBytes / PASS_MS * (Sweeper.LONGEST_REST_MS + BURST_MS));
+        creditBytes = Math.min(creditBytes + (nowMs - creditedMs) * bytesPerMs, mostBytes);
         creditedMs = nowMs;
         long first = cursor + 1;
         List<LiveFiles.Pack> packs = live.packs.entrySet().stream()

@@ -8,21 +8,37 @@ import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /// Looks after the store for a leader: it deletes what a lane no longer needs, and checks the rest. Both go by one
-/// listing. It blocks on the store, and is for one thread.
+/// listing. It blocks on the store. Several threads may sweep at once, each a different lane.
+///
+/// A lane rests between sweeps in proportion to its listing and manifests, so that the store's load stays about the
+/// same
+/// at any size. See `journal/full-density.md`.
 public final class Sweeper {
     /// How fast all lanes together are read back, unless a pass would then take over a day.
     public static final long LEAST_BYTES_PER_SECOND = 4 << 20;
+
+    /// As long as the rarest checkpoints are apart, at the default interval.
+    public static final long LONGEST_REST_MS = 300_000;
+
+    /// More would take the leader's network in bursts.
+    private static final int LANES_AT_ONCE = 4;
 
     private final CheckpointStore store;
     private final Clock clock;
     private final double laneBytesPerMs;
     private final SplittableRandom random;
     private final Map<LaneId, LaneCheck> checks = new HashMap<>();
+    private final Map<LaneId, Long> dueMs = new ConcurrentHashMap<>();
 
     public Sweeper(CheckpointStore store, int lanes, Clock clock, long seed) {
         this.store = store;
@@ -31,10 +47,20 @@ public final class Sweeper {
         random = new SplittableRandom(seed);
     }
 
+    /// Calls `sweep`, a few at a time, for the lanes that have rested for long enough or were not found whole.
+    public <T> Map<LaneId, T> forEachDue(List<LaneId> lanes, Function<LaneId, T> sweep) {
+        long nowMs = clock.nowMs();
+        return lanes.stream()
+                .filter(lane -> dueMs.getOrDefault(lane, nowMs) <= nowMs)
+                .gather(Gatherers.mapConcurrent(LANES_AT_ONCE, lane -> Map.entry(lane, sweep.apply(lane))))
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+
     /// Sweeps one lane. The files that `suspects` names are read whatever the rate allows.
     public StoreFindings sweep(LaneId lane, Retained retained, Collection<String> suspects) {
-        LaneCheck check =
-                checks.computeIfAbsent(lane, _ -> new LaneCheck(store, clock, laneBytesPerMs, random.nextLong()));
+        LaneCheck check = checkOf(lane);
+        long startMs = clock.nowMs();
+        long restMs = 0;
         check.doubt(suspects);
         String uncollected = null;
         String unchecked = null;
@@ -42,10 +68,21 @@ public final class Sweeper {
             LiveFiles live = new LiveFiles(store, lane, retained);
             uncollected = collect(live);
             check.check(live);
+            restMs = Math.min((long) (live.bytesRead() / laneBytesPerMs), LONGEST_REST_MS);
         } catch (IOException e) {
             unchecked = e.toString();
         }
-        return check.findings(unchecked, uncollected);
+        StoreFindings findings = check.findings(unchecked, uncollected);
+        if (!findings.isWhole()) {
+            dueMs.remove(lane);
+        } else if (suspects.isEmpty()) {
+            dueMs.put(lane, startMs + restMs);
+        }
+        return findings;
+    }
+
+    private synchronized LaneCheck checkOf(LaneId lane) {
+        return checks.computeIfAbsent(lane, _ -> new LaneCheck(store, clock, laneBytesPerMs, random.nextLong()));
     }
 
     /// Returns why the store refused, if it did.
