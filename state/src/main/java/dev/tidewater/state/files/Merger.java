@@ -93,7 +93,7 @@ public final class Merger extends SerialJob {
             Shard<Run> local = shard.newest(Run::isLocal);
             List<Run> runs = MergePolicy.choose(local, run -> run.info, bin.seed);
             if (!runs.isEmpty()) {
-                behind |= local.runs().size() > MergePolicy.CROWDED;
+                behind |= MergePolicy.isCrowded(local);
                 Shard<Run> inputs = new Shard<>(shard.range(), runs);
                 boolean keepRemovals = !runs.getLast().equals(shard.runs().getLast());
                 long expectedBytes = runs.stream()
