@@ -6,6 +6,9 @@ import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.Prefetcher;
 import dev.tidewater.core.state.StateBackend;
+import dev.tidewater.core.state.StateBackend.Capture;
+import dev.tidewater.core.state.StateBackend.Restored;
+import dev.tidewater.core.state.StateBackend.Urgency;
 import dev.tidewater.core.state.StoreNotice;
 import dev.tidewater.core.state.StoreUse;
 import dev.tidewater.core.state.SuspectFile;
@@ -15,6 +18,7 @@ import dev.tidewater.state.disk.DiskCache;
 import dev.tidewater.state.disk.LocalPieces;
 import dev.tidewater.state.files.BinFiles;
 import dev.tidewater.state.files.Flusher;
+import dev.tidewater.state.files.IndexPool;
 import dev.tidewater.state.files.Merger;
 import dev.tidewater.state.files.OpenFiles;
 import dev.tidewater.state.files.Run;
@@ -66,6 +70,7 @@ public final class Backend implements StateBackend, AutoCloseable {
             StoreClient store,
             StoreRepairer repairer,
             Memory.Account memory,
+            IndexPool indexes,
             Sizes sizes,
             RandomGenerator random) {
         this.writer = writer;
@@ -75,7 +80,7 @@ public final class Backend implements StateBackend, AutoCloseable {
         this.store = store;
         this.repairer = repairer;
         this.sizes = sizes;
-        files = new OpenFiles(jobs, disk, store, sizes, random, this::refetch);
+        files = new OpenFiles(jobs, disk, store, indexes, sizes, random, this::refetch);
         merger = new Merger(files);
         flusher = new Flusher(files, merger);
         copier = new Copier(jobs, queue, store, disk);

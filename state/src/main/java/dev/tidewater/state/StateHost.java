@@ -5,6 +5,7 @@ import dev.tidewater.state.disk.DirectoryDisk;
 import dev.tidewater.state.disk.Disk;
 import dev.tidewater.state.disk.DiskCache;
 import dev.tidewater.state.disk.LocalPieces;
+import dev.tidewater.state.files.IndexPool;
 import dev.tidewater.state.format.Sizes;
 import dev.tidewater.state.io.Jobs;
 import dev.tidewater.state.io.Scheduler;
@@ -34,6 +35,7 @@ public final class StateHost implements AutoCloseable {
     private final Sizes sizes;
     private final SplittableRandom random;
     private final Memory memory;
+    private final IndexPool indexes;
     private final DiskCache cache;
     private final StoreQueue queue;
     private final StoreClient client;
@@ -85,6 +87,7 @@ public final class StateHost implements AutoCloseable {
         this.sizes = sizes;
         random = new SplittableRandom(seed);
         memory = new Memory(memoryBytes);
+        indexes = new IndexPool(memory, memoryBytes);
         cache = new DiskCache(disk, scheduler, clock, random.split());
         queue = new StoreQueue(scheduler, clock, capacity);
         client = new StoreClient(store, clock);
@@ -118,7 +121,8 @@ public final class StateHost implements AutoCloseable {
     /// Starts one writer's state. `wakeup` is called from any thread when `doWork` has something to do.
     public synchronized Backend backend(long writer, Runnable wakeup) {
         Jobs jobs = new Jobs(scheduler, queue, clock, random.split(), wakeup);
-        return new Backend(writer, jobs, queue, localPieces, client, repairer, memory.open(), sizes, random.split());
+        return new Backend(
+                writer, jobs, queue, localPieces, client, repairer, memory.open(), indexes, sizes, random.split());
     }
 
     /// How much of the memory budget is in use.

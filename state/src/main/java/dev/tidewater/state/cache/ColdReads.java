@@ -56,7 +56,11 @@ final class ColdReads {
     }
 
     /// The block in which a read's cell most likely is.
-    private record Guess(Search search, Run run, Disk.Read block) {}
+    private record Guess(Search search, Run.Located located) {
+        Disk.Read block() {
+            return located.read();
+        }
+    }
 
     private record Answer(Read read, Slice value) {}
 
@@ -195,21 +199,21 @@ final class ColdReads {
                 continue;
             }
             Run run = search.nextRun();
-            Disk.Read block = run == null ? null : run.locate(read.hash());
+            Run.Located block = run == null ? null : run.locate(read.hash());
             if (run == null) {
                 answers.add(new Answer(read, new Slice()));
             } else if (block == null) {
                 others.add(read);
             } else {
-                guesses.add(new Guess(search, run, block));
-                fetchedBytes.addAndGet(block.into.length);
+                guesses.add(new Guess(search, block));
+                fetchedBytes.addAndGet(block.read().into.length);
             }
         }
         disk.readAll(guesses.stream().map(Guess::block).toList());
         List<Search> misled = new ArrayList<>();
         for (Guess guess : guesses) {
             Read read = guess.search().read();
-            if (!guess.run().isIntact(guess.block(), read.hash())) {
+            if (!guess.located().isIntact()) {
                 others.add(read);
                 continue;
             }

@@ -19,6 +19,7 @@ public final class OpenFiles {
     final DiskCache cache;
     final StoreClient store;
     final Sizes sizes;
+    final IndexPool indexes;
 
     private final RandomGenerator random;
     private final Consumer<Run> onLost;
@@ -27,11 +28,18 @@ public final class OpenFiles {
 
     /// @param onLost is told of a stored run whose local copy has turned out bad
     public OpenFiles(
-            Jobs jobs, DiskCache cache, StoreClient store, Sizes sizes, RandomGenerator random, Consumer<Run> onLost) {
+            Jobs jobs,
+            DiskCache cache,
+            StoreClient store,
+            IndexPool indexes,
+            Sizes sizes,
+            RandomGenerator random,
+            Consumer<Run> onLost) {
         this.jobs = jobs;
         this.cache = cache;
         this.store = store;
         this.sizes = sizes;
+        this.indexes = indexes;
         this.random = random;
         this.onLost = onLost;
     }

@@ -40,7 +40,7 @@ public final class Run {
 
     private final Object indexLock = new Object();
     private volatile DiskCache.@Nullable Extent local;
-    private volatile @Nullable RunIndex index;
+    private volatile IndexPool.@Nullable Kept index;
     private volatile boolean released;
     private int holders;
 
@@ -73,8 +73,8 @@ public final class Run {
 
     /// Needs no I/O, and so says yes while the index is not loaded.
     public boolean mayContain(int hash) {
-        RunIndex loaded = index;
-        return loaded == null || loaded.mayContain(hash);
+        IndexPool.Kept kept = index;
+        return kept == null || kept.mayContain(hash);
     }
 
     synchronized void hold() {
@@ -92,6 +92,7 @@ public final class Run {
         if (!released) {
             released = true;
             detach(isRestored || (stored != null && bin.isClosed()));
+            replaceIndex(null);
             owner.unregister(this);
         }
     }
@@ -106,11 +107,23 @@ public final class Run {
     }
 
     void setIndex(RunIndex loaded) {
-        index = loaded;
+        replaceIndex(owner.indexes.keep(loaded));
+    }
+
+    private synchronized void replaceIndex(IndexPool.@Nullable Kept next) {
+        IndexPool.Kept old = index;
+        index = released ? null : next;
+        if (old != null) {
+            old.release();
+        }
+        if (released && next != null) {
+            next.release();
+        }
     }
 
     public boolean hasIndex() {
-        return index != null;
+        IndexPool.Kept kept = index;
+        return kept != null && !kept.isGone();
     }
 
     /// Takes the bytes as its index, if they are that.
@@ -121,18 +134,18 @@ public final class Run {
         }
     }
 
+    /// Its index on the heap, for the caller to use for a while. It is loaded if need be.
     public RunIndex index() throws IOException {
-        RunIndex loaded = index;
-        if (loaded != null) {
-            return loaded;
-        }
         synchronized (indexLock) {
-            if (index == null) {
+            IndexPool.Kept kept = index;
+            RunIndex loaded = kept == null ? null : kept.copy();
+            if (loaded == null) {
                 byte[] bytes = new byte[info.indexLength()];
                 read(info.indexOffset(), bytes.length, bytes, () -> RunIndex.parse(bytes, info) != null);
-                setIndex(requireNonNull(RunIndex.parse(bytes, info)));
+                loaded = requireNonNull(RunIndex.parse(bytes, info));
+                setIndex(loaded);
             }
-            return requireNonNull(index);
+            return loaded;
         }
     }
 
@@ -146,32 +159,46 @@ public final class Run {
 
     /// The cell's value, which is a null slice if the run removes the cell, or null if the run does not mention it.
     public @Nullable Slice find(int hash, Slice key) throws IOException {
-        RunIndex loaded = index();
-        if (!loaded.mayContain(hash)) {
+        if (!mayContain(hash)) {
             return null;
         }
-        int block = loaded.blockOf(hash);
-        byte[] bytes = new byte[loaded.start(block + 1) - loaded.start(block)];
-        readBlocks(loaded, block, block + 1, bytes);
-        return search(bytes, hash, key);
+        RunIndex.Block block = keptBlock(hash);
+        if (block == null) {
+            RunIndex loaded = index();
+            if (!loaded.mayContain(hash)) {
+                return null;
+            }
+            block = loaded.blockFor(hash);
+        }
+        return search(read(block), hash, key);
     }
 
-    /// The read of the one block that may hold a hash, or null unless the run is local and its index loaded.
-    public Disk.@Nullable Read locate(int hash) {
-        RunIndex loaded = index;
+    private RunIndex.@Nullable Block keptBlock(int hash) {
+        IndexPool.Kept kept = index;
+        return kept == null ? null : kept.blockFor(hash);
+    }
+
+    private byte[] read(RunIndex.Block block) throws IOException {
+        byte[] bytes = new byte[block.length()];
+        read(block.start(), bytes.length, bytes, () -> block.verifies(bytes));
+        return bytes;
+    }
+
+    /// A block, and its read from the disk.
+    public record Located(RunIndex.Block block, Disk.Read read) {
+        /// Whether the read has been made, and has the right checksum.
+        public boolean isIntact() {
+            return read.done && block.verifies(read.into);
+        }
+    }
+
+    /// The one block that may hold a hash, or null unless the run is local and its index loaded.
+    public @Nullable Located locate(int hash) {
+        RunIndex.Block block = keptBlock(hash);
         DiskCache.Extent extent = local;
-        if (loaded == null || extent == null) {
-            return null;
-        }
-        int block = loaded.blockOf(hash);
-        return extent.toRead(loaded.start(block), loaded.start(block + 1) - loaded.start(block));
-    }
-
-    /// Whether the read that [#locate] gave has been made, and has the right checksum.
-    public boolean isIntact(Disk.Read read, int hash) {
-        RunIndex loaded = requireNonNull(index);
-        int block = loaded.blockOf(hash);
-        return read.done && loaded.verifies(read.into, block, block + 1);
+        return block == null || extent == null
+                ? null
+                : new Located(block, extent.toRead(block.start(), block.length()));
     }
 
     /// As [#find], in one block.

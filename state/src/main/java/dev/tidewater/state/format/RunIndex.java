@@ -23,30 +23,62 @@ public final class RunIndex {
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private final byte[] bytes;
+    /// Where its bytes are. Whatever they hold, only aligned places within its length are asked for.
+    public interface Bytes {
+        int intAt(int at);
+    }
+
+    /// A stretch of the run that is read and checked as one.
+    public record Block(int start, int length, int checksum) {
+        public boolean verifies(byte[] data) {
+            return Checksums.of(data, 0, length) == checksum;
+        }
+    }
+
+    private static final class OnHeap implements Bytes {
+        final byte[] array;
+
+        OnHeap(byte[] array) {
+            this.array = array;
+        }
+
+        @Override
+        public int intAt(int at) {
+            return (int) INT.get(array, at);
+        }
+    }
+
+    private final Bytes bytes;
+    private final int length;
     private final int blocks;
     private final int filter;
     private final int buckets;
 
     private RunIndex(byte[] bytes) {
+        this(new OnHeap(bytes), bytes.length, (int) INT.get(bytes, 0));
+    }
+
+    private RunIndex(Bytes bytes, int length, int blocks) {
         this.bytes = bytes;
-        blocks = (int) INT.get(bytes, 0);
+        this.length = length;
+        this.blocks = blocks;
         filter = Integer.BYTES + blocks * BLOCK_ENTRY_BYTES;
-        buckets = (bytes.length - filter) / BUCKET_BYTES;
+        buckets = (length - filter) / BUCKET_BYTES;
     }
 
     static RunIndex build(ByteWriter blockEntries, int[] hashes, int cells) {
         int filterBytes = Math.ceilDiv(cells, CELLS_PER_BUCKET) * BUCKET_BYTES;
-        RunIndex index = new RunIndex(ByteBuffer.allocate(Integer.BYTES + blockEntries.length() + filterBytes)
+        byte[] bytes = ByteBuffer.allocate(Integer.BYTES + blockEntries.length() + filterBytes)
                 .putInt(blockEntries.length() / BLOCK_ENTRY_BYTES)
                 .put(blockEntries.array(), 0, blockEntries.length())
-                .array());
+                .array();
+        RunIndex index = new RunIndex(bytes);
         for (int i = 0; i < cells; i++) {
             long mixed = Cell.mix(hashes[i]);
             int at = index.bucket(mixed);
             long more = Cell.mix(mixed);
-            WORD.set(index.bytes, at, (long) WORD.get(index.bytes, at) | bits(more));
-            WORD.set(index.bytes, at + 8, (long) WORD.get(index.bytes, at + 8) | bits(more >>> 24));
+            WORD.set(bytes, at, (long) WORD.get(bytes, at) | bits(more));
+            WORD.set(bytes, at + 8, (long) WORD.get(bytes, at + 8) | bits(more >>> 24));
         }
         return index;
     }
@@ -68,16 +100,41 @@ public final class RunIndex {
         return index.start(index.blocks) == info.indexOffset() ? index : null;
     }
 
-    byte[] bytes() {
-        return bytes;
+    /// The same index, read from a copy of its bytes.
+    public RunIndex in(Bytes copy) {
+        return new RunIndex(copy, length, blocks);
+    }
+
+    public RunIndex onHeap() {
+        return in(new OnHeap(toArray()));
+    }
+
+    /// Its stored form, which must not be changed.
+    public byte[] toArray() {
+        if (bytes instanceof OnHeap onHeap) {
+            return onHeap.array;
+        }
+        byte[] copy = new byte[length];
+        for (int at = 0; at + Integer.BYTES <= length; at += Integer.BYTES) {
+            INT.set(copy, at, bytes.intAt(at));
+        }
+        return copy;
     }
 
     public boolean mayContain(int hash) {
         long mixed = Cell.mix(hash);
         int at = bucket(mixed);
         long more = Cell.mix(mixed);
-        return ((bits(more) & ~(long) WORD.get(bytes, at)) | (bits(more >>> 24) & ~(long) WORD.get(bytes, at + 8)))
-                == 0;
+        return ((bits(more) & ~word(at)) | (bits(more >>> 24) & ~word(at + 8))) == 0;
+    }
+
+    private long word(int at) {
+        return Long.reverseBytes((long) bytes.intAt(at) << Integer.SIZE | Integer.toUnsignedLong(bytes.intAt(at + 4)));
+    }
+
+    public Block blockFor(int hash) {
+        int block = blockOf(hash);
+        return new Block(start(block), start(block + 1) - start(block), field(block, 2));
     }
 
     /// The only block that can hold `hash`.
@@ -111,7 +168,7 @@ public final class RunIndex {
     }
 
     private int field(int block, int field) {
-        return (int) INT.get(bytes, Integer.BYTES + block * BLOCK_ENTRY_BYTES + field * Integer.BYTES);
+        return bytes.intAt(Integer.BYTES + block * BLOCK_ENTRY_BYTES + field * Integer.BYTES);
     }
 
     private int bucket(long mixed) {

@@ -56,10 +56,11 @@ public final class RunWriter {
         }
         endBlock();
         RunIndex index = RunIndex.build(blocks, hashes, cells);
-        buffer.putBytes(index.bytes());
+        byte[] bytes = index.toArray();
+        buffer.putBytes(bytes);
         drain();
         int whole = (int) checksum.getValue();
-        byte[] bytes = index.bytes();
+
         return new Written(
                 new RunInfo(id, range, written, whole, bytes.length, Checksums.of(bytes), cells, removals), index);
     }

@@ -43,6 +43,7 @@ public final class Memory {
     private final Deque<Long> returnedPages = new ArrayDeque<>();
 
     private final AtomicLong largeBytes = new AtomicLong();
+    private final AtomicLong asideBytes = new AtomicLong();
 
     public Memory(long budget) {
         this.budget = budget;
@@ -50,6 +51,13 @@ public final class Memory {
 
     public long used() {
         return used.get();
+    }
+
+    /// Counts native memory that is no writer's against the budget, for good.
+    public void setAside(long bytes) {
+        asideBytes.addAndGet(bytes);
+        largeBytes.addAndGet(bytes);
+        used.addAndGet(bytes);
     }
 
     public synchronized long residentBytes() {
@@ -166,7 +174,7 @@ public final class Memory {
         /// memory.
         public long limit() {
             long all = used.get();
-            long share = budget / Math.max(writers.get(), 1);
+            long share = Math.max(budget - asideBytes.get(), budget / 4) / Math.max(writers.get(), 1);
             return Math.max(all > budget ? share / 2 : share, budget - (all - own.get()));
         }
 

@@ -68,9 +68,9 @@ public final class CheckpointReader {
         if (!index.mayContain(hash)) {
             return null;
         }
-        int block = index.blockOf(hash);
-        byte[] bytes = read(run, index.start(block), index.start(block + 1) - index.start(block));
-        if (!index.verifies(bytes, block, block + 1)) {
+        RunIndex.Block block = index.blockFor(hash);
+        byte[] bytes = read(run, block.start(), block.length());
+        if (!block.verifies(bytes)) {
             throw damaged(run);
         }
         return Run.search(bytes, hash, name);

@@ -215,7 +215,7 @@ final class Download implements Jobs.StoreJob {
 
     private static void loadIndex(Run run) throws IOException {
         try {
-            if (run.isNeeded()) {
+            if (run.isNeeded() && !run.hasIndex()) {
                 run.index();
             }
         } catch (DamagedCheckpointException e) {
