@@ -24,7 +24,7 @@ record RelayShare(Shard relay, int laneCount) {
             return true;
         }
         long hash = KeyHash.of(key.array(), key.offset(), key.length()) & Integer.MAX_VALUE;
-        return relayAt(lane, (int) (hash * relay.count() >>> 31)) == relay.index();
+        return relayAt(lane, (int) ((hash * relay.count()) >>> 31)) == relay.index();
     }
 
     /// A lane has as many parts as there are relays.
