@@ -8,6 +8,7 @@ import dev.tidewater.core.log.Slice;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
@@ -30,6 +31,7 @@ final class KafkaAppender implements Appender {
     private final Deque<OutgoingBatch> batches = new ArrayDeque<>();
     private @Nullable OutgoingBatch newest;
     private @Nullable SendGuard guard;
+    private @Nullable LongPredicate gate;
     private long appended;
     private long acknowledged;
     private long backlogBytes;
@@ -134,6 +136,11 @@ final class KafkaAppender implements Appender {
     }
 
     @Override
+    public void gate(LongPredicate allows) {
+        gate = allows;
+    }
+
+    @Override
     public void neverRepeat() {
         if (guard == null) {
             guard = new SendGuard(this, producer.sources, null);
@@ -156,14 +163,21 @@ final class KafkaAppender implements Appender {
         if (wantsConnection && route.leader != null) {
             Connection connection = poolAt(route.leader).free();
             wantsConnection = connection != null && !connection.isEstablished();
-            if (guard != null && connection != null && connection.isEstablished()) {
-                guard.prepare(connection);
+            if (connection != null && connection.isEstablished()) {
+                var _ = isGateOpen(connection);
+                if (guard != null) {
+                    guard.prepare(connection);
+                }
             }
         }
     }
 
     boolean maySendOver(Connection connection) {
-        return connection.isEstablished() && (guard == null || guard.allows(connection));
+        return connection.isEstablished() && (guard == null || guard.allows(connection)) && isGateOpen(connection);
+    }
+
+    private boolean isGateOpen(Connection connection) {
+        return gate == null || gate.test(time.exactNs() - connection.establishedNs());
     }
 
     /// Since when its records have waited with no progress, or the greatest long if there are none.

@@ -28,7 +28,7 @@ class ForgottenFencesTest {
 
     @ParameterizedTest
     @FieldSource("dev.tidewater.sim.fault.Sleeps#KINDS")
-    void aWriterThatWakesAddsNothingToTheSinks(Fault kind) {
+    void aWriterThatWakesAddsNothingToTheSinksOrExchanges(Fault kind) {
         Simulation.Tally tally = Simulation.Tally.NONE;
         for (long seed = 0; seed < 8; seed++) {
             Scenario scenario = new Scenario(

@@ -1,6 +1,7 @@
 package dev.tidewater.core.log;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /// Appends to one partition under the log's producer id. The partition always holds a prefix of what was appended
@@ -28,6 +29,10 @@ public interface Appender {
     /// @param confirm gives a future that completes if this writer had not been evicted at the time of the call,
     ///     and otherwise never
     default void guard(Supplier<CompletableFuture<Void>> confirm) {}
+
+    /// For an exchange: sends only while a test passes, which it repeats in each pass of the log. The test is given the
+    /// age of the connection, in nanoseconds. It is called once.
+    default void gate(LongPredicate allows) {}
 
     /// Sends its batches only beside those of other appenders that are kept apart. A broker writes and syncs a
     /// request's partitions one after another, and answers when the slowest is replicated.

@@ -8,7 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/// A writer's right to send to one sink: proof that it was not fenced there a moment ago. Any fence is then so new
+/// A writer's right to send to one sink, or to a lane's exchanges: proof that it was not fenced there a moment ago. Any
+/// fence is then so new
 /// that the broker still remembers it, and refuses the batch.
 ///
 /// Each batch that the broker accepts is such a proof, so a busy sink needs no other. A quiet one asks for a

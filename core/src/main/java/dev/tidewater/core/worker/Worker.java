@@ -60,7 +60,7 @@ public final class Worker implements AutoCloseable {
     private final Heartbeats heartbeats;
     private final KeyInspector inspector;
     private final Retirement retirement;
-    private final GuardedSinks sinks;
+    private final OutputGuards guards;
     /// Every lane that it has had a part in. None is forgotten, so that it never acts on a ledger record twice.
     private final Map<LaneId, LaneWorker> known = new HashMap<>();
 
@@ -102,7 +102,7 @@ public final class Worker implements AutoCloseable {
         this.heartbeats = new Heartbeats(context, link, witness, site, isFirst);
         this.inspector = new KeyInspector(layout, link, known);
         this.retirement = new Retirement(clock);
-        this.sinks = new GuardedSinks(log, lanes);
+        this.guards = new OutputGuards(context, lanes, witness::stops);
     }
 
     /// Does a bounded amount of work, and returns whether there may be more to do at once.
@@ -270,7 +270,7 @@ public final class Worker implements AutoCloseable {
     private LaneWorker open(LaneId id) {
         LaneWorker lane = new LaneWorker(context, id);
         frontiers.add(lane);
-        sinks.add(lane);
+        guards.add(lane);
         return lane;
     }
 

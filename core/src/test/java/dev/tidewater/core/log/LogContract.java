@@ -1,5 +1,6 @@
 package dev.tidewater.core.log;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -267,6 +268,24 @@ public abstract class LogContract {
 
         confirmation.complete(null);
         await(() -> appender.acknowledged() == 1);
+    }
+
+    @Test
+    void aGatedAppenderSendsOnlyWhileItsGateIsOpen() {
+        Log log = newLog();
+        Partition partition = newPartition();
+        AtomicBoolean isOpen = new AtomicBoolean(true);
+        Appender appender = log.appender(partition);
+        appender.gate(connectionAgeNs -> connectionAgeNs >= 0 && isOpen.get());
+        write(log, partition, "a");
+
+        isOpen.set(false);
+        appender.append(text("key"), text("b"));
+        settle();
+        assertThat(join(log.endOffset(partition))).isOne();
+
+        isOpen.set(true);
+        await(() -> appender.acknowledged() == 2);
     }
 
     @Test

@@ -5,10 +5,13 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.sim.log.Brokers;
+import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.log.Stored;
 
-/// Once a lane's ledger calls a writer fenced, the brokers refuse it on every exchange that the lane feeds. Otherwise
-/// it could wake and send the records of an input that its successor has rejected.
+/// Once a lane's ledger calls a writer fenced, it adds nothing to the exchanges that the lane feeds, even if the
+/// brokers forget. Otherwise it could wake and send the records of an input that its successor has rejected.
 public final class ExchangesAreFenced implements Invariant {
     private final Layout layout;
     private final Brokers brokers;
@@ -16,6 +19,16 @@ public final class ExchangesAreFenced implements Invariant {
     public ExchangesAreFenced(Layout layout, Brokers brokers) {
         this.layout = layout;
         this.brokers = brokers;
+        layout.lanes().stream()
+                .filter(lane -> layout.stage(lane.stage()).kind() == Stage.Kind.EXCHANGE)
+                .map(lane -> brokers.partition(layout.stage(lane.stage()).partition(lane.index())))
+                .forEach(exchange -> exchange.observe(stored -> onAppended(exchange, stored)));
+    }
+
+    private void onAppended(SimPartition exchange, Stored stored) {
+        if (stored.payload().key() != null && exchange.wasFenced(stored.producer())) {
+            throw broken("writer #" + stored.producer() + " has added to " + exchange.name() + " after its fence");
+        }
     }
 
     @Override

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ final class SimAppender implements Appender {
     private long waitingSinceNs = SimLog.NOT_WAITING;
 
     private @Nullable Lease lease;
+    private @Nullable LongPredicate gate;
     private boolean mayRepeat = true;
     /// When the connection was made, by its machine's clock.
     private long connectedNs;
@@ -75,7 +77,20 @@ final class SimAppender implements Appender {
     }
 
     @Override
+    public void gate(LongPredicate allows) {
+        gate = allows;
+    }
+
+    private boolean isGateOpen() {
+        return gate == null || gate.test(log.actor.machine().nowNs() - connectedNs);
+    }
+
+    @Override
     public void connect() {
+        if (gate != null) {
+            connectIfClosed();
+            var _ = isGateOpen();
+        }
         if (lease != null) {
             connectIfClosed();
             lease.prepare(connectedNs);
@@ -95,7 +110,7 @@ final class SimAppender implements Appender {
 
     private void send(List<Payload> batch) {
         connectIfClosed();
-        if (lease != null && !lease.allows(connectedNs)) {
+        if ((lease != null && !lease.allows(connectedNs)) || !isGateOpen()) {
             log.actor.postAfter(CONFIRM_AGAIN_NS, () -> send(batch));
             return;
         }
