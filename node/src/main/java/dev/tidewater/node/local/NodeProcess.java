@@ -1,8 +1,11 @@
 package dev.tidewater.node.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.UserError;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +20,8 @@ import java.util.stream.Stream;
 final class NodeProcess {
     private static final Duration POLL = Duration.ofMillis(20);
     private static final Duration EXEC_TIME = Duration.ofSeconds(30);
+    /// Giving back a large heap takes a while.
+    private static final Duration BLANK_TIME = Duration.ofSeconds(10);
     private static final int LOG_TAIL_LINES = 6;
 
     private final Path data;
@@ -64,7 +69,7 @@ final class NodeProcess {
         return handle().isPresent();
     }
 
-    /// Whether the launcher has given way to the JVM. The command line is empty for a moment as it does.
+    /// Whether the launcher has given way to the JVM.
     private boolean isJava() {
         return handle().flatMap(handle -> handle.info().command())
                 .filter(path -> path.endsWith("java"))
@@ -72,8 +77,38 @@ final class NodeProcess {
     }
 
     private Optional<ProcessHandle> handle() {
-        return ProcessHandle.of(pid)
-                .filter(handle -> handle.info().commandLine().orElse("").contains(marker(data) + " "));
+        return ProcessHandle.of(pid).filter(handle -> commandLine(handle).contains(marker(data) + " "));
+    }
+
+    /// Linux shows none while a process replaces itself, as a worker does after a hang, so this waits for that.
+    private static String commandLine(ProcessHandle handle) {
+        Path folder = Path.of("/proc", Long.toString(handle.pid()));
+        long startNs = System.nanoTime();
+        try {
+            while (true) {
+                String words = readAtOnce(folder.resolve("cmdline"));
+                if (!words.isEmpty() || hasEnded(folder) || System.nanoTime() - startNs > BLANK_TIME.toNanos()) {
+                    return words.replace('\0', ' ');
+                }
+                Waits.sleep(POLL);
+            }
+        } catch (IOException _) {
+            return handle.info().commandLine().orElse("");
+        }
+    }
+
+    /// A second read might find that the process has changed, and end early.
+    private static String readAtOnce(Path file) throws IOException {
+        try (InputStream in = Files.newInputStream(file)) {
+            byte[] bytes = new byte[16 << 10];
+            return new String(bytes, 0, Math.max(0, in.read(bytes)), UTF_8);
+        }
+    }
+
+    /// Its first thread also dies when another one replaces the process.
+    private static boolean hasEnded(Path folder) throws IOException {
+        String status = Files.readString(folder.resolve("status"));
+        return status.contains("State:\tZ") && status.contains("Threads:\t1\n");
     }
 
     /// Sends a signal such as `STOP`, if the process is there.
