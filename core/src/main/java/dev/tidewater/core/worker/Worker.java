@@ -317,13 +317,18 @@ public final class Worker implements AutoCloseable {
         return isDone || context.log().failure() != null || lanes.stream().anyMatch(LaneWorker::isEvicted);
     }
 
-    /// For another thread, while this one hangs in job code: hands on the record to append, with its ledger, before the
-    /// process is replaced. Returns false if there is none, so that a successor could only hang in the same way.
-    public boolean report(Hang hang, BiConsumer<Partition, LedgerRecord.Hung> recorder) {
+    /// For another thread, while this one hangs in job code: hands on the record to append, with its ledger,
+    /// before the process is replaced. The ledger is null if some node may be unable to read the record; only
+    /// a new process can learn that this has changed. Returns false if the call has ended after all.
+    public boolean report(Hang hang, BiConsumer<@Nullable Partition, LedgerRecord.Hung> recorder) {
         for (LaneWorker lane : List.copyOf(lanes)) {
             LedgerRecord.Hung record = lane.recordOf(hang);
             if (record != null) {
-                recorder.accept(context.layout().ledger(lane.id), record);
+                recorder.accept(
+                        lane.format() < record.format()
+                                ? null
+                                : context.layout().ledger(lane.id),
+                        record);
                 return true;
             }
         }

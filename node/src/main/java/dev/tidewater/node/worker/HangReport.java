@@ -10,6 +10,7 @@ import dev.tidewater.node.Restart;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,18 +29,29 @@ final class HangReport {
         this.restart = restart;
     }
 
-    void begin(Partition ledger, LedgerRecord.Hung record) {
+    /// @param ledger null if the record may not be written
+    void begin(@Nullable Partition ledger, LedgerRecord.Hung record) {
         if (!hasBegun.getAndSet(true)) {
             Thread.ofPlatform().name("restart").start(() -> finish(ledger, record));
         }
     }
 
-    private void finish(Partition ledger, LedgerRecord.Hung record) {
+    private void finish(@Nullable Partition ledger, LedgerRecord.Hung record) {
         LOG.error(
                 "Restarting, because the job's code hangs on thread {}: {}, at\n{}",
                 record.call().writer().thread(),
                 record.call().hang().why(),
-                record.call().hang().stack());
+                record.call().hang().stack().replaceAll("(?m)^", "\t"));
+        try {
+            if (ledger != null) {
+                append(ledger, record);
+            }
+        } finally {
+            restart.now();
+        }
+    }
+
+    private void append(Partition ledger, LedgerRecord.Hung record) {
         try (KafkaLog log = KafkaLog.open(kafka, PATIENCE)) {
             Appender appender = log.appender(ledger);
             LedgerCodec.append(appender, record);
@@ -47,6 +59,5 @@ final class HangReport {
         } catch (KafkaException e) {
             LOG.warn("The next owner will have to find that out for itself: {}", e.getMessage());
         }
-        restart.now();
     }
 }

@@ -266,6 +266,11 @@ public final class LaneWorker implements AutoCloseable {
         return rejecter.recordOf(hang);
     }
 
+    /// The newest of the [Formats] that may be written, as far as it has read the ledger.
+    public int format() {
+        return ledger.format();
+    }
+
     public boolean isEvicted() {
         return ledger.isEvicted(context.writer().id());
     }

@@ -130,10 +130,10 @@ public final class Rejecter implements AutoCloseable {
         }
     }
 
-    /// The record of a hang, if that is in this lane and every node can read it. Another thread calls it.
+    /// The record of a hang, if that is in this lane. Another thread calls it.
     public LedgerRecord.@Nullable Hung recordOf(Hang hang) {
         HungCall call = suspects.describe(hang, context.writer(), context.presentMs(), ledger.rejections());
-        return call == null || ledger.format() < LedgerRecord.Hung.FORMAT ? null : new LedgerRecord.Hung(call);
+        return call == null ? null : new LedgerRecord.Hung(call);
     }
 
     /// Takes in each record that is read from the ledger.

@@ -35,6 +35,7 @@ import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.core.worker.WorkerRig;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -303,6 +304,20 @@ class RejecterTest {
     }
 
     @Test
+    void aHangReplacesItsProcessEvenWhileItsRecordMayNotBeWritten() {
+        rig = new WorkerRig(job, Formats.FIRST);
+        List<Boolean> mayBeWritten = new ArrayList<>();
+        Hang hang = new Hang("it waited", "read", "", false);
+        job.onCall = () -> rig.worker.report(hang, (ledger, _) -> mayBeWritten.add(ledger != null));
+        own(rig);
+        send(rig, "a");
+        rig.record(new LedgerRecord.FormatRaised(Formats.NEWEST));
+        send(rig, "b");
+
+        assertThat(mayBeWritten).containsExactly(false, true);
+    }
+
+    @Test
     void aRunOfBadRecordsDoesNotKeepCheckpointsFromBeingTaken() {
         job.error = new NoClassDefFoundError("Rare");
         own(rig);
@@ -410,6 +425,8 @@ class RejecterTest {
         @Nullable
         Error error;
 
+        Runnable onCall = () -> {};
+
         @Override
         public String name() {
             return "spelling";
@@ -430,6 +447,7 @@ class RejecterTest {
 
         @Override
         public void onEvent(String value, Context<String, String> context) {
+            onCall.run();
             String word = Objects.requireNonNullElse(context.get(WORD), "") + value;
             context.put(WORD, word);
             context.emit(word);
