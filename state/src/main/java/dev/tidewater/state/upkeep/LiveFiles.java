@@ -1,25 +1,29 @@
 package dev.tidewater.state.upkeep;
 
+import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;
 import dev.tidewater.core.state.Retained;
+import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.state.format.Manifest;
 import dev.tidewater.state.format.Piece;
 import dev.tidewater.state.format.Shard;
 import dev.tidewater.state.format.StoreFile;
+import dev.tidewater.state.format.StorePlace;
 import dev.tidewater.state.store.CheckpointStore;
 import dev.tidewater.state.store.StoreClient;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /// What a lane's folder holds, beside what its live checkpoints need of it. It costs one listing, and one read of
 /// each live manifest.
@@ -29,19 +33,27 @@ final class LiveFiles {
         final StoreFile file;
         final Set<CheckpointId> neededBy = new LinkedHashSet<>();
 
-        /// With repeats and in no order, since a sweep reads few of the packs.
-        private final List<Piece> pieces = new ArrayList<>();
+        /// Each piece's offset, length and checksum, with repeats. As objects, a large lane's would busy the collector.
+        private final ByteWriter pieces = new ByteWriter();
 
         private Pack(StoreFile file) {
             this.file = file;
         }
 
-        /// In ascending order.
+        private void add(Piece piece) {
+            pieces.putInt(piece.place().offset());
+            pieces.putInt(piece.length());
+            pieces.putInt(piece.checksum());
+        }
+
+        /// In ascending order, and without their runs' ids.
         List<Piece> pieces() {
-            return pieces.stream()
-                    .distinct()
-                    .sorted(Comparator.comparingInt(piece -> piece.place().offset()))
-                    .toList();
+            SortedMap<Integer, Piece> sorted = new TreeMap<>();
+            for (ByteReader in = new ByteReader().reset(pieces.array(), 0, pieces.length()); in.remaining() > 0; ) {
+                StorePlace place = new StorePlace(file, in.getInt());
+                sorted.put(place.offset(), new Piece(place, in.getInt(), in.getInt(), OptionalLong.empty()));
+            }
+            return List.copyOf(sorted.values());
         }
     }
 
@@ -97,7 +109,6 @@ final class LiveFiles {
             if (bins.contains(bin)) {
                 entry.pieces()
                         .forEach(piece -> named.computeIfAbsent(piece.place().file(), this::packOf)
-                                .pieces
                                 .add(piece));
             }
         });
