@@ -59,6 +59,14 @@ Only a decision can change what a key's earlier inputs did, so that is when its 
 digest, since the text for operators is cut short, and two long keys taken for one would stop a bin for good. For the same reason a loss of
 input removes the digests, and an event that fails while it passes its key's timers is decided only after them.
 
+## Whose bins wait
+
+A cursor stands still at a suspect. An owner decides within one trip, but a follower waits for its owner, who may be paused, and the worker's own bins on that cursor waited too:
+2 s for each such bin, which was then loaded again on a cursor of its own. A shorter patience would still add up, and a cursor for each bin would read the lane hundreds of times.
+So all the bins that the writer only follows leave together and at once, by the split that standbys use. They merge again when they have caught up. The same split replaced the reload.
+
+Its test showed a second fault. A standby that waited alone was never run again once a move wanted it, since only cursors that can merge were paced.
+
 ## What we got wrong
 
 - **That a trimmed record has been applied.** In 900 poisoned seeds the simulator found one wrong result: it trims at once, and had removed

@@ -13,10 +13,21 @@ record too many, after a writer had slept for 90 s. That this was the way is inf
 
 We chose the first, and built only that. A takeover already reads those lanes' ends, so it waits for no further partition.
 
-**No lease.** A writer sends to a sink only [after a recent proof that it is not fenced](forgotten-fences.md). On an exchange that would put a read of the ledger in front of
-most alerts, since a writer's lanes there are often quiet for seconds. What is left takes three things at once: a sleep that outlasts the brokers' memory of the fence, an input that
-succeeds on one worker and fails on the next, and a send before the woken writer reads its eviction.
+**A lease, after all.** A writer sends to a sink only [after a recent proof that it is not fenced](forgotten-fences.md). We first left exchanges without one, since their
+partitions are often quiet, and the gap took three things at once: a sleep that outlasts the brokers' memory of the fence, an input that succeeds on one worker and fails on the
+next, and a send before the woken writer reads its eviction. That was a wrong guess about how rare it is. Poisoned seed 4100416, one of 500, gave a wrong join in just that way,
+while a sleeping coordinator held the frontier. When `ExchangesAreFenced` came to look at every record, two of the three kinds of long sleep failed within eight seeds.
+
+| Option, all by reasoning | Verdict |
+|---|---|
+| A lease for each partition, as on sinks | Two round trips before most alerts, and a search of a large partition after each lost answer. |
+| Ask only on a new connection | It misses brokers that forget sooner than they tell, which is that seed. |
+| Apply no input after a long gap between duty cycles | It misses batches that are already queued, and clocks that stood still. |
+| **One lease for each lane that feeds exchanges, renewed at half of its term** | Chosen. |
+
+A writer that keeps sending pays one request every 2 s for each such lane and never waits. After four quiet seconds, or on a new connection, one record waits for one request. An idle
+writer pays nothing. Unlike a sink's, this confirmation does not first ask who leads the ledger, so a broker that slept beside the writer could still give it.
 
 **Evidence.** `ExchangesAreFenced` asks the brokers at each `Fenced` record, and 2,500 new seeds passed with it. Seed 720453 came from a tree whose draws differ from
-main's, and was not replayed with the fix. The markers' cost was not timed by itself. With 32 lanes in each of two exchanges it is 64 more for each evicted writer and lane,
+main's, and passes even at the commit before the fence. Its fault is a suspension that outlasts the brokers' memory, so the fence alone would probably not have stopped it. The markers' cost was not timed by itself. With 32 lanes in each of two exchanges it is 64 more for each evicted writer and lane,
 so the loss of many workers at once has to be timed again.

@@ -20,8 +20,20 @@ One wait proves nothing, so two workers must have hung in the same method. Going
 as a witness, and makes each later bad record cost one restart and not two. The limit halves with each hang there. Linux says whether a thread sleeps or waits for a
 disk or a processor, and only sleep counts.
 
-A cluster with one worker has no second witness, so three processes of one worker suffice. That is the weak point: the simulator, whose restarts take no
-time, gave a bin back to the same worker three times although there were others. A machine whose native calls keep hanging could get an input rejected in that way.
+## One worker alone
+
+At first three processes of one worker sufficed too. But the simulator, whose restarts take no time, gave a bin back to the same worker three times although
+there were others, and a machine whose native calls keep hanging would have had one good input rejected after another.
+
+| Option, all by reasoning | Verdict |
+|---|---|
+| Ask for three hangs on the very same input | No better. Each replay starts at the same checkpoint, so a sick machine hangs on the same input too. |
+| Ask that other inputs get through the same method meanwhile | They may not take the path that waits, and nothing sees a method but a long call's stack. |
+| Never blame, and restart for ever | Safe, but the worker's other bins would hardly run. |
+| **Send the bin to another worker. With none, set the input aside after three hangs** | Chosen. It then waits as after any failure of the machine. |
+
+The price is that one such record stops its bin in a cluster of one worker, until a second is started. Two workers on one sick machine still count as two
+witnesses, since a local cluster has no others.
 
 ## What a cluster did
 
@@ -34,7 +46,15 @@ time, gave a bin back to the same worker three times although there were others.
 | A timer that loops in `FutureTask.run`, which catches every stop | 1 | 15 s |
 
 `status` named each key and stack, and `verify` passed after both workers had been killed. We did not run a job that 0.1.0 created, a cluster of
-one worker, or macOS. If a hang lies at the very time of the checkpoint, the takeover's scan can wait 30 s for the replay before a decision is possible.
+one worker, or macOS.
+
+Later trials and a review found three faults.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A hang in the checkpoint's own millisecond took 30 s longer | The takeover's scan waited for the copy to pass that time, which took a decision, which took the scan | It asks only that the bin has fired the checkpoint's timers |
+| `up` stopped a whole cluster, since "worker-0 has stopped" | Linux shows no command line during `execv` | Such a process is waited for |
+| A writer that hung just before the job's format rose was lost for good | With no record to write it did not restart, and it reads no ledger while it hangs | It always restarts |
 
 ## The simulator
 

@@ -198,12 +198,14 @@ The five seeds that were open above pass at be7413a with only their own fixes ap
 | 20,000 from 800000, at b3db997 | 807644, 809646, 810374, 814196 | A timer ran early, ahead of a window's row of its key, and was rejected. The row could then never be | Fixed in bdc49af |
 | 12,000 from 830000, with that fix | 833838, 838863 | `SchedulesRunOnce` ran where the cluster's ledger had gone back | The check was wrong |
 | 5,000 poisoned from 900000, likewise | 901059 | A follower's events passed a timer of the checkpoint's own millisecond. It rejected that timer, and the reject was dropped as already sent | Fixed in 2cdfb21 |
-| | 902898, 903292 | A standby's copy waited for its paused owner's decision, and the worker's own bins on that cursor waited with it, 2 s for each such bin | Standbys have [cursors of their own](standbys.md#in-the-simulator) since 352734f. A follower for a move still shares one |
+| | 902898, 903292 | A standby's copy waited for its paused owner's decision, and the worker's own bins on that cursor waited with it, 2 s for each such bin | Standbys have [cursors of their own](standbys.md#in-the-simulator) since 352734f. Followers for moves now [leave it at once](bad-records.md#whose-bins-wait) |
 | With standbys by default | 720453 | A later stage counted one record too many. A writer had woken after 90 s and run inputs before it read its eviction, among them, we infer, one that its successor had rejected | [Exchanges are now fenced](fenced-exchanges.md) |
+| 500 poisoned from 4100000 | 4100416 | The same, after the brokers had forgotten the fence | Fixed: [exchanges have a lease](fenced-exchanges.md) |
 
 | Rule removed | Caught by |
 |---|---|
 | An input is not rejected after a later one of its key | `KeysAreDecidedInOrder`, in 2 of 2,500 poisoned seeds; `DecisionOrderTest` |
 | A decision has its key's later suspects run again | None of those seeds. `DecisionOrderTest` |
+| Timers that feed another function are looked for | No seed. `OwnTimersTest` |
 | A timer before a release has fired | None of those seeds. `RejecterTest` |
 | Placement waits for writers to start again after an accepted loss | `Rewinding`, in 23 of 800 of its seeds |
