@@ -3,6 +3,8 @@
 This check used only the manual and the changelog, new jobs, `kcat` and Kafka's Java clients. Each cluster had two small workers, on
 a busy machine. Each case ran once at each commit that is named.
 
+The first three sections are about 0.2.0. [The check of 0.3.0](#release-030) was made in the same way, by somebody who wrote none of the engine.
+
 ## New jobs
 
 | Promise | Case | Commit | Result |
@@ -38,3 +40,49 @@ Every change to an existing test or checker from `37ff8eb` to `acde278` was read
 - Two tests of `state` no longer expect an empty disk at once, because workers keep copies for repairs. Both still bound what is left.
 - The simulator excuses a bridged record only if its cleaner really removed it.
 - `8f0dc43` gave the new, busy seeds of the library's operators larger batches after one failed to settle in time. Older seeds are unchanged.
+
+## Release 0.3.0
+
+The jobs and scripts are in [`own-jobs`](../experiments/outside-check/own-jobs). Each case ran once, at `9bce638` unless another commit is named, on a
+machine with two to four times more work than processors. **No output was wrong and no state was lost.**
+
+| Script | Case | Result |
+|---|---|---|
+| `tricks.py` | 15 records that throw an `Error`, loop, sleep, overflow the stack, fill the heap, emit without end, swallow every stop, or wait in native code or for a monitor. They did so in events, timers, a later stage, a codec, and a window's `add` and closing | Each was rejected once with its state undone, and `status` named it. Other keys went on within 3 to 18 s. `verify` passed after a crash |
+| | Eight of those in a job that was built for and created by 0.1.0 | The same, within 4 to 22 s |
+| | A job that already loops under 0.1.0, and a rolling upgrade | The record was rejected, 13 s after the last node was replaced |
+| | One that already waits in native code, and a stopped upgrade | **Failed.** `up` took a worker that was restarting itself for dead, and stopped the cluster. Passed at `da8a460` |
+| | The same with a rolling upgrade | **Failed** at `af7a227`: a worker that hung just before the format rose never restarted. At `da8a460` the record was rejected, but only just over 30 s after the last node |
+| | A wait in native code, with one worker | **36 s,** where 30 s is the aim. Since `894645e` it is never rejected, and its bin and all later stages wait for a second worker |
+| | A process id in the output, through a crash, and through a drain with standbys | The bin stopped before it sent more |
+| | Workers in Tokyo's time zone and in German | UTC, `Locale.US` and one order of sets |
+| `history.py` | 300,000 records of two days in a table with tombstones and a stream, with idle partitions and dates in 2099; two kills and a drain | 210,388 lookups, 87,723 sessions and 98,280 windows equal the script's model |
+| | Then partitions added to a bridged topic and a sink; both bridged topics emptied, and a crash; `down`, and the sinks emptied | The table was whole each time |
+| `upgrades.py` | Three changes of stored types; then a new field, a shorter time to live and another aggregate, with windows open, and a crash | The three were refused. State was exact, and each version weighed its own inputs |
+| [`bad-records/run`](../experiments/bad-records/run) | Five records at once that wait in native code | All were rejected, but **other keys waited 53 s,** since each costs a restart |
+| | A pause of 25 s; four times an input that fails only on its replay | Nothing was rejected |
+| [`backlogs/run`](../experiments/backlogs/run) | `stop`, `storm` and `moves` | All workers lived, with at most 29, 31 and 30 MiB of live heap, and `verify` passed. The storm delayed no score by over 1.1 s, so it was no overload |
+
+The reproductions of 0.1.0's faults gave the same 15 of 16 as before. Tidewater's own broker did not start in a Turkish locale, in which Kafka misspells one of its enum's names.
+
+### Tests that were changed since 0.2.0
+
+| Test | As strict as before? |
+|---|---|
+| `StepsAccountForReleases` | Stricter. A release needs the very step that the ledger names. |
+| `AgreedTimeHolds` | Looser, in one case: a lane that its source's timestamps took past the agreed time may cut later. 1,500 seeds passed without that exemption too. |
+| `SchedulesRunOnce` | It is new. It is left out only where the ledger loses records on purpose. |
+| `PlansAreObeyed` | Stricter with standbys, where it was off. Looser in that a plan may now copy at any time before its start. `PlanningTest` holds that to shortly before. |
+| `Poison` | **Looser.** A window's own input no longer fails, so a stage that begins with a window has no failing event. |
+| `Editions` | **Looser.** An upgrade no longer changes a window's function. `upgrades.py` does so on a cluster. |
+| Three mutations that no seed noticed | Each was applied again, and a unit test failed for each. |
+| The outside check's `releases` | Stricter about order. Looser in that a later step whose destination was evicted can stand for a release. `Doctor`'s six corruptions of steps are still noticed. |
+| `verify`, for a bridge's reject whose original is gone | Looser by need. Each such reject takes one offset that the topic no longer holds, but its bytes and time go unchecked. Repeats and aborted records still fail. |
+| `SealedWindowsTest` | Yes. The cases of format 2 test windows in cells, and `WindowTablesTest` has the same for rows. |
+| `TakeoverTest` and `StandbysTest` | Yes. The moved case allows 0.8 s where it allowed 3, and no new copy. It no longer names the standby that takes over. |
+| `MoveTest` | Yes, for the new rules: an old owner stays a follower, and a scheduled plan copies ahead. |
+| `DashboardTest`, `AgendaTest` | Stricter. |
+| `DetourTest` | It lost the second pass with the scout that made it. `ColdTripsTest` bounds the trips for cells that depend on others. |
+| `WindowTablesTest` | It was looser, with twice the heap in its tight cases. `63360c4` gives it the old heap again. |
+| `MemoryPlanTest` | Its rule was replaced. It bounds the sum of the buffers, and none by itself. |
+| `HungCallsTest` | Yes, for the new rule that one worker's hangs reject nothing. |

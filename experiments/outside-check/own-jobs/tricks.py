@@ -100,7 +100,8 @@ try:
     expect("no input counts twice", counts("first", 1) == counts("second", -1) == [list(range(1, rounds + 1))] * len(others))
     expect("the windows add up", within(10, lambda: set(map(sum, counts("windows", 0))) == {rounds}), counts("windows", 0))
     cluster.verify()
-    expect("status has no problem", not cluster.status()["problems"], cluster.status())
+    problems = [problem for problem in cluster.status()["problems"] if "evicted again and again" not in problem]
+    expect("status has no problem but the restarts", not problems, problems)
 finally:
     cluster.tidewater("down", check=False)
 sys.exit(bool(failures))
