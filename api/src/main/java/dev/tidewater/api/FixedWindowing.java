@@ -47,6 +47,11 @@ final class FixedWindowing<K, V, A>
     }
 
     @Override
+    public Aggregate<V, A> aggregate() {
+        return aggregate;
+    }
+
+    @Override
     public Codec<A> totalCodec() {
         return totalCodec;
     }
@@ -64,6 +69,16 @@ final class FixedWindowing<K, V, A>
             } else {
                 open.update(startMs, aggregate.add().apply(total, value));
             }
+        }
+    }
+
+    @Override
+    public void merge(long startMs, A more, long nowMs, Open<A> open) {
+        A total = open.total(startMs);
+        if (total == null) {
+            open.open(startMs, closingMs(startMs, nowMs), more);
+        } else {
+            open.update(startMs, requireNonNull(aggregate.merge()).apply(total, more));
         }
     }
 

@@ -6,6 +6,7 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.graph.Combination;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import java.time.Duration;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Whenever output is read, a second run replays the input so far, with its state moved to a new instance of the job
 /// before every input, and each call stopped at its reads of state and made again. If the two runs differ in output or
-/// state, or the job catches such a stop, the read fails with an [AssertionError].
+/// state, or the job catches such a stop, the read fails with an [AssertionError]. So it does if a merge that
+/// workers would use has thrown on the test's values, or has disagreed with its aggregate's `add`.
 ///
 /// The job runs in UTC and `Locale.US`, as on workers.
 ///
@@ -32,6 +34,7 @@ public final class JobTester {
     private final List<Lane> lanes;
     private final Instance live;
     private final Instance replay;
+    private final MergeCheck merges;
     private final Queue<Applied> unreplayed = new ArrayDeque<>();
     private long timeMs;
     private long offset;
@@ -46,6 +49,8 @@ public final class JobTester {
         live = new Instance(graphs);
         replay = new Instance(graphs);
         replay.keepStateCold();
+        merges = new MergeCheck(topology);
+        live.observeExchanges(merges::see);
     }
 
     public JobTester(Supplier<? extends Job> job) {
@@ -120,6 +125,16 @@ public final class JobTester {
                 .toList());
     }
 
+    /// Whether workers may add up values before they send them to the stage with this name.
+    public boolean combines(String stage) {
+        return topology.roots().stream()
+                .filter(root -> root instanceof Node.Exchange exchange
+                        && exchange.name().equals(stage))
+                .map(root -> Combination.at(topology.graph(), root.id()) != null)
+                .findAny()
+                .orElseThrow(() -> new IllegalArgumentException("the job has no stage '" + stage + "'"));
+    }
+
     /// Every input that has been rejected so far, with its reason.
     public List<Output> rejects() {
         return written(topology.graph().rejectsTopic());
@@ -141,6 +156,7 @@ public final class JobTester {
     }
 
     private void checkReplay() {
+        merges.throwIfFailed();
         // A job that reads the wall clock must see another millisecond the second time.
         long wallMs = System.currentTimeMillis();
         while (System.currentTimeMillis() == wallMs) {

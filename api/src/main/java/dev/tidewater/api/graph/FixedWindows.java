@@ -1,5 +1,6 @@
 package dev.tidewater.api.graph;
 
+import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.Codec;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +23,15 @@ public interface FixedWindows<V, A> {
         void update(long startMs, A total);
     }
 
+    Aggregate<V, A> aggregate();
+
     Codec<A> totalCodec();
 
     /// Adds a value to each window that it falls in.
     void add(V value, long nowMs, Open<A> open);
+
+    /// Adds the total of some values to one window. The aggregate must have a merge.
+    void merge(long startMs, A more, long nowMs, Open<A> open);
 
     /// What a window emits when it closes.
     Object result(long startMs, long closingMs, A total);

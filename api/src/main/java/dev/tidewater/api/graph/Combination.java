@@ -1,0 +1,47 @@
+package dev.tidewater.api.graph;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// An exchange whose values can be added up before they are sent. Each goes, perhaps through maps and filters, to one
+/// tumbling or sliding window whose aggregate has a merge, and to nothing else.
+public record Combination(
+        Node.Exchange exchange,
+        List<Node.Transform> transforms,
+        Node.Keyed window,
+        FixedWindows<Object, Object> operator) {
+
+    /// The one that starts at a node, or null.
+    @SuppressWarnings("unchecked") // The graph has matched its types with its neighbours.
+    public static @Nullable Combination at(Graph graph, int node) {
+        if (!(graph.nodes().get(node) instanceof Node.Exchange exchange)) {
+            return null;
+        }
+        List<Node.Transform> transforms = new ArrayList<>();
+        Node next = onlyReader(graph, node);
+        while (next instanceof Node.Transform transform) {
+            transforms.add(transform);
+            next = onlyReader(graph, transform.id());
+        }
+        if (next instanceof Node.Keyed window
+                && window.function() instanceof FixedWindows<?, ?> any
+                && any.aggregate().merge() != null) {
+            return new Combination(exchange, List.copyOf(transforms), window, (FixedWindows<Object, Object>) any);
+        }
+        return null;
+    }
+
+    private static @Nullable Node onlyReader(Graph graph, int input) {
+        List<Node> readers = graph.nodes().stream()
+                .filter(node -> switch (node) {
+                    case Node.Source _ -> false;
+                    case Node.Transform transform -> transform.input() == input;
+                    case Node.Keyed keyed -> keyed.input() == input;
+                    case Node.Sink sink -> sink.input() == input;
+                    case Node.Exchange exchange -> exchange.feeds().stream().anyMatch(feed -> feed.input() == input);
+                })
+                .toList();
+        return readers.size() == 1 ? readers.getFirst() : null;
+    }
+}

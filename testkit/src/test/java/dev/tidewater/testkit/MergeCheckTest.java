@@ -1,0 +1,96 @@
+package dev.tidewater.testkit;
+
+import static dev.tidewater.testkit.Jobs.TEXT;
+import static dev.tidewater.testkit.Jobs.seen;
+import static dev.tidewater.testkit.Jobs.tester;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.api.Aggregate;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.KeyedStream;
+import dev.tidewater.api.Windowed;
+import dev.tidewater.api.Windows;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BinaryOperator;
+import org.junit.jupiter.api.Test;
+
+class MergeCheckTest {
+    private static final Windows<String> WINDOWS = Windows.tumbling(Duration.ofMillis(10));
+
+    @Test
+    void aLawfulMergePassesAndABadValueIsStillRejectedAlone() {
+        JobTester tester = run(longs(Long::sum), "1", "x", "2", "4");
+        assertThat(tester.combines("all")).isTrue();
+        assertThat(seen(tester, "out")).containsExactly("7@10");
+        assertThat(tester.rejects()).hasSize(1);
+    }
+
+    @Test
+    void aMergeMayChangeItsTotals() {
+        BinaryOperator<List<String>> sorted = (one, other) -> {
+            List<String> both = other instanceof ArrayList<String> mutable ? mutable : new ArrayList<>(other);
+            both.addAll(one);
+            both.sort(null);
+            return both;
+        };
+        JobTester tester = run(Aggregate.merging(Codecs.listOf(TEXT), List::of, sorted), "c", "a", "d", "b");
+        assertThat(seen(tester, "out")).containsExactly("[a, b, c, d]@10");
+    }
+
+    @Test
+    void eachKindOfBadMergeIsCaught() {
+        caught("gave 1 with add and 2 with merge", run(longs((first, _) -> first), "1", "2"));
+        caught("the same values gave", run(longs((a, b) -> (a + b) / 2), "8", "80", "800"));
+        caught("gave 2 with add and 1 with merge", run(Aggregate.<String>count().withMerge(Math::max), "a", "b"));
+        caught("merge threw", run(Aggregate.<String>count().withMerge((a, _) -> a / (a - 1)), "a", "b"));
+        Aggregate<String, Double> rounding =
+                Aggregate.merging(Codecs.mapped(TEXT, Double::valueOf, String::valueOf), Double::valueOf, Double::sum);
+        caught("the same values gave", run(rounding, "0.1", "0.2", "0.3"));
+    }
+
+    @Test
+    void valuesAreCombinedOnlyIfAWindowWithAMergeIsTheirOnlyReader() {
+        assertThat(run(Aggregate.sum(Long::parseLong)).combines("all")).isFalse();
+        assertThat(tester(in -> all(in).sessions("s", Duration.ofMillis(1), Aggregate.count()))
+                        .combines("all"))
+                .isFalse();
+        assertThat(tester(in -> {
+                            all(in).sink("copy", TEXT);
+                            return in;
+                        })
+                        .combines("all"))
+                .isFalse();
+        assertThat(tester(in -> {
+                            KeyedStream<String, String> keyed = all(in);
+                            keyed.sink("copy", TEXT);
+                            return keyed.window("w", WINDOWS, Aggregate.count());
+                        })
+                        .combines("all"))
+                .isFalse();
+    }
+
+    private static Aggregate<String, Long> longs(BinaryOperator<Long> merge) {
+        return Aggregate.merging(Codecs.longs(), Long::valueOf, merge);
+    }
+
+    private static KeyedStream<String, String> all(KeyedStream<String, String> in) {
+        return in.keyBy("all", _ -> "all", TEXT, TEXT);
+    }
+
+    private static JobTester run(Aggregate<String, ?> aggregate, String... values) {
+        JobTester tester = tester(
+                in -> all(in).map(String::strip).window("w", WINDOWS, aggregate).map(Windowed::value));
+        List.of(values).forEach(value -> tester.send("in", "k", value));
+        tester.advanceTo(20);
+        return tester;
+    }
+
+    private static void caught(String evidence, JobTester tester) {
+        assertThatThrownBy(() -> seen(tester, "out"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContainingAll("The merge of window 'w'", evidence);
+    }
+}
