@@ -14,11 +14,10 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.state.Prefetcher;
-import dev.tidewater.core.wire.ByteReader;
+import dev.tidewater.core.wire.ExchangeValue;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +38,8 @@ public final class BinRunner {
     private final DueRunner dueRunner;
 
     private final ByteWriter scratch = new ByteWriter();
-    private final ByteReader in = new ByteReader();
-    private final Slice cause = new Slice();
-    private final Slice content = new Slice();
+    private final ExchangeValue exchanged = new ExchangeValue();
+    private final Slice entry = new Slice();
     private final Consumer<ByteWriter> eventCause;
 
     private Rewinds rewinds = Rewinds.NONE;
@@ -81,6 +79,15 @@ public final class BinRunner {
     /// Has a later version, with the same stages and channels, run the events and timers from its time on.
     public void addVersion(JobVersion version, Layout layout) {
         programs.add(version.number(), version.fromMs(), layout);
+    }
+
+    /// The number of the version that is in force at a time.
+    public int versionAt(long timeMs) {
+        return programs.at(timeMs).version;
+    }
+
+    public Layout layoutAt(long timeMs) {
+        return programs.at(timeMs).layout;
     }
 
     /// The bin that handles a record other than a control record.
@@ -272,21 +279,16 @@ public final class BinRunner {
 
     /// Keeps a record of an exchange until the frontier passes it. One that it has passed already is a repeat.
     private void buffer(Bin bin, LogRecord record, long frontierMs) {
-        long timeMs;
         try {
-            in.reset(record.value());
-            Objects.checkIndex(in.getByte() - Program.EXCHANGE_VERSION, 1);
-            timeMs = in.getVarint();
-            Objects.checkIndex(0, in.getSized(cause).length());
-            in.getBytes(in.remaining(), content);
+            exchanged.read(record.value());
         } catch (IndexOutOfBoundsException e) {
             committer.reject(bin, frontierMs, record, "not a record that Tidewater wrote to " + stage.topic());
             return;
         }
-        if (timeMs >= frontierMs) {
+        if (exchanged.timeMs >= frontierMs) {
             scratch.truncate(0);
-            Entries.writeRecord(scratch, cause, record.key(), content);
-            bin.agenda.add(timeMs, content.set(scratch));
+            Entries.writeRecord(scratch, exchanged.cause, record.key(), exchanged.content);
+            bin.agenda.add(exchanged.timeMs, entry.set(scratch));
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tidewater.core.bin;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.wire.ByteReader;
 import java.util.HashSet;
 import java.util.Set;
@@ -79,8 +80,11 @@ final class DueRunner {
             if (output != null) {
                 light++;
                 produce(bin, moment, output);
+            } else if (isCovered(moment, done)) {
+                light++;
             } else if (fire(bin, moment, moment.place(done), null)) {
                 light += LIGHT_PER_ITEM * committer.items();
+                coverIfTotal(moment);
             } else {
                 rehearseIfStuck(bin, moment, light);
                 break;
@@ -88,6 +92,22 @@ final class DueRunner {
         }
         bin.agenda.remove(moment, done);
         return light;
+    }
+
+    private boolean isCovered(Moment moment, int index) {
+        if (moment.cover == null) {
+            return false;
+        }
+        entry.read(moment.entry(index));
+        return moment.cover.includes(entry);
+    }
+
+    /// For the entry that has just been applied, or rejected.
+    private void coverIfTotal(Moment moment) {
+        if (Block.isIn(entry.cause)) {
+            moment.cover = moment.cover != null ? moment.cover : new Cover(programs.at(moment.timeMs).layout);
+            moment.cover.add(entry);
+        }
     }
 
     /// Applies an entry. Its output is kept in `output`, if that is given. Returns false if a cell is cold.
@@ -101,7 +121,10 @@ final class DueRunner {
         entry.read(due);
         begin(bin, timeMs);
         Program program = programs.at(timeMs);
-        return Entries.isTimer(due) ? program.runTimer(entry.node, entry.tag) : program.runRecord(entry.value);
+        if (Entries.isTimer(due)) {
+            return program.runTimer(entry.node, entry.tag);
+        }
+        return Block.isIn(entry.cause) ? program.runTotal(entry.value) : program.runRecord(entry.value);
     }
 
     private void begin(Bin bin, long timeMs) {
@@ -178,7 +201,7 @@ final class DueRunner {
         for (Moment moment : bin.agenda.whole(throughMs)) {
             moment.sortStep();
             for (int index = 0; moment.isSorted() && index < moment.size() && done < limit; index++, done++) {
-                if (moment.earlyOutput(index) == null) {
+                if (moment.earlyOutput(index) == null && !isCovered(moment, index)) {
                     entry.read(moment.entry(index));
                     visitor.visit(
                             moment,

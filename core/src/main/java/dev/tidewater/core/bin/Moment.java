@@ -17,6 +17,9 @@ final class Moment {
     private static final int REHEARSED = -1;
 
     final long timeMs;
+    /// Null until one of its entries has been applied that is a total.
+    @Nullable
+    Cover cover;
 
     private final Shelf shelf = new Shelf();
     private long[] places = new long[2];

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.graph.CausedBy;
+import dev.tidewater.api.graph.Combination;
 import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Node;
@@ -14,7 +15,8 @@ import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.wire.ByteReader;
+import dev.tidewater.core.wire.ExchangeValue;
+import dev.tidewater.core.wire.Total;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -30,12 +32,10 @@ import org.jspecify.annotations.Nullable;
 
 /// A stage's operators, joined up for one thread. It runs one input at a time and leaves the result in a [Step].
 final class Program {
-    /// The first byte of a record in an exchange. Its time, its cause and its value follow.
-    static final int EXCHANGE_VERSION = 1;
-
+    final int version;
+    final Layout layout;
     private final Step step;
     private final Suspects suspects;
-    private final Layout layout;
     private final Stage stage;
     private final ClassLoader loader;
     private final Map<Integer, KeyedOperator> keyed = new TreeMap<>();
@@ -51,11 +51,13 @@ final class Program {
     private final Codec<Object> valueCodec;
     private final @Nullable Function<Object, Object> tombstone;
     private final Consumer<Object> first;
+    private final @Nullable Combination combination;
     private final BitSet timedChannels = new BitSet();
     private boolean isSealing = true;
     private boolean isInTimer;
 
-    Program(Layout layout, Stage stage, Step step, Suspects suspects) {
+    Program(int version, Layout layout, Stage stage, Step step, Suspects suspects) {
+        this.version = version;
         this.step = step;
         this.suspects = suspects;
         this.layout = layout;
@@ -65,6 +67,7 @@ final class Program {
         keyCodec = root instanceof Node.Source source ? source.keyCodec() : ((Node.Exchange) root).keyCodec();
         valueCodec = root instanceof Node.Source source ? source.valueCodec() : ((Node.Exchange) root).valueCodec();
         tombstone = root instanceof Node.Source source ? source.tombstone() : null;
+        combination = Combination.at(layout.graph(), stage.root());
         timedChannels.set(Stage.REJECTS);
         windows = new WindowOperator[layout.graph().nodes().size()];
         first = stage.kind() == Stage.Kind.BRIDGE
@@ -180,9 +183,7 @@ final class Program {
             cause.truncate(0);
             step.cause.accept(cause);
             cause.putInt(step.sentToExchanges++);
-            bytes.putByte(EXCHANGE_VERSION);
-            bytes.putVarint(step.timeMs);
-            ByteReader.putSized(bytes, scratch.set(cause));
+            ExchangeValue.writeHead(bytes, ExchangeValue.SINGLE, step.timeMs, scratch.set(cause));
             exchange.valueCodec().encode(value, bytes);
             step.effects.outputs.add(channel, keyAt, valueAt);
         };
@@ -212,6 +213,19 @@ final class Program {
         isInTimer = false;
         decodeKey();
         first.accept(requireNonNull(decodeValue(value), "a value is null"));
+    }
+
+    /// The same on a [Total].
+    @Nullable
+    String runTotal(Slice content) {
+        String reason = guarded(() -> {
+            Total total = Total.read(content);
+            if (combination == null || total.version() != version) {
+                throw new IllegalArgumentException("another version of the job added them up");
+            }
+            total.windows().forEach(requireNonNull(windows[combination.window().id()])::merge);
+        });
+        return reason == null ? null : "a total of several values could not be merged: " + reason;
     }
 
     /// Runs the step that has begun on a timer. Returns why it is rejected, or null.

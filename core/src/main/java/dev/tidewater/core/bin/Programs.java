@@ -42,7 +42,7 @@ final class Programs {
     }
 
     void add(int number, long fromMs, Layout layout) {
-        Program program = new Program(layout, layout.stage(stage), step, suspects);
+        Program program = new Program(number, layout, layout.stage(stage), step, suspects);
         versions = Stream.concat(Arrays.stream(versions), Stream.of(new Timed(number, fromMs, program)))
                 .sorted(Comparator.comparingInt(Timed::number).reversed())
                 .toArray(Timed[]::new);

@@ -8,6 +8,7 @@ import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.state.BinState;
+import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.wire.ByteReader;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -137,6 +138,16 @@ public final class Suspect {
     /// Says which input it is, so that an operator can find it.
     public String describe(Layout layout) {
         Instant time = Instant.ofEpochMilli(id.timeMs());
+        if (Block.isIn(Slice.of(cause))) {
+            Block from = Block.read(Slice.of(cause));
+            return "the total that bins %d to %d of stage %d sent to %s for %s"
+                    .formatted(
+                            from.first(),
+                            from.end() - 1,
+                            from.stage(),
+                            layout.stage(stage).topic(),
+                            time);
+        }
         ByteReader in = new ByteReader().reset(cause, 1, cause.length - 1);
         int from = in.getInt();
         String origin;

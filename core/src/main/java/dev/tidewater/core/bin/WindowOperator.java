@@ -49,6 +49,11 @@ final class WindowOperator implements Consumer<Object>, FixedWindows.Open<Object
         function.add(value, step.timeMs, this);
     }
 
+    /// Adds a total that a sender has made to the window with this start.
+    void merge(long startMs, byte[] total) {
+        function.merge(startMs, decode(Slice.of(total)), step.timeMs, this);
+    }
+
     /// Emits the result of a row.
     void close(Window window, Slice total) {
         downstream.accept(function.result(window.startMs(), window.closingMs(), decode(total)));

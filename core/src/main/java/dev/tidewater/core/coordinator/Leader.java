@@ -165,7 +165,7 @@ public final class Leader {
                 clock);
         statusViews = new StatusViews(layout, lanes.values(), ledger.state(), roster, loads, mover);
         lookups = new Lookups(term, layout, this::lane, context.outbox(), clock);
-        upgrader = new Upgrader(layout, ledger, lanes.values(), context.log(), clock);
+        upgrader = new Upgrader(layout, ledger, lanes.values(), context.board()::limitFrontiers, context.log(), clock);
         formatRaiser = new FormatRaiser(ledger, lanes.values(), roster, clock);
         upgrader.announce();
         mover.syncPlans();
@@ -195,13 +195,14 @@ public final class Leader {
         context.outbox()
                 .send(
                         outdated.writer().id(),
-                        new Directions(term, List.of(lanes.firstKey()), false, 0, 0, null, null, null));
+                        new Directions(term, List.of(lanes.firstKey()), false, 0, 0, null, null, null, null));
     }
 
     void onReport(WorkerMessage message) {
         switch (message) {
             case Frontiers _ -> throw new AssertionError("frontiers go to the aggregator");
             case WorkerMessage.Load load -> loads.onLoad(load);
+            case WorkerMessage.Upgraded report -> upgrader.onReport(report);
             case KeyState state -> lookups.onAnswer(state);
             case Heartbeat _, WorkerMessage.Disconnected _ -> throw new AssertionError("those go through the roster");
         }
@@ -290,6 +291,7 @@ public final class Leader {
     private void sweep() {
         startupGate.update();
         lookups.expire();
+        upgrader.announce();
         repeater.doWork();
         if (startupGate.isComplete()) {
             detector.sweep();
@@ -370,7 +372,8 @@ public final class Leader {
                 member.writer().thread() == 0 ? context.store().notice() : null,
                 member.holdings().keySet().stream()
                         .map(id -> followers.roles(lane(id), member, mover.following(id)))
-                        .toList());
+                        .toList(),
+                upgrader.combinable());
     }
 
     /// Whether each bin of a writer has a warm standby.

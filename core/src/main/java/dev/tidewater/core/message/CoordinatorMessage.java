@@ -3,6 +3,7 @@ package dev.tidewater.core.message;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.VersionSpan;
 import dev.tidewater.core.state.StoreNotice;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ public sealed interface CoordinatorMessage {
     /// @param losses null until the leader has read the logbook
     /// @param store only for each worker's first thread, since they share a disk
     /// @param roles for its lanes; null from a leader of an earlier release
+    /// @param combinable when values may be added up before an exchange. Within a span every exchange runs its
+    ///     version for as long as any sender does, so it stays true. Null from a leader of an earlier release.
     record Directions(
             long term,
             List<LaneId> lanes,
@@ -26,7 +29,8 @@ public sealed interface CoordinatorMessage {
             long frontierIntervalMs,
             @Nullable LossNotice losses,
             @Nullable StoreNotice store,
-            @Nullable List<Roles> roles)
+            @Nullable List<Roles> roles,
+            @Nullable List<VersionSpan> combinable)
             implements CoordinatorMessage {}
 
     /// What a writer's bins in a lane are needed for. It changes how they are run, and no right or result.

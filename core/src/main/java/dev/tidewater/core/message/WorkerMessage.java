@@ -3,6 +3,7 @@ package dev.tidewater.core.message;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Site;
 import dev.tidewater.core.model.Writer;
@@ -136,6 +137,10 @@ public sealed interface WorkerMessage {
 
     /// Stage `exchange` has a record or timer waiting for its frontier to pass `timeMs`.
     record Want(int exchange, long timeMs) {}
+
+    /// When the job's versions begin in a lane. From the third format on, it goes to the leader with each heartbeat
+    /// until a checkpoint shows the same.
+    record Upgraded(LaneId lane, List<JobVersion> versions) implements WorkerMessage {}
 
     /// The answer to [CoordinatorMessage.Inspect]: each value state as text, or null if the writer lacks the bin.
     record KeyState(long request, @Nullable Map<String, String> values) implements WorkerMessage {}

@@ -2,6 +2,7 @@ package dev.tidewater.core.wire;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
+import java.util.function.Consumer;
 
 /// The header of every record in a sink or an exchange: a version byte, each field as an unsigned varint, and the
 /// digest.
@@ -31,7 +32,17 @@ public record OutputPosition(int stage, int bin, int generation, long ordinal, l
     }
 
     public static OutputPosition read(Slice header) {
-        ByteReader in = new ByteReader().reset(header);
+        return read(new ByteReader().reset(header));
+    }
+
+    /// Reads the header of a record in an exchange. A [Total]'s has any number of positions, one after another.
+    public static void forEachIn(Slice header, Consumer<OutputPosition> visitor) {
+        for (ByteReader in = new ByteReader().reset(header); in.remaining() > 0; ) {
+            visitor.accept(read(in));
+        }
+    }
+
+    private static OutputPosition read(ByteReader in) {
         int version = in.getByte();
         if (version != VERSION) {
             throw new IllegalStateException("output header version " + version + " needs a newer Tidewater");

@@ -242,6 +242,7 @@ public final class Worker implements AutoCloseable {
         directed = Set.copyOf(directions.lanes());
         for (LaneId id : directions.lanes()) {
             LaneWorker lane = known.computeIfAbsent(id, this::open);
+            lane.combiner.allow(requireNonNullElse(directions.combinable(), List.of()));
             if (!lanes.contains(lane)) {
                 lanes.add(lane);
             }
@@ -279,6 +280,10 @@ public final class Worker implements AutoCloseable {
         boolean beatIsDue = nowMs >= heartbeats.dueMs();
         for (LaneWorker lane : List.copyOf(lanes)) {
             lane.tend(beatIsDue);
+            WorkerMessage.Upgraded upgraded = beatIsDue ? lane.upgraded() : null;
+            if (upgraded != null) {
+                link.sendToLeader(upgraded);
+            }
             if (!directed.contains(lane.id) && lane.isIdle()) {
                 lane.pause();
                 lanes.remove(lane);

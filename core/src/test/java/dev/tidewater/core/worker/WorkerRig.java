@@ -22,6 +22,7 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Site;
+import dev.tidewater.core.model.VersionSpan;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.CheckpointId;
@@ -74,7 +75,8 @@ public final class WorkerRig {
         worker = new Worker(
                 writer, Site.UNKNOWN, true, layout, _ -> null, WorkerSettings.DEFAULT, log, state, leader, time);
         record(new LedgerRecord.Term(1));
-        leader.messages.add(new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0, null, null, null));
+        leader.messages.add(new CoordinatorMessage.Directions(
+                1, List.of(LANE), false, 0, 0, null, null, null, List.of(new VersionSpan(1, 0, Long.MAX_VALUE))));
     }
 
     public void record(LedgerRecord record) {
@@ -88,7 +90,7 @@ public final class WorkerRig {
     /// Has it only stand by for the bins that it follows, apart from these.
     public void await(BinSet bins) {
         List<CoordinatorMessage.Roles> roles = List.of(new CoordinatorMessage.Roles(LANE, bins, BinSet.EMPTY));
-        leader.messages.add(new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0, null, null, roles));
+        leader.messages.add(new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0, null, null, roles, null));
     }
 
     public void append(long timeMs, int keys) {

@@ -50,7 +50,7 @@ public final class Aggregator {
                 lane -> new Ticker(lane, log.appender(layout.stage(lane.stage()).partition(lane.index())), signer));
         for (Stage stage : layout.stages()) {
             if (stage.kind() == Stage.Kind.EXCHANGE) {
-                exchanges.put(stage.index(), new ExchangeFrontier(layout, stage, log, signer, tickerOf));
+                exchanges.put(stage.index(), new ExchangeFrontier(layout, stage, board, log, signer, tickerOf));
             }
         }
         exchanges

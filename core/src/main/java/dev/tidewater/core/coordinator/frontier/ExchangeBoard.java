@@ -1,7 +1,9 @@
 package dev.tidewater.core.coordinator.frontier;
 
 import dev.tidewater.core.coordinator.view.StatusView.ExchangeView;
+import dev.tidewater.core.model.LaneId;
 import java.util.List;
+import java.util.Map;
 
 /// All that passes between a [Coordinator] and its [Aggregator], which may run on different threads.
 public final class ExchangeBoard {
@@ -15,6 +17,16 @@ public final class ExchangeBoard {
 
     private volatile long intervalMs = LEAST_INTERVAL_MS;
     private volatile Notice notice = new Notice(List.of(), List.of());
+    private volatile Map<LaneId, Long> limitsMs = Map.of();
+
+    /// Keeps the frontiers of some exchanges' lanes from passing a time, and frees the others.
+    public void limitFrontiers(Map<LaneId, Long> byLane) {
+        limitsMs = Map.copyOf(byLane);
+    }
+
+    long limitMs(LaneId lane) {
+        return limitsMs.getOrDefault(lane, Long.MAX_VALUE);
+    }
 
     /// The least time between two of a writer's reports.
     public long intervalMs() {

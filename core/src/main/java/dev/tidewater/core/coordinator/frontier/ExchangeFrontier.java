@@ -57,6 +57,7 @@ final class ExchangeFrontier {
     }
 
     private final Stage stage;
+    private final ExchangeBoard board;
     private final Signer signer;
     private final boolean mayReplayHistory;
     private final List<Appender> lanes;
@@ -81,8 +82,10 @@ final class ExchangeFrontier {
     private boolean reported;
     private boolean behind;
 
-    ExchangeFrontier(Layout layout, Stage stage, Log log, Signer signer, Function<LaneId, Ticker> tickers) {
+    ExchangeFrontier(
+            Layout layout, Stage stage, ExchangeBoard board, Log log, Signer signer, Function<LaneId, Ticker> tickers) {
         this.stage = stage;
+        this.board = board;
         this.signer = signer;
         this.mayReplayHistory = layout.stages().stream().anyMatch(layout::hasSourceTime);
         this.lanes = IntStream.range(0, stage.lanes())
@@ -182,14 +185,17 @@ final class ExchangeFrontier {
         behind = false;
         for (int lane = 0; lane < appendedMs.length; lane++) {
             Appender appender = lanes.get(lane);
-            if (appendedMs[lane] == announcedMs) {
+            LaneId id = new LaneId(stage.index(), lane);
+            long toMs = Math.min(announcedMs, board.limitMs(id));
+            behind |= toMs < announcedMs;
+            if (appendedMs[lane] >= toMs) {
                 continue;
             }
             if (appender.appended() - appender.acknowledged() >= MAX_UNACKNOWLEDGED) {
                 behind = true;
             } else {
-                new Control.Frontier(announcedMs).appendTo(appender, signer, new LaneId(stage.index(), lane));
-                appendedMs[lane] = announcedMs;
+                new Control.Frontier(toMs).appendTo(appender, signer, id);
+                appendedMs[lane] = toMs;
                 appended = true;
             }
         }

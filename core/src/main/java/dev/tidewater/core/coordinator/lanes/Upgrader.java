@@ -6,18 +6,29 @@ import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Log;
+import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.VersionSpan;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Signer;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /// Records upgrades, and announces each in every lane that runs the job's code. Lanes ignore repeats, so a new leader
-/// announces again whatever a lane's checkpoint does not show.
+/// announces again whatever a lane is not known to have.
+///
+/// A sender that combines runs the code of the stage that it sends to, and so has to run the same version. From the
+/// third format on, an exchange therefore begins a version no earlier than its senders have, which is at the upgrade's
+/// time unless one of them heard late. Senders in turn use a version only where the exchanges are known to have it.
 public final class Upgrader {
     /// Long enough for every lane to have the record, and every worker the code, before they are needed.
     private static final long NOTICE_MS = 5_000;
@@ -28,14 +39,25 @@ public final class Upgrader {
     private final Log log;
     private final Clock clock;
     private final Signer signer;
-    private int announced;
+    private final Consumer<Map<LaneId, Long>> limitFrontiers;
+    private final LaneVersions versions;
+    private final Map<LaneId, Integer> announced = new HashMap<>();
+    private List<VersionSpan> combinable = List.of();
 
-    public Upgrader(Layout layout, ClusterLedger ledger, Collection<Lane> all, Log log, Clock clock) {
+    public Upgrader(
+            Layout layout,
+            ClusterLedger ledger,
+            Collection<Lane> all,
+            Consumer<Map<LaneId, Long>> limitFrontiers,
+            Log log,
+            Clock clock) {
         this.layout = layout;
         this.ledger = ledger;
         this.lanes = all.stream()
                 .filter(lane -> layout.stage(lane.id().stage()).kind() != Stage.Kind.BRIDGE)
                 .toList();
+        this.limitFrontiers = limitFrontiers;
+        this.versions = new LaneVersions(layout, lanes);
         this.log = log;
         this.clock = clock;
         this.signer = new Signer(layout.spec());
@@ -57,42 +79,71 @@ public final class Upgrader {
 
     /// For when lanes may have lost what was announced.
     public void announceAgain() {
-        announced = 0;
+        announced.clear();
+        versions.forgetReports();
         announce();
     }
 
-    /// Appends the upgrades that the cluster's ledger has gained. They go in order, so no lane skips one.
+    public void onReport(WorkerMessage.Upgraded report) {
+        if (versions.onReport(report.lane(), report.versions())) {
+            announce();
+        }
+    }
+
+    /// Appends the upgrades that lanes lack and may have. An exchange's frontier waits for them, so as not to make
+    /// them late.
     public void announce() {
         List<JobVersion> upgrades = ledger.state().upgrades();
-        for (JobVersion version : upgrades.subList(announced, upgrades.size())) {
-            for (Lane lane : lanes) {
-                if (newestIn(lane).number() < version.number()) {
-                    Appender appender = log.appender(
-                            layout.stage(lane.id().stage()).partition(lane.id().index()));
-                    new Control.Upgrade(version).appendTo(appender, signer, lane.id());
+        boolean mayCombine = ledger.state().format() >= Formats.THIRD;
+        Map<LaneId, Long> limitsMs = new HashMap<>();
+        for (Lane lane : lanes) {
+            Stage stage = layout.stage(lane.id().stage());
+            boolean followsSenders = mayCombine && stage.kind() == Stage.Kind.EXCHANGE;
+            int known = versions.newestIn(lane).number();
+            List<JobVersion> lacking =
+                    upgrades.stream().filter(each -> each.number() > known).toList();
+            if (!lacking.isEmpty()) {
+                Appender appender = log.appender(stage.partition(lane.id().index()));
+                boolean hasAll = append(lacking, lane.id(), appender, followsSenders);
+                if (followsSenders && !(hasAll && appender.acknowledged() == appender.appended())) {
+                    lacking.forEach(version -> limitsMs.merge(lane.id(), version.fromMs(), Math::min));
                 }
             }
         }
-        announced = upgrades.size();
+        limitFrontiers.accept(limitsMs);
+        combinable = mayCombine ? versions.spansInExchanges(upgrades) : List.of();
+    }
+
+    /// They go in order, so no lane skips one. Returns whether all have been appended.
+    private boolean append(List<JobVersion> upgrades, LaneId lane, Appender appender, boolean followsSenders) {
+        for (JobVersion version : upgrades) {
+            if (version.number() > announced.getOrDefault(lane, JobVersion.FIRST)) {
+                JobVersion timed = followsSenders ? versions.afterSenders(version, lane.stage()) : version;
+                if (timed == null) {
+                    return false;
+                }
+                new Control.Upgrade(timed).appendTo(appender, signer, lane);
+                announced.put(lane, version.number());
+            }
+        }
+        return true;
+    }
+
+    /// See [dev.tidewater.core.message.CoordinatorMessage.Directions#combinable].
+    public List<VersionSpan> combinable() {
+        return combinable;
     }
 
     public StatusView.UpgradesView view() {
         List<JobVersion> upgrades = ledger.state().upgrades();
         int newest = JobVersion.FIRST + upgrades.size();
         List<JobVersion> recorded = lanes.stream()
-                .map(Upgrader::newestIn)
+                .map(lane -> JobVersion.newestOf(LaneVersions.checkpointedIn(lane)))
                 .filter(version -> version.number() == newest)
                 .toList();
         return new StatusView.UpgradesView(
                 upgrades,
                 lanes.size() - recorded.size(),
                 recorded.stream().mapToLong(JobVersion::fromMs).max().orElse(0));
-    }
-
-    /// All of a lane's bins have the same versions, so one of them speaks for it.
-    private static JobVersion newestIn(Lane lane) {
-        List<JobVersion> versions =
-                lane.ledger().status(Stage.HOUSEKEEPING_BIN).current().versions();
-        return versions.isEmpty() ? new JobVersion(JobVersion.FIRST, "", 0) : versions.getLast();
     }
 }

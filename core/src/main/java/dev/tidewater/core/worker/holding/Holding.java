@@ -220,6 +220,11 @@ public final class Holding implements Consumer<Output> {
         return phase instanceof Owning(Ownership tenure) && !tenure.isStopped();
     }
 
+    /// Whether none of the output of this time is another tenure's.
+    public boolean sendsAllOutputOf(long timeMs) {
+        return phase instanceof Owning(Ownership tenure) && tenure.includesAll(timeMs);
+    }
+
     /// The bin has applied everything before this time.
     public long frontierMs() {
         return copy == null ? 0 : Math.min(copy.timeMs(), copy.bin.nextDueMs());

@@ -61,6 +61,11 @@ public final class Ownership {
         return !stopped && outputMs < endMs;
     }
 
+    /// The same, and no earlier tenure, mark or checkpoint has had a part of it.
+    boolean includesAll(long outputMs) {
+        return includes(outputMs) && inherited.timeMs() < outputMs;
+    }
+
     /// Notes an output that belongs to the tenure, and returns whether it still has to be sent.
     boolean claim(Output output) {
         int channel = output.channel;

@@ -11,6 +11,7 @@ import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.state.CheckpointId;
@@ -18,6 +19,7 @@ import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.worker.checkpoint.BinLoader;
 import dev.tidewater.core.worker.checkpoint.Checkpointer;
 import dev.tidewater.core.worker.checkpoint.Marker;
+import dev.tidewater.core.worker.combine.Combiner;
 import dev.tidewater.core.worker.context.ControlAppender;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.cursor.Cursor;
@@ -31,6 +33,7 @@ import dev.tidewater.core.worker.tenure.LaneHoldings;
 import dev.tidewater.core.worker.tenure.Parking;
 import dev.tidewater.core.worker.tenure.Tenures;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -50,6 +53,7 @@ public final class LaneWorker implements AutoCloseable {
     public final Cursors cursors;
     public final BinRunner runner;
     public final EvictionCheck confirmation;
+    public final Combiner combiner;
     private final WriterContext context;
     private final LedgerReader ledgerReader;
     private final LaneLedger ledger;
@@ -87,6 +91,8 @@ public final class LaneWorker implements AutoCloseable {
         this.rejecter = new Rejecter(context, id, ledger, runner, holdings, cursors, loader, controls);
         this.checkpointer = new Checkpointer(context, id, ledger, cursors, outlet);
         this.marker = new Marker(context, id, ledger, cursors, outlet, controls);
+        this.combiner = new Combiner(context, id, ledger, runner, cursors, holdings.all(), outlet);
+        outlet.intercept(combiner);
         this.followerReport = new FollowerReport(context, id, ledger, cursors);
         this.bridge = stage.kind() == Stage.Kind.BRIDGE ? new Bridge(context, id, ledger, outlet, controls) : null;
         this.isTicked = stage.kind() == Stage.Kind.SOURCE && !context.layout().hasSourceTime(stage);
@@ -112,6 +118,7 @@ public final class LaneWorker implements AutoCloseable {
         worked |= loader.doWork();
         worked |= tenures.advanceScans();
         worked |= cursors.advance();
+        worked |= combiner.doWork();
         return worked;
     }
 
@@ -224,6 +231,22 @@ public final class LaneWorker implements AutoCloseable {
         return isFollowing() ? followerReport.take(holdings().size()) : null;
     }
 
+    /// The versions that its cursors have met, if the ledger does not show them yet.
+    public WorkerMessage.@Nullable Upgraded upgraded() {
+        if (ledger.format() < Formats.THIRD) {
+            return null;
+        }
+        List<JobVersion> recorded =
+                ledger.status(Stage.HOUSEKEEPING_BIN).current().versions();
+        return cursors.all().stream()
+                .map(Cursor::versions)
+                .filter(versions -> JobVersion.newestOf(versions).number()
+                        > JobVersion.newestOf(recorded).number())
+                .max(Comparator.comparingInt(versions -> versions.getLast().number()))
+                .map(versions -> new WorkerMessage.Upgraded(id, versions))
+                .orElse(null);
+    }
+
     /// See [SinkScan#expired].
     public Stream<Sighting> expired() {
         return tenures.expired();
@@ -235,6 +258,7 @@ public final class LaneWorker implements AutoCloseable {
                         tenures.problems(),
                         holdings.problems(),
                         rejecter.problems(),
+                        combiner.problems(),
                         Stream.ofNullable(bridge).flatMap(Bridge::problems))
                 .flatMap(Function.identity())
                 .toList();
@@ -263,7 +287,8 @@ public final class LaneWorker implements AutoCloseable {
 
     /// See [Rejecter#recordOf].
     public LedgerRecord.@Nullable Hung recordOf(Hang hang) {
-        return rejecter.recordOf(hang);
+        LedgerRecord.Hung inStep = rejecter.recordOf(hang);
+        return inStep != null ? inStep : combiner.recordOf(hang);
     }
 
     /// The newest of the [Formats] that may be written, as far as it has read the ledger.
@@ -280,6 +305,7 @@ public final class LaneWorker implements AutoCloseable {
         return holdings().isEmpty()
                 && !outlet.hasBacklogOver(0)
                 && confirmation.isIdle()
+                && combiner.isIdle()
                 && loader.isIdle()
                 && checkpointer.isIdle()
                 && cursors.all().isEmpty();

@@ -7,11 +7,26 @@ import java.util.Arrays;
 public final class AckBarrier {
     private final Appender[] appenders;
     private final long[] marks;
+    private int awaited;
 
     public AckBarrier(Appender[] appenders) {
         this.appenders = appenders;
         this.marks = new long[appenders.length];
+        mark();
+    }
+
+    private void mark() {
         Arrays.setAll(marks, i -> appenders[i].appended());
+    }
+
+    /// Has it stand behind records that have yet to be appended. [#onAppended] follows once they are.
+    public void awaitMore() {
+        awaited++;
+    }
+
+    public void onAppended() {
+        awaited--;
+        mark();
     }
 
     public boolean hasPassed() {
@@ -20,6 +35,6 @@ public final class AckBarrier {
                 return false;
             }
         }
-        return true;
+        return awaited == 0;
     }
 }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// Writes the output of one lane's bins to the partitions of their channels.
 public final class Outlet {
@@ -41,6 +42,7 @@ public final class Outlet {
     private final Slice positionBytes = new Slice();
     private final Header[] positionHeader = {new Header(OutputPosition.HEADER, positionBytes)};
     private long limitBytes = Long.MAX_VALUE;
+    private @Nullable Interceptor interceptor;
 
     public Outlet(Log log, Layout layout, LaneId lane, IntPredicate isTimed) {
         this.layout = layout;
@@ -81,9 +83,23 @@ public final class Outlet {
         return IntStream.range(0, target.lanes()).mapToObj(target::partition).toList();
     }
 
+    /// Offers it each record for an exchange from now on.
+    public void intercept(Interceptor next) {
+        interceptor = next;
+    }
+
     public void send(int bin, int generation, Output output) {
+        latestMs[output.channel] = Math.max(latestMs[output.channel], output.timeMs);
+        if (!(channels[output.channel] instanceof Channel.Exchange
+                && interceptor != null
+                && interceptor.take(bin, generation, output))) {
+            sendNow(bin, generation, output);
+        }
+    }
+
+    /// Sends a record past the interceptor.
+    public void sendNow(int bin, int generation, Output output) {
         int channel = output.channel;
-        latestMs[channel] = Math.max(latestMs[channel], output.timeMs);
         switch (channels[channel]) {
             case Channel.Sink _ -> {
                 setPosition(bin, generation, output);
@@ -92,11 +108,22 @@ public final class Outlet {
             }
             case Channel.Exchange(int to) -> {
                 setPosition(bin, generation, output);
-                laneFor(output, to).append(output.key, output.value, positionHeader);
+                appenders[channel][laneIn(to, output.key)].append(output.key, output.value, positionHeader);
             }
             case Channel.Forward(int to) ->
-                laneFor(output, to).append(output.key, output.value, new Header(Origin.HEADER, output.note));
+                appenders[channel][laneIn(to, output.key)].append(
+                        output.key, output.value, new Header(Origin.HEADER, output.note));
         }
+    }
+
+    /// Sends a total to an exchange, with what [#writePosition] wrote for any number of bins.
+    public void sendTotal(int channel, Slice key, Slice value, Slice positions) {
+        appenders[channel][laneOf(channel, key)].append(key, value, new Header(OutputPosition.HEADER, positions));
+    }
+
+    /// The lane of an exchange that takes a key.
+    public int laneOf(int channel, Slice key) {
+        return laneIn(((Channel.Exchange) channels[channel]).stage(), key);
     }
 
     private Header[] headersOfReject(Output output) {
@@ -113,21 +140,23 @@ public final class Outlet {
 
     private void setPosition(int bin, int generation, Output output) {
         position.truncate(0);
+        writePosition(position, bin, generation, output);
+        positionBytes.set(position);
+    }
+
+    public void writePosition(ByteWriter out, int bin, int generation, Output output) {
         OutputPosition.write(
-                position,
+                out,
                 stage.index(),
                 stage.binNumber(lane.index(), bin),
                 generation,
                 output.ordinal,
                 output.timeMs,
                 output.digest);
-        positionBytes.set(position);
     }
 
-    private Appender laneFor(Output output, int target) {
-        Slice key = output.key;
-        return appenders[output.channel][
-                layout.stage(target).laneOf(KeyHash.of(key.array(), key.offset(), key.length()))];
+    private int laneIn(int target, Slice key) {
+        return layout.stage(target).laneOf(KeyHash.of(key.array(), key.offset(), key.length()));
     }
 
     public long latestMs(int channel) {
@@ -140,13 +169,16 @@ public final class Outlet {
 
     /// Stands behind all that has been sent.
     public AckBarrier barrier() {
-        return new AckBarrier(all);
+        return barrier(all, _ -> true);
     }
 
-    /// The same, and hurries it.
-    public AckBarrier urgentBarrier() {
+    /// Stands behind all that some bins have sent, and hurries it. They must have stopped.
+    public AckBarrier urgentBarrier(IntPredicate bins) {
+        if (interceptor != null) {
+            interceptor.flush(bins);
+        }
         List.of(all).forEach(Appender::hurry);
-        return barrier();
+        return new AckBarrier(all);
     }
 
     /// Stands behind the output that is sent without delay.
@@ -155,7 +187,15 @@ public final class Outlet {
     }
 
     public AckBarrier barrier(int channel) {
-        return new AckBarrier(appenders[channel]);
+        return barrier(appenders[channel], each -> each == channel);
+    }
+
+    private AckBarrier barrier(Appender[] behind, IntPredicate ofChannels) {
+        AckBarrier barrier = new AckBarrier(behind);
+        if (interceptor != null) {
+            interceptor.holdUp(barrier, ofChannels);
+        }
+        return barrier;
     }
 
     /// Limits the unacknowledged output of all its partitions together.
@@ -170,6 +210,11 @@ public final class Outlet {
 
     /// Short of that, so that a crowd of timers can be held back before it stops the events.
     public boolean isCongested() {
+        return isLogCongested() || (interceptor != null && interceptor.isCongested());
+    }
+
+    /// The same, whatever the interceptor keeps.
+    public boolean isLogCongested() {
         return isOver(limitBytes / 8 * 7, MOST_PARTITION_BYTES / 8 * 7);
     }
 

@@ -8,17 +8,20 @@ import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.wire.ByteReader;
+import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.ExchangeValue;
 import dev.tidewater.core.worker.context.WriterContext;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /// Looks through one lane of an exchange for signs that an earlier owner got past a [Suspect]: a record that comes from
-/// it, or a frontier beyond it. A cut cannot tell, since nobody counts what a fenced writer sent to exchanges.
+/// it, a total that covers it, or a frontier beyond it. A cut cannot tell, since nobody counts what a fenced writer
+/// sent to exchanges.
 ///
 /// It steps back from the lane's end until the records are older than the suspect, and reads forward from there.
 final class ExchangeScan implements AutoCloseable {
@@ -27,15 +30,16 @@ final class ExchangeScan implements AutoCloseable {
     private static final int MARKS = 1 << 15;
 
     private final long untilMs;
-    private final int stage;
+    private final LaneId home;
     final LaneId lane;
     private final WriterContext context;
     private final Partition partition;
     private final Suspect suspect;
-    private final ByteReader in = new ByteReader();
-    private final Slice cause = new Slice();
+    private final ExchangeValue value = new ExchangeValue();
     /// By [Suspect#markOf], the latest time of a record that it has read.
     private final long[] latestMs = new long[MARKS];
+    /// The same for totals.
+    private final Map<Block, Long> latestTotalMs = new HashMap<>();
 
     private CompletableFuture<Long> end;
     private @Nullable LogReader reader;
@@ -50,10 +54,10 @@ final class ExchangeScan implements AutoCloseable {
 
     private long frontierMs = Long.MIN_VALUE;
 
-    /// @param stage the suspect's
+    /// @param home the suspect's lane
     /// @param untilMs when the present tenure began, by the log's clock
-    ExchangeScan(WriterContext context, LaneId lane, int stage, Suspect suspect, long untilMs) {
-        this.stage = stage;
+    ExchangeScan(WriterContext context, LaneId lane, LaneId home, Suspect suspect, long untilMs) {
+        this.home = home;
         this.context = context;
         this.lane = lane;
         this.partition = context.layout().stage(lane.stage()).partition(lane.index());
@@ -127,14 +131,24 @@ final class ExchangeScan implements AutoCloseable {
             return false;
         }
         try {
-            in.reset(record.value()).getByte();
-            long timeMs = in.getVarint();
-            int mark = Math.floorMod(Suspect.markOf(timeMs, in.getSized(cause), stage), MARKS);
+            long timeMs = value.read(record.value()).timeMs;
+            if (Block.isIn(value.cause)) {
+                latestTotalMs.merge(Block.read(value.cause), timeMs, Math::max);
+                return covers(Block.read(value.cause), timeMs, suspect);
+            }
+            int mark = Math.floorMod(Suspect.markOf(timeMs, value.cause, home.stage()), MARKS);
             latestMs[mark] = Math.max(latestMs[mark], timeMs);
-            return suspect.isPassedBy(timeMs, cause);
+            return suspect.isPassedBy(timeMs, value.cause);
         } catch (IndexOutOfBoundsException _) {
             return false; // Not a record that Tidewater wrote.
         }
+    }
+
+    /// A total names only bins that have got past its time.
+    private boolean covers(Block block, long timeMs, Suspect input) {
+        return timeMs >= input.id.timeMs()
+                && block.stage() == home.stage()
+                && block.includes(context.layout().stage(home.stage()).binNumber(home.index(), input.bin));
     }
 
     private void finish(boolean passed) {
@@ -157,6 +171,7 @@ final class ExchangeScan implements AutoCloseable {
                 && !isPassed
                 && otherUntilMs <= untilMs
                 && other.id.timeMs() >= Math.max(coveredFromMs, frontierMs)
+                && latestTotalMs.entrySet().stream().noneMatch(total -> covers(total.getKey(), total.getValue(), other))
                 && other.marks().allMatch(mark -> latestMs[Math.floorMod(mark, MARKS)] < other.id.timeMs());
     }
 

@@ -28,6 +28,7 @@ final class SentCheck implements AutoCloseable {
     }
 
     private final WriterContext context;
+    private final LaneId home;
     private final Stage stage;
     private final LaneLedger ledger;
     private final BinRunner runner;
@@ -41,6 +42,7 @@ final class SentCheck implements AutoCloseable {
 
     SentCheck(WriterContext context, LaneId lane, LaneLedger ledger, BinRunner runner) {
         this.context = context;
+        this.home = lane;
         this.stage = context.layout().stage(lane.stage());
         this.ledger = ledger;
         this.runner = runner;
@@ -115,7 +117,7 @@ final class SentCheck implements AutoCloseable {
                     LaneId lane = new LaneId(to, index);
                     ExchangeScan latest = latestScans.get(lane);
                     if (latest == null || !latest.clears(suspect, successionMs)) {
-                        opened.add(new ExchangeScan(context, lane, stage.index(), suspect, successionMs));
+                        opened.add(new ExchangeScan(context, lane, home, suspect, successionMs));
                     }
                 }
             }

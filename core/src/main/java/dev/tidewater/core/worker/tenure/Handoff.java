@@ -115,7 +115,7 @@ public final class Handoff {
             if (cuts.isEmpty() || !(isLate || running.isEmpty())) {
                 return null;
             }
-            sent = outlet.urgentBarrier();
+            sent = outlet.urgentBarrier(cuts::containsKey);
         }
         if (!sent.hasPassed()) {
             return null;

@@ -34,8 +34,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -227,24 +227,23 @@ final class SinkScan implements AutoCloseable {
     }
 
     private void witness(int channel, LogRecord record) {
+        Slice header = record.header(POSITION_HEADER);
         try {
-            ifOurs(record, (bin, position) -> bin.witness(channel, position));
+            if (header != null) {
+                OutputPosition.forEachIn(header, at -> ifOurs(at, bin -> bin.witness(channel, at)));
+            }
         } catch (IllegalStateException | IndexOutOfBoundsException _) {
             // A stranger's record, which its receiver rejects.
         }
     }
 
-    private void ifOurs(LogRecord record, BiConsumer<Found, OutputPosition> action) {
-        Slice header = record.header(POSITION_HEADER);
-        if (header != null) {
-            OutputPosition position = OutputPosition.read(header);
-            int bin = position.bin() - firstBinNumber;
-            if (position.stage() == lane.stage()
-                    && bin >= 0
-                    && bins.contains(bin)
-                    && !ledger.rewinds().outdates(position.generation(), position.timeMs())) {
-                action.accept(requireNonNull(found[bin]), position);
-            }
+    private void ifOurs(OutputPosition position, Consumer<Found> action) {
+        int bin = position.bin() - firstBinNumber;
+        if (position.stage() == lane.stage()
+                && bin >= 0
+                && bins.contains(bin)
+                && !ledger.rewinds().outdates(position.generation(), position.timeMs())) {
+            action.accept(requireNonNull(found[bin]));
         }
     }
 
@@ -289,7 +288,11 @@ final class SinkScan implements AutoCloseable {
                 count < limit && reader.position() < fences.get(sink) && (record = reader.peek()) != null;
                 count++) {
             LogRecord output = record;
-            ifOurs(output, (bin, at) -> bin.note(sink, at, output));
+            Slice header = output.header(POSITION_HEADER);
+            if (header != null) {
+                OutputPosition at = OutputPosition.read(header);
+                ifOurs(at, bin -> bin.note(sink, at, output));
+            }
             reader.advance();
         }
         return count > 0;

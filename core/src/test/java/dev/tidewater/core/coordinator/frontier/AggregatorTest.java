@@ -13,6 +13,7 @@ import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Signer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +40,20 @@ class AggregatorTest {
         run(1);
         assertThat(records(new LaneId(1, 0))).containsExactly(new Control.Frontier(40));
         assertThat(records(new LaneId(1, 1))).containsExactly(new Control.Frontier(40));
+    }
+
+    @Test
+    void aLaneThatAwaitsAnUpgradeStopsAtItsTimeAndThenCatchesUp() {
+        board.limitFrontiers(Map.of(new LaneId(1, 0), 30L));
+        report(FIRST, ALL, 50);
+        report(SECOND, ALL, 50);
+        run(2_000);
+        assertThat(records(new LaneId(1, 0))).containsExactly(new Control.Frontier(30));
+        assertThat(records(new LaneId(1, 1))).containsExactly(new Control.Frontier(50));
+
+        board.limitFrontiers(Map.of());
+        run(1);
+        assertThat(records(new LaneId(1, 0))).endsWith(new Control.Frontier(50));
     }
 
     @Test

@@ -1,0 +1,99 @@
+package dev.tidewater.core.coordinator.lanes;
+
+import static dev.tidewater.core.model.JobVersion.newestOf;
+
+import dev.tidewater.core.model.Channel;
+import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.VersionSpan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/// What the leader knows of when the job's versions begin in each lane. That follows from the lane alone, so whatever a
+/// checkpoint or any writer says of it is a fact.
+final class LaneVersions {
+    private final Layout layout;
+    private final List<Lane> lanes;
+    private final Map<LaneId, List<JobVersion>> reported = new HashMap<>();
+
+    LaneVersions(Layout layout, List<Lane> lanes) {
+        this.layout = layout;
+        this.lanes = lanes;
+    }
+
+    /// Returns whether it is news.
+    boolean onReport(LaneId lane, List<JobVersion> versions) {
+        boolean isNews = newestOf(versions).number()
+                > newestOf(reported.getOrDefault(lane, List.of())).number();
+        if (isNews) {
+            reported.put(lane, versions);
+        }
+        return isNews;
+    }
+
+    void forgetReports() {
+        reported.clear();
+    }
+
+    JobVersion newestIn(Lane lane) {
+        return newestOf(in(lane));
+    }
+
+    /// All of a lane's bins have the same versions, so one of them speaks for it.
+    static List<JobVersion> checkpointedIn(Lane lane) {
+        return lane.ledger().status(Stage.HOUSEKEEPING_BIN).current().versions();
+    }
+
+    private List<JobVersion> in(Lane lane) {
+        List<JobVersion> heard = reported.getOrDefault(lane.id(), List.of());
+        return newestOf(heard).number() > newestOf(checkpointedIn(lane)).number() ? heard : checkpointedIn(lane);
+    }
+
+    /// A version, put off until every lane that sends to a stage has left the earlier ones. Null if that is not known.
+    @Nullable
+    JobVersion afterSenders(JobVersion version, int stage) {
+        Long fromMs = latestBeginning(
+                each -> each.channels().contains(new Channel.Exchange(stage)), number -> number >= version.number());
+        return fromMs == null ? null : version.notBefore(fromMs);
+    }
+
+    /// For each version, times at which it is known to be in force in all lanes of all exchanges.
+    List<VersionSpan> spansInExchanges(List<JobVersion> upgrades) {
+        List<VersionSpan> spans = new ArrayList<>();
+        long untilMs = Long.MAX_VALUE;
+        for (JobVersion version : upgrades.reversed()) {
+            Long fromMs = latestBeginning(each -> each.kind() == Stage.Kind.EXCHANGE, n -> n == version.number());
+            if (fromMs != null && fromMs < untilMs) {
+                spans.add(new VersionSpan(version.number(), fromMs, untilMs));
+            }
+            untilMs = Math.min(untilMs, version.fromMs());
+        }
+        spans.add(new VersionSpan(JobVersion.FIRST, 0, untilMs));
+        return List.copyOf(spans);
+    }
+
+    /// Among some stages' lanes, when the last begins one of some versions. Null if one is not known to.
+    private @Nullable Long latestBeginning(Predicate<Stage> stages, IntPredicate numbers) {
+        long latestMs = 0;
+        for (Lane lane : lanes) {
+            if (stages.test(layout.stage(lane.id().stage()))) {
+                JobVersion first = in(lane).stream()
+                        .filter(version -> numbers.test(version.number()))
+                        .findFirst()
+                        .orElse(null);
+                if (first == null) {
+                    return null;
+                }
+                latestMs = Math.max(latestMs, first.fromMs());
+            }
+        }
+        return latestMs;
+    }
+}

@@ -1,0 +1,147 @@
+package dev.tidewater.core.worker.combine;
+
+import dev.tidewater.core.bin.Output;
+import dev.tidewater.core.wire.Block;
+import dev.tidewater.core.worker.output.AckBarrier;
+import dev.tidewater.core.worker.output.Outlet;
+import dev.tidewater.core.worker.output.OutputBudget;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// The records that a lane's timers produce for one channel and time. They are gathered, and then sent by [Block].
+final class Crowd {
+    /// A total may list the positions of all of its bins.
+    private static final int WIDEST_BLOCK = 4_096;
+    /// What a key takes while its block is added up.
+    private static final int BYTES_PER_KEY = 160;
+
+    final int channel;
+    final long timeMs;
+    final Recipe recipe;
+    private final Block lane;
+    private final Outlet outlet;
+    private final OutputBudget budget;
+    /// Those that have yet to be sent in full.
+    private final NavigableMap<Integer, BinRecords> bins = new TreeMap<>();
+
+    private final List<AckBarrier> barriers = new ArrayList<>();
+    private BitSet whole = new BitSet();
+    private @Nullable BinRecords latest;
+    private @Nullable BlockSender sender;
+    private int records;
+    private int recordsSeen;
+    private long grownMs;
+
+    Crowd(int channel, long timeMs, Recipe recipe, Block lane, Outlet outlet, OutputBudget budget) {
+        this.channel = channel;
+        this.timeMs = timeMs;
+        this.recipe = recipe;
+        this.lane = lane;
+        this.outlet = outlet;
+        this.budget = budget;
+    }
+
+    void add(int bin, int generation, Output output) {
+        if (latest == null || latest.bin != bin) {
+            latest = bins.computeIfAbsent(bin, _ -> new BinRecords(bin, generation, output));
+        }
+        long before = latest.heapBytes();
+        latest.add(output);
+        budget.keep(latest.heapBytes() - before);
+        records++;
+    }
+
+    private void remove(BinRecords sent) {
+        latest = null;
+        bins.remove(sent.bin);
+        budget.keep(-sent.heapBytes());
+    }
+
+    int records() {
+        return records;
+    }
+
+    Set<Integer> bins() {
+        return bins.keySet();
+    }
+
+    /// For how long it has been seen not to grow.
+    long idleMs(long nowMs) {
+        grownMs = records == recordsSeen ? grownMs : nowMs;
+        recordsSeen = records;
+        return nowMs - grownMs;
+    }
+
+    /// Ends the gathering.
+    ///
+    /// @param wholeBins those of which it has every record for its time, even if that is none
+    void close(BitSet wholeBins) {
+        whole = wholeBins;
+    }
+
+    /// Handles one record, once it is closed. Returns false if all have been sent, and then lets its barriers go.
+    boolean step() {
+        if (bins.isEmpty()) {
+            barriers.forEach(AckBarrier::onAppended);
+            return false;
+        }
+        BlockSender current =
+                sender != null ? sender : senderFor(bins.firstEntry().getValue());
+        current.step();
+        sender = current.isDone() ? null : current;
+        if (current.isDone()) {
+            current.bins.forEach(this::remove);
+        }
+        return true;
+    }
+
+    /// Takes the widest block around a bin whose bins are all whole. A bin that is not whole sends its records as they
+    /// are.
+    private BlockSender senderFor(BinRecords first) {
+        Block block = lane;
+        while (block.width() > WIDEST_BLOCK || (block.width() > 1 && !isWhole(block))) {
+            block = block.halfWith(lane.first() + first.bin);
+        }
+        List<BinRecords> within = List.copyOf(bins.headMap(binOf(block.end())).values());
+        return new BlockSender(block, within, recipe, outlet, isWhole(block) ? mostKeys() : 0);
+    }
+
+    private boolean isWhole(Block block) {
+        return whole.nextClearBit(binOf(block.first())) >= binOf(block.end());
+    }
+
+    private long mostKeys() {
+        return 1 + budget.mostKeptBytes() / 2 / BYTES_PER_KEY;
+    }
+
+    private int binOf(int number) {
+        return number - lane.first();
+    }
+
+    /// Sends some bins' records as they are, and names those bins in no later total. The rest of a block that is under
+    /// way starts again in narrower ones, which the totals that it has sent cover.
+    void flush(IntPredicate which) {
+        IntStream.range(0, lane.width()).filter(which).forEach(bin -> {
+            whole.clear(bin);
+            sender = sender != null && sender.block.includes(lane.first() + bin) ? null : sender;
+        });
+        for (BinRecords bin : List.copyOf(bins.values())) {
+            if (which.test(bin.bin)) {
+                bin.sendAll(outlet);
+                remove(bin);
+            }
+        }
+    }
+
+    void holdUp(AckBarrier barrier) {
+        barrier.awaitMore();
+        barriers.add(barrier);
+    }
+}
