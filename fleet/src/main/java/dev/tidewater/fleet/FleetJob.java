@@ -75,7 +75,7 @@ public final class FleetJob implements Job {
                         "fleet-windows",
                         Windows.tumbling(window)
                                 .byOwnTime(VehicleWindow::getStartMs, (_, _, nowMs) -> nextSecond(nowMs)),
-                        new Aggregate<>(Totals.CODEC, Totals::of, (sum, report) -> sum.plus(Totals.of(report))))
+                        Aggregate.merging(Totals.CODEC, Totals::of, Totals::plus))
                 .map(Totals::toFleetWindow)
                 .sink(FLEET_WINDOWS, Codecs.protobuf(FleetWindow.getDefaultInstance()));
     }

@@ -16,7 +16,9 @@ import dev.tidewater.examples.nexmark.proto.LocalItem;
 import dev.tidewater.examples.nexmark.proto.NewSeller;
 import dev.tidewater.examples.nexmark.proto.Person;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /// Runs the query that `--param query=3`, `5` or `8` names. Windows are by logical time.
 public final class NexmarkJob implements Job {
@@ -77,14 +79,18 @@ public final class NexmarkJob implements Job {
                 .window(
                         "hottest",
                         Windows.tumbling(Duration.ofMillis(1)),
-                        Aggregate.reduce(HOT_ITEMS, NexmarkJob::hotter))
+                        Aggregate.merging(HOT_ITEMS, items -> items, NexmarkJob::hotter))
                 .map(hottest -> hottest.value())
                 .sink("nexmark.hot-items", HOT_ITEMS);
     }
 
+    /// Auctions that tie are listed by id, so that the order of merging does not show.
     private static HotItems hotter(HotItems a, HotItems b) {
         if (a.getBids() == b.getBids()) {
-            return a.toBuilder().addAllAuctions(b.getAuctionsList()).build();
+            List<Long> ids = Stream.concat(a.getAuctionsList().stream(), b.getAuctionsList().stream())
+                    .sorted()
+                    .toList();
+            return a.toBuilder().clearAuctions().addAllAuctions(ids).build();
         }
         return a.getBids() > b.getBids() ? a : b;
     }
