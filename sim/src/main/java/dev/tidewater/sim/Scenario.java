@@ -38,6 +38,9 @@ public record Scenario(
     /// Each seed has only a few kinds of fault, since with all at once little would happen but recovery.
     public static Scenario draw(long seed) {
         Dice dice = new Dice(seed).split();
+        if (seed % 7 != 5 && seed % 11 == 4) {
+            return seed % 4 == 0 ? PoisonedScenario.of(drawForTotals(seed)) : drawForTotals(seed);
+        }
         Scenario any = seed % 7 == 5 ? drawForOperators(seed) : draw(seed, dice, Traffic.draw(dice));
         return seed % 13 == 6 ? PoisonedScenario.of(any) : any;
     }
@@ -53,6 +56,15 @@ public record Scenario(
             setup = setup.withBatchesOfAtLeast(20);
         }
         return new Scenario(seed, setup, any.workload, any.faults, any.operated, any.durationNs);
+    }
+
+    /// Totals that are combined before exchanges. Cold state makes closings last, so that faults fall in them.
+    private static Scenario drawForTotals(long seed) {
+        Dice dice = new Dice(seed).split();
+        Scenario any = draw(seed, dice, Traffic.drawForTotals(dice));
+        Setup setup = any.faults.isEmpty() ? any.setup : any.setup.withColdShare(dice.oneOf(0, 5, 30) / 100.0);
+        return new Scenario(
+                seed, setup.withBatchesOfAtLeast(20), any.workload, any.faults, any.operated, any.durationNs);
     }
 
     private static Scenario draw(long seed, Dice dice, Workload workload) {

@@ -37,6 +37,7 @@ import dev.tidewater.sim.invariant.SchedulesRunOnce;
 import dev.tidewater.sim.invariant.StepsAccountForReleases;
 import dev.tidewater.sim.invariant.SummariesAreTrue;
 import dev.tidewater.sim.invariant.TenuresTile;
+import dev.tidewater.sim.invariant.TotalsAwaitTheirFormat;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.state.Drive;
 import dev.tidewater.sim.workload.Traffic;
@@ -59,8 +60,10 @@ public final class Simulation {
             long plansSteered,
             long autopilotPlans,
             long refills,
-            long readersOvertaken) {
-        public static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+            long readersOvertaken,
+            long totals,
+            long overlapsOfTotals) {
+        public static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
         public Tally plus(Tally other) {
             return new Tally(
@@ -74,7 +77,9 @@ public final class Simulation {
                     plansSteered + other.plansSteered,
                     autopilotPlans + other.autopilotPlans,
                     refills + other.refills,
-                    readersOvertaken + other.readersOvertaken);
+                    readersOvertaken + other.readersOvertaken,
+                    totals + other.totals,
+                    overlapsOfTotals + other.overlapsOfTotals);
         }
     }
 
@@ -129,6 +134,7 @@ public final class Simulation {
         OutputEqualsReference outputs = new OutputEqualsReference(layout, world.brokers());
         ForwardsHaveNoGap forwards = new ForwardsHaveNoGap(layout, world.brokers());
         Counter counter = new Counter();
+        TotalsAwaitTheirFormat totals = new TotalsAwaitTheirFormat(layout, world.brokers());
         LossesAreTrue.watch(world);
         ledgers.watch(counter);
         ledgers.watch(new TenuresTile());
@@ -204,6 +210,8 @@ public final class Simulation {
                                 .topic()
                                 .equals(layout.clusterLedger().topic()))
                         .mapToLong(SimPartition::readersOvertaken)
-                        .sum());
+                        .sum(),
+                totals.totals(),
+                totals.overlaps());
     }
 }

@@ -17,6 +17,8 @@ class SeedsTest {
         assertThat(seeds.tally().handoffs()).isGreaterThan(300);
         assertThat(seeds.tally().takeovers()).isGreaterThan(300);
         assertThat(seeds.tally().readersOvertaken()).isGreaterThan(30);
+        assertThat(seeds.tally().totals()).isGreaterThan(300);
+        assertThat(seeds.tally().overlapsOfTotals()).isGreaterThan(30);
     }
 
     /// The first puts a corrupt file under both of a bin's kept checkpoints. In the second, a bin whose events have

@@ -7,12 +7,15 @@ import static dev.tidewater.sim.world.Scheduler.US;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.wire.ExchangeValue;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.World;
 import dev.tidewater.sim.cluster.WriterThread;
 import dev.tidewater.sim.invariant.Invariant;
 import dev.tidewater.sim.invariant.Ledgers;
+import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Dice;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -20,7 +23,7 @@ import java.util.List;
 import java.util.Set;
 
 /// Decides when faults strike, and whom: at random moments, and right after each step of a move or a takeover, at
-/// one of those who take part in it.
+/// one of those who take part in it. A writer whose total has just reached an exchange is struck too.
 public final class Nemesis implements Invariant {
     private final Cluster cluster;
     private final World world;
@@ -43,6 +46,21 @@ public final class Nemesis implements Invariant {
         this.faults = faults;
         this.stepChance = dice.oneOf(0, 3, 10, 30) / 100.0;
         ledgers.watch(this);
+        world.layout().lanes().stream()
+                .filter(lane -> world.layout().stage(lane.stage()).kind() == Stage.Kind.EXCHANGE)
+                .forEach(lane -> world.input(lane).observe(record -> onExchanged(lane, record)));
+    }
+
+    private void onExchanged(LaneId lane, Stored record) {
+        WriterThread sender = cluster.writer(record.producer());
+        byte[] value = record.payload().value();
+        if (sender != null
+                && record.payload().key() != null
+                && value != null
+                && value[0] == ExchangeValue.TOTAL
+                && dice.chance(stepChance / 10)) {
+            world.scheduler().after(0, () -> strike(sender.node(), lane));
+        }
     }
 
     public void start(long durationNs) {

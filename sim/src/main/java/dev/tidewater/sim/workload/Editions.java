@@ -8,6 +8,7 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
+import dev.tidewater.api.graph.Combination;
 import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
@@ -15,7 +16,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /// Later versions of any job. Each marks every output and changes the numbers that its functions take in, so a step
-/// that runs under the wrong version shows. Its timers also write to sinks that only events did.
+/// that runs under the wrong version shows. Its timers also write to sinks that only events did. Before a window whose
+/// values are combined, the maps change the numbers.
 public final class Editions {
     private Editions() {}
 
@@ -30,6 +32,12 @@ public final class Editions {
                                 new Node.Sink(sink.id(), sink.input(), sink.topic(), new Marked(sink.codec(), mark));
                             // An upgrade cannot turn a built-in window into another kind of function.
                             case Node.Keyed keyed when keyed.function() instanceof FixedWindows -> node;
+                            case Node.Transform map
+                            when isCombined(first, map) ->
+                                new Node.Transform(
+                                        map.id(),
+                                        map.input(),
+                                        (key, value) -> map.function().apply(key, salted(value, mark)));
                             case Node.Keyed keyed ->
                                 new Node.Keyed(
                                         keyed.id(),
@@ -39,6 +47,17 @@ public final class Editions {
                             case Node.Source _, Node.Transform _, Node.Exchange _ -> node;
                         })
                         .toList());
+    }
+
+    /// Whether a node lies between an exchange and a window that takes totals, so that senders run it too.
+    static boolean isCombined(Graph graph, Node.Transform transform) {
+        return graph.nodes().stream()
+                .flatMap(node -> Stream.ofNullable(Combination.at(graph, node.id())))
+                .anyMatch(combination -> combination.transforms().contains(transform));
+    }
+
+    private static Object salted(Object value, int mark) {
+        return value instanceof Long number ? (Object) (number ^ mark) : value;
     }
 
     private static KeyedFunction<Object, Object, Object> echoing(Graph graph, Node.Keyed keyed) {
@@ -103,7 +122,7 @@ public final class Editions {
 
         @Override
         public void onEvent(Object value, Context<Object, Object> context) {
-            function.onEvent(value instanceof Long number ? (Object) (number ^ mark) : value, context);
+            function.onEvent(salted(value, mark), context);
         }
 
         @Override

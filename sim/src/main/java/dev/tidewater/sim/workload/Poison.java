@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /// Makes any job's functions fail with an error, after they have done their work, for some events, timers and exchange
 /// records. Some fail wherever they run. Others fail only on some runs by a worker, as an input does that is near a
@@ -59,19 +61,21 @@ public final class Poison {
 
     public static boolean isIn(Graph graph) {
         return graph.nodes().stream()
-                .anyMatch(node -> node instanceof Node.Keyed keyed && keyed.function() instanceof Poisoned);
+                .anyMatch(node -> (node instanceof Node.Keyed keyed && keyed.function() instanceof Poisoned)
+                        || (node instanceof Node.Transform map && map.function() instanceof PoisonedMap));
     }
 
-    /// A wrapped window would get no rows, so what reads its results fails in its place.
+    /// A wrapped window would get no rows, so what reads its results fails in its place. So does what senders run as
+    /// they combine, which knows only its value.
     private Node wrap(Graph graph, Node node) {
         if (node instanceof Node.Keyed keyed && !isWindow(node)) {
             return new Node.Keyed(keyed.id(), keyed.input(), keyed.name(), wrap(keyed));
         }
         if (node instanceof Node.Transform reader && isWindow(graph.nodes().get(reader.input()))) {
-            return new Node.Transform(reader.id(), reader.input(), (key, value) -> {
-                strike(-reader.input(), key, ((Windowed<?>) value).timeMs());
-                return reader.function().apply(key, value);
-            });
+            return new Node.Transform(reader.id(), reader.input(), new PoisonedMap(this, reader));
+        }
+        if (node instanceof Node.Transform map && Editions.isCombined(graph, map)) {
+            return new Node.Transform(map.id(), map.input(), new PoisonedMap(this, map));
         }
         return node;
     }
@@ -109,6 +113,19 @@ public final class Poison {
                 && failuresByDraw.merge(draw, 1, Integer::sum) <= MOST_FOR_ONE_CALL) {
             chanceFailures++;
             throw new Error("an input near a limit");
+        }
+    }
+
+    private record PoisonedMap(Poison poison, Node.Transform node)
+            implements BiFunction<Object, Object, @Nullable Object> {
+        @Override
+        public @Nullable Object apply(Object key, Object value) {
+            if (value instanceof Windowed<?> result) {
+                poison.strike(-node.input(), key, result.timeMs());
+            } else if (value instanceof Long number) {
+                poison.strike(-node.input(), key, number);
+            }
+            return node.function().apply(key, value);
         }
     }
 

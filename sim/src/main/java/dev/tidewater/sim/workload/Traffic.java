@@ -21,6 +21,7 @@ import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.log.Stored.Payload;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.testkit.workload.OperatorsJob;
+import dev.tidewater.testkit.workload.TotalsJob;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,27 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
                 Flow.graphOf(new OperatorsJob(), Map.of("unit", unitMs + "ms")),
                 OperatorsJob.PARCELS,
                 (each, wallMs) -> OperatorsJob.value(wallMs + unitMs - each.below(4 * unitMs), each.below(ids)));
+    }
+
+    /// For the job whose values are combined, with enough keys and bins for closings to have blocks of every kind.
+    public static Traffic drawForTotals(Dice dice) {
+        int unitMs = dice.oneOf(100, 300, 1_000);
+        Traffic any = draw(
+                dice,
+                Flow.graphOf(new TotalsJob(), Map.of("unit", unitMs + "ms")),
+                null,
+                (each, wallMs) -> OperatorsJob.value(wallMs - (each.chance(0.1) ? 3 * unitMs : 0), each.below(256)));
+        JobSpec drawn = any.layout.spec();
+        JobSpec spec = new JobSpec(
+                drawn.lanes(),
+                drawn.lanes() * dice.oneOf(1, 2, 5, 8, 13),
+                drawn.exchangeLanes(),
+                drawn.exchangeBins(),
+                drawn.secret(),
+                drawn.startOffsets(),
+                dice.chance(0.7) ? Formats.NEWEST : drawn.format());
+        return new Traffic(
+                new Layout(any.layout.graph(), spec), any.values, 200, dice.between(50, 200), any.oddShare, 0.002);
     }
 
     private static Traffic draw(Dice dice, Graph graph, @Nullable String bridged, Values values) {

@@ -46,8 +46,8 @@ public final class OperatorsJob implements Job {
     /// What a deleted parcel reads as.
     private static final long DELETED = 0;
 
-    private static final Codec<String> KEYS = Codecs.strings();
-    private static final Codec<Long> VALUES = Codecs.longs();
+    static final Codec<String> KEYS = Codecs.strings();
+    static final Codec<Long> VALUES = Codecs.longs();
     private static final Aggregate<Long, Long> HASH = Aggregate.reduce(VALUES, OperatorsJob::stir);
 
     /// An order or a parcel.
@@ -62,11 +62,11 @@ public final class OperatorsJob implements Job {
         return timeOf(Codecs.decode(VALUES, value));
     }
 
-    private static long timeOf(long value) {
+    static long timeOf(long value) {
         return value >> ID_BITS;
     }
 
-    private static int idOf(long value) {
+    static int idOf(long value) {
         return (int) value & (1 << ID_BITS) - 1;
     }
 
@@ -108,7 +108,7 @@ public final class OperatorsJob implements Job {
     }
 
     /// Rejects a result now and then, after which its operator must carry on.
-    private static long sum(Windowed<Long> result) {
+    static long sum(Windowed<Long> result) {
         long hash = stir(stir(result.startMs(), result.endMs()), result.value());
         if (idOf(hash) < 4) {
             throw new IllegalArgumentException("an unlucky hash");
@@ -116,7 +116,7 @@ public final class OperatorsJob implements Job {
         return hash;
     }
 
-    private static long stir(long hash, long more) {
+    static long stir(long hash, long more) {
         long product = (hash * 31 + more) * 0x9e3779b97f4a7c15L;
         return product ^ (product >>> 29);
     }
