@@ -12,6 +12,8 @@ import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.State;
+import dev.tidewater.api.Windowed;
+import dev.tidewater.api.Windows;
 import dev.tidewater.examples.payments.SpendingJob.Payment;
 import dev.tidewater.examples.payments.SpendingJob.Spent;
 import dev.tidewater.testkit.Emitted;
@@ -173,6 +175,27 @@ class ManualTest {
         tester.advance(Duration.ofHours(1));
         assertThat(texts(tester, "session-lengths")).containsExactly("2 pages");
         assertThat(texts(tester, "late-visits")).containsExactly("{\"atMs\":1000,\"page\":\"/\"}");
+    }
+
+    @Test
+    void totals() {
+        Duration minute = Duration.ofMinutes(1);
+        JobTester tester = testerOf(flow -> {
+            var pings = flow.source("pings", Codecs.strings(), Codecs.strings());
+            pings.window("per-driver", Windows.tumbling(minute), Aggregate.count())
+                    .map(Windowed::value)
+                    .keyBy("everyone", _ -> "all", Codecs.strings(), Codecs.longs())
+                    .window(
+                            "per-minute",
+                            Windows.tumbling(minute),
+                            Aggregate.merging(Codecs.longs(), n -> n, Long::sum))
+                    .map(total -> total.value() + " pings")
+                    .sink("traffic", Codecs.strings());
+        });
+        List.of("ana", "ben", "ana").forEach(driver -> tester.send("pings", driver, "here"));
+        tester.advance(Duration.ofMinutes(3));
+        assertThat(texts(tester, "traffic")).containsExactly("3 pings");
+        assertThat(tester.combines("everyone")).isTrue();
     }
 
     @Test
