@@ -6,6 +6,7 @@ import static dev.tidewater.core.worker.WorkerRig.SELF;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Flow;
@@ -32,7 +33,9 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.ExchangeValue;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.core.worker.WorkerRig;
 import java.util.ArrayList;
@@ -202,6 +205,28 @@ class RejecterTest {
             assertThat(rig.decisions()).hasSize(1);
         } else {
             assertWaits("its output was sent");
+        }
+    }
+
+    /// It says that the bin had nothing more to send at its time, which might not be so without the input.
+    @ParameterizedTest
+    @CsvSource({"0, 11, true", "0, 9, false", "1, 11, false"})
+    void norOneThatATotalOfItsBinHasPassed(int bin, long timeMs, boolean isPassed) {
+        Slice key = Slice.of("any".getBytes(UTF_8));
+        ByteWriter cause = new ByteWriter();
+        new Block(0, bin, bin + 1).writeCause(cause, key);
+        ByteWriter total = new ByteWriter();
+        ExchangeValue.writeHead(total, ExchangeValue.TOTAL, timeMs, new Slice().set(cause));
+        rig.time.wallMs = 10;
+        rig.log.appender(rig.layout.stage(1).partition(0)).append(key, new Slice().set(total));
+        job.error = new NoClassDefFoundError("Rare");
+        takeOver(cut(0));
+        send(rig, "a", "!");
+
+        if (isPassed) {
+            assertWaits("its output was sent");
+        } else {
+            assertThat(rig.decisions()).hasSize(1);
         }
     }
 
