@@ -33,11 +33,12 @@ public final class HungCalls {
         return List.copyOf(calls);
     }
 
-    /// Those in the same method at about the same time, itself included.
+    /// Those in the same method at about the same time, or on the same input. It is one of them.
     public List<HungCall> relatedTo(HungCall call) {
         return calls.stream()
                 .filter(other -> other.hang().method().equals(call.hang().method()))
-                .filter(other -> Math.abs(other.atMs() - call.atMs()) <= RELATED_MS)
+                .filter(other -> Math.abs(other.atMs() - call.atMs()) <= RELATED_MS
+                        || (call.input() != null && call.input().equals(other.input())))
                 .toList();
     }
 

@@ -18,10 +18,18 @@ class HungCallsTest {
     void aWaitIsBlamedOnItsInputOnceTwoWorkersHaveHungInThatMethodAtAboutOneTime() {
         HungCall first = hang(1, "a", 0, "read");
         hang(2, "b", 0, "write");
-        hang(3, "b", HungCalls.RELATED_MS + 1, "read");
+        hang(3, "b", HungCalls.RELATED_MS + 1, "read", 6);
         assertThat(calls.blame(first, "a", rejections)).isNull();
 
-        hang(4, "b", 1, "read");
+        hang(4, "b", 1, "read", 6);
+        assertThat(calls.blame(first, "a", rejections)).isEqualTo(Failure.Blame.LIKELY);
+    }
+
+    @Test
+    void hangsOnOneInputCountTogetherHoweverLongTheReplayBetweenThemTook() {
+        HungCall first = hang(1, "a", 0, "read");
+        hang(2, "b", 10 * HungCalls.RELATED_MS, "read");
+
         assertThat(calls.blame(first, "a", rejections)).isEqualTo(Failure.Blame.LIKELY);
     }
 
@@ -47,12 +55,16 @@ class HungCallsTest {
     }
 
     private HungCall hang(long writer, String worker, long atMs, String method) {
+        return hang(writer, worker, atMs, method, 5);
+    }
+
+    private HungCall hang(long writer, String worker, long atMs, String method, long inputMs) {
         HungCall call = new HungCall(
                 new Writer(writer, worker, 0),
                 atMs,
                 0,
-                5,
-                InputId.of(5, new byte[0]),
+                inputMs,
+                InputId.of(inputMs, new byte[0]),
                 KEY,
                 null,
                 new Hang("", method, "", false));
