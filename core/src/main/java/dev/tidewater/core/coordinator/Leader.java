@@ -51,6 +51,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -140,7 +141,7 @@ public final class Leader {
                 List.copyOf(lanes.values()),
                 this::onHoldChanged,
                 () -> upgrader().announceAgain());
-        fencer = new Fencer(layout, context.log(), clock, losses::clear);
+        fencer = new Fencer(layout, context.log(), clock, this::clear);
         repeater = new FenceRepeater(fencer, context.log(), clock, context.fences());
         loads = new Loads(layout, clock);
         history = new LatencyHistory(roster, loads, clock);
@@ -255,6 +256,7 @@ public final class Leader {
                 if (unopened.remove(lane.id())) {
                     scheduled = false;
                     mover.resume(lane);
+                    distrustEvicted(lane);
                 }
                 fencer.onSettled(lane);
                 onSettled(lane);
@@ -262,6 +264,17 @@ public final class Leader {
             }
         }
         return worked;
+    }
+
+    private void distrustEvicted(Lane lane) {
+        context.board().reporters.setEvicted(lane.id(), lane.ledger().evicted());
+    }
+
+    /// Tells when a lane's evictions may be recorded as fenced.
+    private BooleanSupplier clear(Lane lane) {
+        distrustEvicted(lane);
+        BooleanSupplier hasNoLoss = losses.clear(lane);
+        return () -> hasNoLoss.getAsBoolean() && !context.board().reporters.isOutdated(lane.id());
     }
 
     private void onHoldChanged(Lane lane) {
@@ -386,7 +399,7 @@ public final class Leader {
 
     long idleMs() {
         boolean isMoving = startupGate.isComplete() && (movesDue || scheduleDue || !planningQueue.isIdle());
-        return isMoving || losses.isAwaited() ? MOVES_MS : SWEEP_MS;
+        return isMoving || losses.isAwaited() || !fencer.isIdle() ? MOVES_MS : SWEEP_MS;
     }
 
     /// Refuses while plans would be made from a partial picture.

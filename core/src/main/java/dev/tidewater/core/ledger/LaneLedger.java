@@ -412,6 +412,10 @@ public final class LaneLedger {
         return evicted.contains(writer);
     }
 
+    public Set<Long> evicted() {
+        return Collections.unmodifiableSet(evicted);
+    }
+
     /// The evicted writers that have yet to be fenced.
     public List<Long> unfenced() {
         return List.copyOf(unfenced);

@@ -130,7 +130,12 @@ public sealed interface WorkerMessage {
             List<Long> stateBytes) {}
 
     /// Goes to the leader when something in it has changed, and in full every second.
-    record Frontiers(List<Frontier> frontiers, List<Want> wants) implements WorkerMessage {}
+    ///
+    /// @param writer its id; null from an earlier release
+    record Frontiers(
+            List<Frontier> frontiers,
+            List<Want> wants,
+            @Nullable Long writer) implements WorkerMessage {}
 
     /// A fact: all that these bins send to stage `exchange` with a time before `timeMs` is acknowledged.
     record Frontier(int exchange, LaneId lane, BinSet bins, long timeMs) {}

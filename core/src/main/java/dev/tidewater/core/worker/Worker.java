@@ -94,7 +94,7 @@ public final class Worker implements AutoCloseable {
                 new BulkScheduler(clock, settings.sliceItems()),
                 new TimeAccount(clock));
         this.link = link;
-        this.frontiers = new FrontierReporter(link);
+        this.frontiers = new FrontierReporter(link, writer.id());
         this.meter = new LoadMeter(context);
         this.stride = new Stride(clock);
         this.spareTime = new SpareTime(clock);

@@ -20,11 +20,12 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// Turns the writers' frontier reports into the exchanges' frontier records, and their wants into ticks.
 ///
-/// It needs no term, since a frontier is a fact whoever appends it. Writers report to the leader's, and the others
-/// idle.
+/// It needs no term, since a frontier is a fact whoever appends it, unless its [Reporters] have been evicted.
+/// Writers report to the leader's, and the others idle.
 public final class Aggregator {
     private static final long NOTICE_MS = 100;
 
@@ -38,6 +39,7 @@ public final class Aggregator {
     private final Every rounds = new Every(1);
     private final Every expiries = new Every(1_000);
     private final Every notices = new Every(NOTICE_MS);
+    private List<Reporters.Reporter> forgotten = List.of();
 
     public Aggregator(Layout layout, ExchangeBoard board, Log log, Clock clock) {
         this.board = board;
@@ -68,12 +70,29 @@ public final class Aggregator {
     public void onReport(Frontiers report) {
         for (WorkerMessage.Frontier frontier : report.frontiers()) {
             ExchangeFrontier exchange = exchanges.get(frontier.exchange());
-            if (exchange != null) {
+            if (exchange != null && mayCount(frontier.lane(), report.writer())) {
                 exchange.onReport(frontier);
             }
         }
         for (WorkerMessage.Want want : report.wants()) {
             needs.getOrDefault(want.exchange(), List.of()).forEach(each -> each.onWant(want.timeMs(), clock.nowMs()));
+        }
+    }
+
+    private boolean mayCount(LaneId lane, @Nullable Long writer) {
+        return writer == null || board.reporters.heed(new Reporters.Reporter(lane, writer));
+    }
+
+    /// Drops evicted writers' reports, and says so once the frontiers that were appended before are in their lanes.
+    private void forgetEvicted() {
+        List<Reporters.Reporter> outdated = board.reporters.outdated();
+        if (!outdated.equals(forgotten)) {
+            forgotten = outdated;
+            outdated.forEach(reporter -> exchanges.values().forEach(exchange -> exchange.forget(reporter.lane())));
+        }
+        if (!forgotten.isEmpty() && exchanges.values().stream().allMatch(ExchangeFrontier::hasForgotten)) {
+            board.reporters.onForgotten(forgotten);
+            forgotten = List.of();
         }
     }
 
@@ -83,6 +102,7 @@ public final class Aggregator {
         if (!rounds.isDue(nowMs)) {
             return false;
         }
+        forgetEvicted();
         if (expiries.isDue(nowMs)) {
             exchanges.values().forEach(exchange -> exchange.expireWants(nowMs));
         }
@@ -98,7 +118,7 @@ public final class Aggregator {
 
     /// How long the driver may wait for I/O or a report after [#doWork] returned false.
     public long idleNs() {
-        long idleMs = NOTICE_MS;
+        long idleMs = board.reporters.outdated().isEmpty() ? NOTICE_MS : 1;
         for (ExchangeFrontier exchange : exchanges.values()) {
             idleMs = Math.min(idleMs, exchange.idleMs(board.intervalMs(), clock.nowMs(), clock.wallMs()));
         }

@@ -28,6 +28,12 @@ final class Coverage {
         }
     }
 
+    /// Forgets all reports beyond a time that it has reached.
+    void goBackTo(long timeMs) {
+        reports.clear();
+        frontierMs = timeMs;
+    }
+
     /// Takes in the reports since the last call, and returns whether the frontier advanced.
     boolean update() {
         if (!changed) {

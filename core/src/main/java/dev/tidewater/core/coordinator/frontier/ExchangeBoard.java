@@ -15,6 +15,8 @@ public final class ExchangeBoard {
     /// What the aggregator last said, for the status.
     public record Notice(List<ExchangeView> exchanges, List<String> problems) {}
 
+    public final Reporters reporters = new Reporters();
+
     private volatile long intervalMs = LEAST_INTERVAL_MS;
     private volatile Notice notice = new Notice(List.of(), List.of());
     private volatile Map<LaneId, Long> limitsMs = Map.of();

@@ -11,6 +11,7 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Signer;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -62,6 +63,7 @@ final class ExchangeFrontier {
     private final boolean mayReplayHistory;
     private final List<Appender> lanes;
     private final long[] appendedMs;
+    private final long[] appendedBeforeForgetting;
     private final SortedMap<LaneId, Feed> feeds = new TreeMap<>();
     /// The times that the frontier is wanted past, each with when that was last said.
     private final NavigableMap<Long, Long> wants = new TreeMap<>();
@@ -92,6 +94,7 @@ final class ExchangeFrontier {
                 .mapToObj(lane -> log.appender(stage.partition(lane)))
                 .toList();
         this.appendedMs = new long[stage.lanes()];
+        this.appendedBeforeForgetting = new long[stage.lanes()];
         for (LaneId lane : layout.lanes()) {
             Stage upstream = layout.stage(lane.stage());
             if (upstream.channels().contains(new Channel.Exchange(stage.index()))) {
@@ -117,6 +120,22 @@ final class ExchangeFrontier {
             feed.coverage.report(report.bins(), report.timeMs());
             reported = true;
         }
+    }
+
+    /// Goes back to the highest frontier that it has appended, until all of a lane's bins have been reported again.
+    void forget(LaneId lane) {
+        Feed feed = feeds.get(lane);
+        if (feed != null) {
+            announcedMs = Arrays.stream(appendedMs).max().orElseThrow();
+            frontierMs = announcedMs;
+            feed.coverage.goBackTo(announcedMs);
+            Arrays.setAll(appendedBeforeForgetting, index -> lanes.get(index).appended());
+        }
+    }
+
+    boolean hasForgotten() {
+        return IntStream.range(0, lanes.size())
+                .allMatch(index -> lanes.get(index).acknowledged() >= appendedBeforeForgetting[index]);
     }
 
     void onWant(long timeMs, long nowMs) {

@@ -32,7 +32,7 @@ public final class Fencer {
     private final Map<Fence, Attempt> attempts = new LinkedHashMap<>();
     private final Map<Fence, String> failures = new LinkedHashMap<>();
 
-    /// @param clearance starts a look for losses in a lane, and tells when its next owners may start
+    /// @param clearance starts what else has to come before a lane's next owners, and tells when they may start
     public Fencer(Layout layout, Log log, Clock clock, Function<Lane, BooleanSupplier> clearance) {
         this.clearance = clearance;
         this.layout = layout;
@@ -98,7 +98,7 @@ public final class Fencer {
         return worked;
     }
 
-    boolean isIdle() {
+    public boolean isIdle() {
         return attempts.isEmpty();
     }
 

@@ -55,6 +55,7 @@ public final class FrontierReporter {
     }
 
     private final Link link;
+    private final long writer;
     private final List<Feed> feeds = new ArrayList<>();
     private final List<LaneWorker> receivers = new ArrayList<>();
     private List<WorkerMessage.Want> reportedWants = List.of();
@@ -63,7 +64,8 @@ public final class FrontierReporter {
     private long intervalMs = 2;
     private boolean isBehind;
 
-    public FrontierReporter(Link link) {
+    public FrontierReporter(Link link, long writer) {
+        this.writer = writer;
         this.link = link;
     }
 
@@ -111,7 +113,7 @@ public final class FrontierReporter {
         boolean tellWants = inFull || !wants.equals(reportedWants);
         repeatedMs = inFull ? nowMs : repeatedMs;
         if (!frontiers.isEmpty() || (tellWants && !wants.isEmpty())) {
-            link.sendToLeader(new WorkerMessage.Frontiers(frontiers, tellWants ? wants : List.of()));
+            link.sendToLeader(new WorkerMessage.Frontiers(frontiers, tellWants ? wants : List.of(), writer));
             checkedMs = nowMs;
         }
         reportedWants = wants;

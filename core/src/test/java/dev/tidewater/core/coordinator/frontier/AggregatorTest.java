@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class AggregatorTest {
@@ -26,7 +27,8 @@ class AggregatorTest {
     private final MemoryLog.Topics topics = new MemoryLog.Topics();
     private final Layout layout = Fixtures.layout(2, 8, 2);
     private final ExchangeBoard board = new ExchangeBoard();
-    private final Aggregator aggregator = new Aggregator(layout, board, new MemoryLog(topics, 1, clock), clock);
+    private final MemoryLog log = new MemoryLog(topics, 1, clock);
+    private final Aggregator aggregator = new Aggregator(layout, board, log, clock);
 
     @Test
     void saysNothingUntilEveryBinIsCoveredAndThenTheMinimum() {
@@ -40,6 +42,38 @@ class AggregatorTest {
         run(1);
         assertThat(records(new LaneId(1, 0))).containsExactly(new Control.Frontier(40));
         assertThat(records(new LaneId(1, 1))).containsExactly(new Control.Frontier(40));
+    }
+
+    @Test
+    void anEvictedWritersReportsCountOnlyAsFarAsTheyHaveBeenAppended() {
+        report(1, FIRST, ALL, 90);
+        report(2, SECOND, ALL, 20);
+        run(2_000);
+        board.reporters.setEvicted(FIRST, Set.of(1L));
+        run(1);
+        report(1, FIRST, ALL, 95);
+        report(2, SECOND, ALL, 80);
+        run(2_000);
+        assertThat(records(new LaneId(1, 0))).containsExactly(new Control.Frontier(20));
+
+        report(3, FIRST, ALL, 50);
+        run(2_000);
+        assertThat(records(new LaneId(1, 0))).endsWith(new Control.Frontier(50));
+    }
+
+    @Test
+    void itsFenceWaitsForTheFrontiersThatAreOnTheirWay() {
+        log.cutOff();
+        report(1, FIRST, ALL, 90);
+        report(2, SECOND, ALL, 20);
+        run(2_000);
+        board.reporters.setEvicted(FIRST, Set.of(1L));
+        run(10);
+        assertThat(board.reporters.isOutdated(FIRST)).isTrue();
+
+        log.heal();
+        run(1);
+        assertThat(board.reporters.isOutdated(FIRST)).isFalse();
     }
 
     @Test
@@ -124,11 +158,16 @@ class AggregatorTest {
     }
 
     private void report(LaneId lane, BinSet bins, long timeMs) {
-        aggregator.onReport(new Frontiers(List.of(new WorkerMessage.Frontier(1, lane, bins, timeMs)), List.of()));
+        report(1, lane, bins, timeMs);
+    }
+
+    private void report(long writer, LaneId lane, BinSet bins, long timeMs) {
+        aggregator.onReport(
+                new Frontiers(List.of(new WorkerMessage.Frontier(1, lane, bins, timeMs)), List.of(), writer));
     }
 
     private void want(int exchange, long timeMs) {
-        aggregator.onReport(new Frontiers(List.of(), List.of(new WorkerMessage.Want(exchange, timeMs))));
+        aggregator.onReport(new Frontiers(List.of(), List.of(new WorkerMessage.Want(exchange, timeMs)), 1L));
     }
 
     private void run(int durationMs) {

@@ -1,0 +1,59 @@
+package dev.tidewater.core.coordinator.frontier;
+
+import dev.tidewater.core.model.LaneId;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/// The writers whose reports the [Aggregator] builds on. Thread-safe.
+///
+/// An evicted writer's report is no fact: its successor may reject an input that it got through, and then send other
+/// records before that time. The successor can see only frontiers that are in the exchanges. So the aggregator forgets
+/// the rest before the fence is recorded. See `journal/fenced-exchanges.md`.
+public final class Reporters {
+    record Reporter(LaneId lane, long writer) {}
+
+    private final Map<LaneId, Set<Long>> evicted = new HashMap<>();
+    private final Set<Reporter> heeded = new LinkedHashSet<>();
+    /// Those of them that have been evicted.
+    private volatile List<Reporter> outdated = List.of();
+
+    /// Takes all that a lane's ledger has evicted.
+    public synchronized void setEvicted(LaneId lane, Set<Long> writers) {
+        evicted.put(lane, Set.copyOf(writers));
+        findOutdated();
+    }
+
+    /// Whether a frontier that counts on an evicted writer's reports may still reach an exchange.
+    public boolean isOutdated(LaneId lane) {
+        return outdated.stream().anyMatch(reporter -> reporter.lane().equals(lane));
+    }
+
+    /// Returns whether a report may count.
+    synchronized boolean heed(Reporter reporter) {
+        if (isEvicted(reporter)) {
+            return false;
+        }
+        heeded.add(reporter);
+        return true;
+    }
+
+    List<Reporter> outdated() {
+        return outdated;
+    }
+
+    synchronized void onForgotten(List<Reporter> reporters) {
+        reporters.forEach(heeded::remove);
+        findOutdated();
+    }
+
+    private void findOutdated() {
+        outdated = heeded.stream().filter(this::isEvicted).toList();
+    }
+
+    private boolean isEvicted(Reporter reporter) {
+        return evicted.getOrDefault(reporter.lane(), Set.of()).contains(reporter.writer());
+    }
+}
