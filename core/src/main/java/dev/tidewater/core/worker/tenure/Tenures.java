@@ -231,11 +231,11 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
         return handoff.isOver();
     }
 
-    /// Moves on the scans and the checks that tenures wait for. Like the replay, they must not hold up other bins'
-    /// events.
+    /// Moves on the scans and the checks that tenures wait for. Scans are bulk work, like the replay. Checks get a
+    /// slice of their own, as events do, since the output of fresh events waits for nothing else.
     public boolean advanceScans() {
-        boolean worked =
-                !(starts.isEmpty() && queued.isEmpty()) && context.bulk().offer(this::advanceChecks);
+        boolean worked = !(starts.isEmpty() && queued.isEmpty())
+                && advanceChecks(context.settings().sliceItems());
         for (int i = scans.size() - 1; i >= 0; i--) {
             SinkScan scan = scans.get(i);
             if (scan.isOver()) {
