@@ -194,13 +194,14 @@ public final class Move {
     /// Goes on as far as it can. The lane must be settled.
     ///
     /// @param mayEvict whether an owner that does not release is itself to blame
-    void advance(boolean mayEvict) {
+    /// @param mayAssign whether there is room for another handoff between its source and its destination
+    void advance(boolean mayEvict, boolean mayAssign) {
         advancedMs = clock.nowMs();
         StepProgress progress = progress();
         BinSet awaited = progress.awaited();
         BinSet remaining = progress.cause() == null ? remaining(awaited.union(progress.arrived())) : BinSet.EMPTY;
         if (!remaining.isEmpty()) {
-            prepare(remaining);
+            prepare(remaining, mayAssign);
         } else if (!awaited.isEmpty()) {
             await(awaited, mayEvict);
         } else if (!progress.arrived().isEmpty()) {
@@ -225,7 +226,7 @@ public final class Move {
                 .reduce(BinSet.EMPTY, BinSet::union);
     }
 
-    private void prepare(BinSet bins) {
+    private void prepare(BinSet bins, boolean mayAssign) {
         Member to = destination;
         if (to == null) {
             rollBack(step.to() + " is not running");
@@ -259,6 +260,8 @@ public final class Move {
             enter(Phase.READY, "its planned time, " + Instant.ofEpochMilli(plan.plannedMs()));
         } else if (bins.stream().anyMatch(this::isChangingHands)) {
             enter(Phase.READY, "an earlier handoff or takeover of its bins");
+        } else if (!mayAssign && plan.plannedMs() == Tenure.AT_ONCE && sourceLagMs() == 0) {
+            enter(Phase.READY, "earlier handoffs to the same worker");
         } else {
             lane.assign(bins, to, plan.plannedMs(), new Transfer.Cause(planId, index, requireNonNull(startedMs)));
             enter(Phase.ASSIGNED, step.from().worker() + " to release the bins");

@@ -18,6 +18,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.Pacer;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Slot;
+import dev.tidewater.core.plan.Step;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,6 +43,17 @@ public final class Mover {
     private static final long PATIENCE_MS = 10_000;
     /// A plan with a start time begins to copy so long before the slowest pace would have to.
     private static final long SPARE_MS = 60_000;
+    /// Steps that share a replay are ready together, but their tenures start one by one while their output waits. So
+    /// no further step is committed while so many bins are being handed from one writer to another.
+    private static final int MOST_HANDED_BINS = Step.MAX_BINS;
+    /// A handoff that takes longer is stuck or waits out a crowd of timers, and no longer counts.
+    private static final long HANDOFF_PATIENCE_MS = 1_000;
+
+    private record Route(Slot from, Slot to) {
+        Route(Step step) {
+            this(step.from(), step.to());
+        }
+    }
 
     private final ClusterLedger ledger;
     private final Function<LaneId, Lane> lanes;
@@ -230,9 +242,14 @@ public final class Mover {
     public List<Lane> advance(boolean mayEvict) {
         List<Lane> ended = new ArrayList<>();
         copying.clear();
+        Map<Route, Integer> handed = new HashMap<>();
+        active.forEach(move -> handed.merge(new Route(move.step()), handedBins(move), Integer::sum));
         for (Move move : active) {
             if (move.lane().isSettled() && !move.isResting()) {
-                move.advance(mayEvict);
+                Route route = new Route(move.step());
+                int others = handed.getOrDefault(route, 0) - handedBins(move);
+                move.advance(mayEvict, others < MOST_HANDED_BINS);
+                handed.put(route, others + handedBins(move));
             }
             if (move.phase() == Move.Phase.ENDED) {
                 record(move);
@@ -244,6 +261,12 @@ public final class Mover {
         }
         active.removeIf(move -> move.phase() == Move.Phase.ENDED);
         return ended;
+    }
+
+    private static int handedBins(Move move) {
+        return move.phase() == Move.Phase.ASSIGNED && move.phaseMs() < HANDOFF_PATIENCE_MS
+                ? move.step().bins().size()
+                : 0;
     }
 
     private void record(Move move) {

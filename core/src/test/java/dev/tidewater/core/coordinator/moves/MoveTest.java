@@ -11,6 +11,7 @@ import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.PlanView;
+import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.LedgerRecord.Assign;
 import dev.tidewater.core.ledger.LedgerRecord.Evicted;
 import dev.tidewater.core.ledger.LedgerRecord.Follow;
@@ -45,6 +46,29 @@ class MoveTest {
         assertThat(rig.await(rig.leader().rebalance(Start.DRY_RUN)).steps()).isEmpty();
         rig.run(3_000);
         assertThat(rig.bins()).allSatisfy(bins -> assertThat(bins).isBetween(56, 68));
+    }
+
+    @Test
+    void stepsThatAreReadyTogetherAreCommittedInTurnButNotBehindOneThatIsStuck() {
+        Rig rig = new Rig(Fixtures.layout(1, 8_192, 0), CoordinatorSettings.DEFAULT.withStandbys(0));
+        rig.startCoordinator("c0");
+        rig.startWriter("w0").releases = false;
+        rig.run(5_000);
+        rig.startWriter("w1").copies = false;
+        rig.run(2_000);
+        rig.await(rig.leader().move(0, BinSet.range(0, 4 * Step.MAX_BINS), "w1", Tenure.AT_ONCE, Start.NOW));
+        rig.run(2_000);
+        int placements = rig.records(LedgerRecord.Assign.class).size();
+
+        rig.writer("w1").copies = true;
+        rig.run(600);
+        assertThat(rig.records(LedgerRecord.Assign.class)).hasSize(placements + 1);
+        rig.run(1_200);
+        assertThat(rig.records(LedgerRecord.Assign.class)).hasSize(placements + 2);
+
+        rig.writer("w0").releases = true;
+        rig.run(1_000);
+        assertThat(rig.worker("w1").bins()).isEqualTo(4 * Step.MAX_BINS);
     }
 
     @Test
