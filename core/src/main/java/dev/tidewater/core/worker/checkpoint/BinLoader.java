@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +42,8 @@ public final class BinLoader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BinLoader.class);
     private static final long FIRST_RETRY_MS = 500;
     private static final long LAST_RETRY_MS = 5_000;
+    /// Reading so much of a bin's timers and windows costs about what an event does.
+    private static final int STORED_BYTES_PER_ITEM = 256;
 
     /// @param isStored whether the bins come from the store; otherwise the ledger says all that they have
     /// @param apart the one bin that it is for, if that is to share no cursor
@@ -50,7 +53,16 @@ public final class BinLoader implements AutoCloseable {
             StateBackend.Urgency urgency,
             @Nullable Holding apart) {}
 
-    private record Load(Source source, List<Holding> holdings, CompletableFuture<List<StateBackend.Restored>> result) {}
+    /// @param opened the first of the result's bins, with their timers and windows read
+    private record Load(
+            Source source,
+            List<Holding> holdings,
+            CompletableFuture<List<StateBackend.Restored>> result,
+            List<Bin> opened) {
+        boolean isOpening() {
+            return result.state() == Future.State.SUCCESS && opened.size() < holdings.size();
+        }
+    }
 
     /// How often each checkpoint has failed a bin. Damage to a local file alone is cured by loading it again.
     private static final class Failures {
@@ -158,12 +170,30 @@ public final class BinLoader implements AutoCloseable {
             groups.forEach(this::start);
         }
         for (int i = loads.size() - 1; i >= 0; i--) {
-            if (loads.get(i).result().isDone()) {
+            Load load = loads.get(i);
+            boolean isDone = load.result().isDone();
+            if (isDone && load.isOpening()) {
+                worked |= context.bulk().offer(items -> openSome(load, items));
+            } else if (isDone) {
                 finish(loads.remove(i));
                 worked = true;
             }
         }
         return worked;
+    }
+
+    /// One load may bring a hundred thousand timers and windows. Its bins join their cursor only once all are open.
+    private boolean openSome(Load load, int items) {
+        boolean hasWork = load.isOpening();
+        for (int left = items; left > 0 && load.isOpening(); ) {
+            int index = load.opened().size();
+            StateBackend.Restored restored = load.result().resultNow().get(index);
+            Bin bin = newBin(load.holdings().get(index), restored.state());
+            load.opened().add(bin);
+            bin.restore(restored.extra());
+            left -= 1 + restored.extra().remaining() / STORED_BYTES_PER_ITEM;
+        }
+        return hasWork;
     }
 
     /// Only a head tenure can rely on the current checkpoint staying current. Any other holder starts from its pin.
@@ -197,7 +227,8 @@ public final class BinLoader implements AutoCloseable {
         }
         CheckpointId id = source.checkpoint().id();
         BinSet bins = BinSet.of(holdings.stream().mapToInt(holding -> holding.number));
-        Load load = new Load(source, holdings, context.state().restore(lane, id, bins, source.urgency()));
+        Load load = new Load(
+                source, holdings, context.state().restore(lane, id, bins, source.urgency()), new ArrayList<>());
         loads.add(load);
         holdings.forEach(holding -> awaited.put(holding, load));
     }
@@ -236,15 +267,13 @@ public final class BinLoader implements AutoCloseable {
         }
         Cursor cursor = newCursor.apply(checkpoint);
         Iterator<Holding> holdings = load.holdings().iterator();
-        for (StateBackend.Restored restored : load.result().resultNow()) {
+        for (Bin bin : load.opened()) {
             Holding holding = holdings.next();
             if (awaited.remove(holding, load) && gainsFrom(holding, checkpoint)) {
                 holding.unload();
-                Bin bin = newBin(holding, restored.state());
-                bin.restore(restored.extra());
                 install(holding, bin, cursor, checkpoint.id());
             } else {
-                restored.state().close();
+                bin.close();
             }
         }
     }
@@ -273,7 +302,10 @@ public final class BinLoader implements AutoCloseable {
     public void close() {
         for (Load load : loads) {
             if (!load.result().cancel(false) && !load.result().isCompletedExceptionally()) {
-                load.result().resultNow().forEach(restored -> restored.state().close());
+                load.opened().forEach(Bin::close);
+                load.result().resultNow().stream()
+                        .skip(load.opened().size())
+                        .forEach(restored -> restored.state().close());
             }
         }
         loads.clear();
