@@ -45,12 +45,17 @@ public final class LedgerCodec {
         return decode(record.key().toArray(), record.value().toArray(), type);
     }
 
-    /// Spares a writer that joins a lane the decoding of a thousand records, which its events would wait for.
-    static boolean mayBeSummary(LogRecord record) {
-        Slice json = record.value();
-        return new String(record.key().toArray(), UTF_8).endsWith(GZIPPED)
-                || new String(json.array(), json.offset(), Math.min(json.length(), SUMMARY_START.length()), UTF_8)
-                        .equals(SUMMARY_START);
+    /// Goes by the first bytes. That spares a writer the decoding of a thousand records when it joins a lane, and of
+    /// megabytes of summary afterwards, which its events would wait for.
+    static boolean isSummary(LogRecord record) {
+        Slice value = record.value();
+        InputStream stored = new ByteArrayInputStream(value.array(), value.offset(), value.length());
+        boolean isGzipped = new String(record.key().toArray(), UTF_8).endsWith(GZIPPED);
+        try (InputStream json = isGzipped ? new GZIPInputStream(stored) : stored) {
+            return new String(json.readNBytes(SUMMARY_START.length()), UTF_8).equals(SUMMARY_START);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static byte[] gzip(byte[] plain) {

@@ -46,6 +46,7 @@ public final class LedgerCursor<R> {
     private long position;
     private long summaryOffset;
     private long summarizedTo;
+    private boolean passesSummaries;
 
     /// @param jump replaces the caller's state with that of a [Summary]
     public LedgerCursor(Log log, Partition partition, Class<R> type, Consumer<R> jump) {
@@ -53,6 +54,11 @@ public final class LedgerCursor<R> {
         this.partition = partition;
         this.type = type;
         this.jump = jump;
+    }
+
+    /// Has it read a summary only to jump to it, for a caller that neither appends summaries nor trims.
+    public void passSummaries() {
+        passesSummaries = true;
     }
 
     /// The offset of the first record that has been neither returned nor jumped over.
@@ -106,6 +112,9 @@ public final class LedgerCursor<R> {
     private @Nullable Read<R> read() {
         LogReader records = open(position);
         LogRecord raw = records.peek();
+        for (; raw != null && passesSummaries && LedgerCodec.isSummary(raw); raw = records.peek()) {
+            records.advance();
+        }
         if (raw == null) {
             position = records.position();
             return null;
@@ -141,7 +150,7 @@ public final class LedgerCursor<R> {
         }
         LogReader records = open(Math.max(start, end - lookBack));
         for (LogRecord raw; (raw = records.peek()) != null; records.advance()) {
-            if (LedgerCodec.mayBeSummary(raw) && jumpTo(LedgerCodec.decode(raw, type))) {
+            if (LedgerCodec.isSummary(raw) && jumpTo(LedgerCodec.decode(raw, type))) {
                 return true;
             }
         }

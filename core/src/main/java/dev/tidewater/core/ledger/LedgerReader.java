@@ -27,6 +27,11 @@ public final class LedgerReader {
         return ledger;
     }
 
+    /// See [LedgerCursor#passSummaries].
+    public void passSummaries() {
+        cursor.passSummaries();
+    }
+
     /// The offset of the first record that has not been applied.
     public long position() {
         return cursor.position();

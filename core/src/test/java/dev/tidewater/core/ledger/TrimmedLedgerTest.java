@@ -93,6 +93,21 @@ class TrimmedLedgerTest {
     }
 
     @Test
+    void aWriterPassesOverSummariesOfAnySizeAndNothingElse() {
+        reader.passSummaries();
+        writeFirstPart();
+        readOn();
+        LedgerRecord large = new LedgerRecord.Evicted(1, 99, "x".repeat(100_000));
+        LaneLedger.Snapshot wide = new LaneLedger(Fixtures.layout(1, 10_000, 0), LANE).snapshot();
+
+        write(new LedgerRecord.Summary(0, wide), large);
+        summarizeBehind(new LedgerRecord.Term(2));
+
+        assertThat(readOn()).extracting(LedgerReader.Entry::record).containsExactly(large, new LedgerRecord.Term(2));
+        assertThat(reader.position()).isEqualTo(topics.of(partition).size());
+    }
+
+    @Test
     void aReaderThatActsOnEachRecordNeverJumps() {
         writeFirstPart();
         readOn();
