@@ -63,10 +63,11 @@ public final class BinFiles {
     }
 
     public long missingBytes() {
-        return tree.runs().stream()
-                .filter(run -> !run.isLocal())
-                .mapToLong(run -> run.info.length())
-                .sum();
+        long bytes = 0;
+        for (Run run : tree.runs()) {
+            bytes += run.isLocal() ? 0 : run.info.length();
+        }
+        return bytes;
     }
 
     public @Nullable String damage() {
