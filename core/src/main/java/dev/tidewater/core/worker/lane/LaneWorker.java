@@ -82,6 +82,7 @@ public final class LaneWorker implements AutoCloseable {
         this.outlet = new Outlet(context.log(), context.layout(), id, runner::isTimed);
         this.cursors = new Cursors(context, outlet);
         this.ledgerReader = new LedgerReader(context.log(), context.layout(), id);
+        ledgerReader.passSummaries();
         this.ledger = ledgerReader.ledger();
         this.controls = new ControlAppender(context, id);
         this.confirmation = new EvictionCheck(context.log(), context.layout().ledger(id));
