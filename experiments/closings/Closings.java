@@ -25,11 +25,16 @@ import org.HdrHistogram.Histogram;
 /// -Dvehicles, -Drate, -Dbins, -Dseed, -Dclosings; -Dformat=2 keeps windows in cells; -Dtimers=true is the job with
 /// timers of its own; -Dextra=NS is spent on each event as the Kafka client would; with -Dcold=N one
 /// read in about N waits for -Dread=MS. The version in c0b8177 fits the builds from 15919c8 to f81d69d.
+/// With -Dcpu=true the clock is the thread's processor time, for a busy machine.
 public final class Closings {
     static final long START_MS = 1_800_000_000_000L;
-    static long offsetNs = System.nanoTime();
+    static final boolean BY_CPU = Boolean.getBoolean("cpu");
+    static final java.lang.management.ThreadMXBean THREADS = java.lang.management.ManagementFactory.getThreadMXBean();
+    static long offsetNs = rawNs();
 
-    static long nowNs() { return System.nanoTime() - offsetNs; }
+    static long rawNs() { return BY_CPU ? THREADS.getCurrentThreadCpuTime() : System.nanoTime(); }
+
+    static long nowNs() { return rawNs() - offsetNs; }
 
     static final class Event implements LogRecord {
         long offset, timeMs; final Slice key = new Slice(), value = new Slice();
@@ -156,15 +161,15 @@ public final class Closings {
         long sentMs = 0, sequence = 0, eventNs = 0, events = 0, bulkNs = 0, closed = 0, busyNs = 0, captureNs = 0, crowdNs = 0, crowded = 1;
         long[] extraBytes = {0};
         long fromMs = warm * 10_000 + 7_000, endMs = fromMs + closings * 10_000L, checkpointMs = 4_000;
-        for (offsetNs = System.nanoTime(); sentMs < endMs; ) {
-            long pausedNs = System.nanoTime();
+        for (offsetNs = rawNs(); sentMs < endMs; ) {
+            long pausedNs = rawNs();
             for (long nowMs = nowNs() / 1_000_000; sentMs < nowMs; ) {
                 long timeMs = START_MS + ++sentMs;
                 for (long i = rate * (sentMs - 1) / 1000; i < rate * sentMs / 1000; i++) {
                     traffic.sendNext(timeMs * 1000, (_, key, value) -> input.add(timeMs, key, value));
                 }
             }
-            offsetNs += System.nanoTime() - pausedNs;
+            offsetNs += rawNs() - pausedNs;
             long startNs = nowNs(), before = input.position;
             boolean worked = state.doWork();
             bulk.beginCycle(true, startNs);
@@ -173,7 +178,7 @@ public final class Closings {
             long eventsEndNs = nowNs();
             worked |= bulk.runSlice(!input.atEnd());
             long endNs = nowNs();
-            pausedNs = System.nanoTime();
+            pausedNs = rawNs();
             if (sentMs >= fromMs) {
                 eventNs += eventsEndNs - startNs;
                 events += input.position - before;
@@ -189,15 +194,15 @@ public final class Closings {
             if (sentMs >= checkpointMs) cursor.awaitSettling();
             if (sentMs >= checkpointMs && cursor.isSettled()) {
                 checkpointMs += 5_000;
-                long captureFromNs = System.nanoTime();
+                long captureFromNs = rawNs();
                 List<StateBackend.Capture> captures = new ArrayList<>();
                 for (Bin bin : bins) captures.add(new StateBackend.Capture(captures.size(), bin.cells() instanceof SometimesCold(BinState cells) ? cells : bin.cells(), bin.capture()));
                 var stored = state.checkpoint(lane, new CheckpointId(1, ++sequence), captures);
-                captureNs = System.nanoTime() - captureFromNs;
+                captureNs = rawNs() - captureFromNs;
                 while (!stored.isDone()) { state.doWork(); Thread.sleep(1); }
                 extraBytes[0] = Math.max(extraBytes[0], captures.stream().mapToLong(each -> each.extra().get().length).sum());
             }
-            offsetNs += System.nanoTime() - pausedNs;
+            offsetNs += rawNs() - pausedNs;
             if (!worked) offsetNs -= Math.max(0, (sentMs + 1) * 1_000_000 - nowNs());
         }
         System.out.printf("event %4d ns, bulk %4d ns a window (%4d in a crowd), in all %4d ns an event, busy %2d%%, %d windows a closing; scores p50 %4.1f p99 %5.1f max %5.1f ms; windows p99 %5.1f ms; extras %.1f MB, capture %.1f ms%n",
