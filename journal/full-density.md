@@ -1,0 +1,111 @@
+# Full density: seeding, checkpoint bytes, indexes and the clean-up
+
+A worker at full density has 15 GB in 328 bins, 10,000 vehicles and 5,000 events/s. The programs are in `experiments/full-density`.
+
+## Seeding
+
+A prefill of one such worker is 14 million events, and `verify` then held all 15 GB on its heap. So full density had been run four times, twice
+unchecked, and a 40 GB bin never.
+
+| Choice | Taken | Not taken |
+|---|---|---|
+| Writing | `CheckpointBuilder` sorts a bin's hashes, and makes each value as its run is written: 8 bytes of memory for a cell, and no disk | Putting cells through a backend, which needs a disk as large as the state and merges it all several times |
+| The values | A codebook that has learned one event | An untouched one. The job makes just that for a cell that is missing, so a lost cell would have passed the check. |
+| Telling the job | The ledger's first record is a `Resumed` with no term, which already means "go on from these checkpoints" | A start in the job's record, which every reader of the empty checkpoint would have had to know |
+| If the seed is lost | Each lane's first offset is a tick that is deleted, so the bin waits as in any trimmed lane | Leaving it: the bin would have replayed the lane onto no state, and given wrong scores |
+| The reference's state | Cells are read from the checkpoints when an input first needs them | Computing them again from the generator. That is faster and checks the builder too, but serves no other checkpoint. |
+
+The seed's writer is in no ledger, so its files are never collected. The reference stops a call at a cell that it has yet to read, as a worker does, so a
+slow store is not blamed on the job. It first runs each batch of input to no effect, and so reads 32 cells at once. It starts from cells only: a checkpoint
+with timers, windows or output before it is refused. The builder and the reader share the run format with the engine, so a fault there could hide; `SeederTest`
+also checks a score's count against the known number of events.
+
+## What checkpoints write
+
+`CheckpointBytes` runs the production backend on simulated time, for 4 of the 328 bins, and scales the counts. It starts from seeded state. Extras are left out, and
+counted as one more file. Its changed cells agree with an earlier count on a real worker (1.9, 0.33 and 0.19 MB/s).
+
+**The workload's floor is 0.19 MB/s** at 300 s: 143 vehicles a second enter another cell of 1 KiB, and 10,000 stay in theirs. No interval brings it under 0.15.
+Above that come the merges, each of which is uploaded. A shard takes 45 kB from a checkpoint and has 11 MB, so tiers of 6 made three passes before the whole shard's.
+
+| Runs in a tier; 300 s, five days | MB/s | Writes/s | Runs in a shard, mean and most | Largest checkpoint, GB |
+|---|--:|--:|--:|--:|
+| 6, as before (two seeds) | 0.665, 0.665 | 0.056 | 9.6, 17 | 10.6, 9.7 |
+| 8 | 0.600 | 0.047 | 11.2, 21 | 10.6 |
+| 12 | 0.561 | 0.048 | 13.9, 25 | 5.2 |
+| 16 | 0.516 | 0.048 | 16.7, 32 | 7.9 |
+| **12, and 9 to 17 for the older tier, by shard** (two seeds) | **0.572, 0.568** | 0.052 | 14.1, 22 | 2.9, 2.8 |
+
+The largest checkpoint was the surprise. All shards get a run from each checkpoint, so all reached their third tier together, and a worker would have written
+10 GB at once and held the inputs on its disk as well. A short run never shows it. (The last row's 2.9 is mostly two whole shards in a sample of sixteen.) The newest tier
+is not staggered: its runs share packs, and a pack that dies by degrees is written again. Bins under 16 MiB keep tiers of 6, since 100,000 of them would pay for
+more runs in heap. The price for large bins is 14 filters for a cold read in place of 10, and as many more indexes in a takeover. Its cost in time was not measured.
+
+**Not built: never uploading a merge.** The store would keep a tree of its own, of what each checkpoint changed. That gives about 0.3 MB/s, but 288 more runs a day
+in each shard, which a taker would have to fetch and search just when output waits. Wider tiers are the same trade, stopped where the target is met.
+
+Files average 29 GB over the five days, in which live state grows from 15 to 21 GB. That is unchanged: a shard is merged whole once its newer runs outweigh the oldest.
+
+### A bin with no standby
+
+| Interval; time simulated | Changed cells, MB/s | Written before | Written now | Writes/s now |
+|---|--:|--:|--:|--:|
+| 5 s; 3 h | 1.93 | 3.85 | 3.47 | 0.69 |
+| 30 s; 24 h | 0.50 | 1.41 | 1.08 | 0.15 |
+| 60 s; 48 h | 0.33 | 1.32 | 0.83 | 0.10 |
+
+(A real worker of the first release, whose open windows were cells too, had written 6.1 MB/s at 5 s. The gap was not traced.) None of these meets 0.6 MB/s, so C1 needs standbys. But a worker whose disk has no room
+for them is just the one with the most to write. Its takeover already waits many seconds for the store, so `Checkpointer` gives a cursor one interval for each 2.5 GB, up to six,
+and at most 250,000 events. At full density that is 30 s and 150,000 events, with 4,300 more cells to read than at 5 s in the worst case. Small state stays at 5 s.
+
+### The rival: frequent checkpoints of changed bytes
+
+`ChangedBytes` runs 300 s of a worker's traffic on real codebooks, writes each changed word, and checks that applying the deltas gives the owner's cells. Times are thread
+CPU on a busy machine, for three seeds.
+
+| | MB/s of deltas | Writes/s for them | Making them, ms in 300 s | Recovering 300 s, ms |
+|---|--:|--:|--:|--:|
+| Deltas every 5 s | 0.112 | 0.2 | 1,689, 1,461, 1,697 | 176, 251, 238 |
+| Every 20 s | 0.039 | 0.05 | 797, 797, 742 | 113, 106, 97 |
+| Rare checkpoints: the model's part of a replay | | | | 763, 1,036, 1,076 |
+
+Deltas are 17 times smaller than the cells, but they come on top: a cold read cannot follow a chain of them, so whole cells must still be written now and then.
+With those every 300 s the rival only adds bytes, to save a second or two of CPU when both copies are lost. Its best case is whole cells once an hour (0.368 MB/s and 0.031 writes/s) and
+deltas every 20 s. **That is 0.41 MB/s against our 0.57, so it wins on bytes.** But a taker must then read every cell that the hour touched before it can apply the deltas, 510,000 in place of 51,000,
+and cold reads are what a takeover waits for. It also needs an old copy of each changed cell, and a new format. Rare checkpoints meet the target, so they stay.
+
+## Indexes
+
+They took 0.65% of the state on the heap, with no limit: 270 MB of a 1 GB heap for a 40 GB bin. `IndexPool` keeps the first 16 MiB there and the rest outside, from the cells'
+budget. With all of them outside, a worker of 300 MiB would have lost a third of its 46 MB cache while its heap stood empty.
+
+| Way to free an index that the event thread may be reading | Why not |
+|---|---|
+| A shared `Arena` for each | Closing one stops every thread, and a worker has 18,000 |
+| The collector's | Frees nothing until an old collection, so it is no limit |
+| A count of readers | Two atomic writes for each filter, on lines that the disk's threads also write |
+| **Chunks that are never unmapped, and a check after the read** | Taken. Memory stays with the pool when bins leave. |
+
+Beyond half of the budget, indexes make way in turn and are read again from the disk. Reads stay right and get slower, and the log says so once.
+
+## The clean-up
+
+`StoreSweep` fills a directory with 6 TB of sparse files: 100 lanes, 572,000 files, 1,600 live manifests of 550 kB. It adds 30 ms to each request, 100 ms to each thousand
+names, and reads at 80 MB/s on a connection.
+
+| | One thread, every round | Four lanes at a time, with rests |
+|---|--:|--:|
+| The first round, s | 198 | 49 |
+| A lane is swept every, s | 265 | 290 |
+| A sweep of all lanes: listings, manifests, deletions | 600, 1,600, 100 | The same |
+| Live files read back, MB/s; 69 make a pass in a day | 16 | 68 |
+| Requests a second, in all | 13 | 27 |
+| CPU, cores | 0.10 | 0.09 |
+
+The old rounds were slow, but garbage was never the trouble: five minutes of it is 1% of the store. What fell behind was the reading back, since a lane could save up only a minute's
+allowance, so a pass took over four days. A doubted file also waited for the lane under way, and now has a thread of its own.
+
+Parallel lanes alone would have read 880 MB of manifests every minute, so a lane now rests until its listing and manifests have come to its share of 4 MiB/s, and five minutes at most.
+Small stores are still swept in every round. Caching manifests was the first idea and was dropped: they name 29 million pieces, and a cached one says nothing of whether the stored one is
+still sound, which trimming depends on. Four lanes' pieces as objects made the first round cost 81 and 107 s of CPU, mostly in the collector, against 28 before. As bytes, and with the
+JVM held to four processors, it costs 24.
