@@ -64,10 +64,29 @@ final class AccountLog implements AutoCloseable {
                         .limit(SECONDS_SHOWN)
                         .map(entry -> line(entry, phase))
                         .collect(Collectors.joining())
+                + "busy in the last window, %%: %s%n".formatted(busyPercents(phase.to()))
                 + "bins without a warm standby, second by second: %s%n"
                         .formatted(binsWithoutStandby
                                 .subMap(phase.from(), phase.to())
                                 .values());
+    }
+
+    /// By worker: all of its time but the idle.
+    private Map<String, Long> busyPercents(long untilSecond) {
+        return entries.stream()
+                .filter(entry -> entry.second() >= untilSecond - Case.WINDOW_SECONDS && entry.second() < untilSecond)
+                .collect(Collectors.groupingBy(
+                        entry -> entry.worker().name(),
+                        TreeMap::new,
+                        Collectors.collectingAndThen(
+                                Collectors.averagingDouble(entry -> busyShare(entry.account())),
+                                share -> Math.round(100 * share))));
+    }
+
+    private static double busyShare(Account account) {
+        long allUs =
+                account.spentUs().values().stream().mapToLong(Long::longValue).sum();
+        return 1 - account.spentUs().getOrDefault(Account.Activity.IDLE, 0L) / (double) Math.max(allUs, 1);
     }
 
     /// Each worker's lag and bins, for the seconds in which some worker is a second behind.

@@ -51,8 +51,8 @@ final class Cases {
                 of("L1", "Steady, 100,000 events/s, beside the floor", c -> {
                     c.rate = 100_000;
                     c.floor = true;
-                    c.atMost("scores_p99_ms", 15);
-                    c.atMost("floor_ratio", 2);
+                    c.atMost("scores_p99_ms", 12);
+                    c.atMost("floor_ratio", 1.5);
                     c.atMost("alerts_p99_ms", 50);
                     c.atMost("vehicle_windows_p99_ms", 50);
                     c.atMost("fleet_windows_p99_ms", 50);
@@ -238,7 +238,7 @@ final class Cases {
         c.atMost("p99_ratio", 1.25);
         c.atMost("moved_p99_ratio", 2);
         c.atMost("worst_second_p99_ms", 50);
-        c.atMost("scores_max_ms", 250);
+        c.atMost("scores_max_ms", 100);
         c.atMost("alerts_p99_ratio", 2);
         c.atMost("vehicle_windows_p99_ratio", 2);
         c.atMost("fleet_windows_p99_ratio", 2);
