@@ -391,10 +391,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     /// Checks whether all of its bins have become warm.
     public void checkWarmth() {
-        isWarm = isWarm
-                || members().stream()
-                        .allMatch(
-                                holding -> CursorMembers.binOf(holding).cells().isWarm());
+        isWarm = isWarm || members.areWarm();
     }
 
     /// Says whether so much output is unacknowledged that timers which events can pass should wait.

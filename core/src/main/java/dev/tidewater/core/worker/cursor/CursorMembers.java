@@ -19,6 +19,8 @@ final class CursorMembers {
     private final BitSet apartBits = new BitSet();
     private @Nullable BinSet sending;
     private boolean hasChanged;
+    /// All with a lower number have been found warm.
+    private int warmBefore;
 
     CursorMembers(int binsPerLane) {
         all = new HoldingSet(binsPerLane);
@@ -45,12 +47,22 @@ final class CursorMembers {
 
     void add(Holding holding) {
         all.put(holding);
+        warmBefore = Math.min(warmBefore, holding.number);
         ownershipChanged(holding);
     }
 
     void remove(Holding holding) {
         all.drop(holding.number);
         ownershipChanged(holding);
+    }
+
+    /// It is asked many times a second, so it goes on from the bin that it last stopped at.
+    boolean areWarm() {
+        Holding next = from(warmBefore);
+        for (; next != null && binOf(next).cells().isWarm(); next = from(warmBefore)) {
+            warmBefore = next.number + 1;
+        }
+        return next == null;
     }
 
     BinSet sending() {
