@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Properties;
 import kafka.Kafka;
@@ -21,6 +22,7 @@ public final class BrokerMain {
     /// The one argument is the properties file.
     public static void main(String[] args) throws IOException, InterruptedException, IllegalAccessException {
         Parent.watch();
+        Locale.setDefault(Locale.US); // Kafka changes the case of its own names, which Turkish rules break.
         AppendSync.install();
         Path file = Path.of(args[0]);
         Properties settings = Utils.loadProps(args[0]);
