@@ -31,3 +31,23 @@ writer pays nothing. Unlike a sink's, this confirmation does not first ask who l
 **Evidence.** `ExchangesAreFenced` asks the brokers at each `Fenced` record, and 2,500 new seeds passed with it. Seed 720453 came from a tree whose draws differ from
 main's, and passes even at the commit before the fence. Its fault is a suspension that outlasts the brokers' memory, so the fence alone would probably not have stopped it. The markers' cost was not timed by itself. With 32 lanes in each of two exchanges it is 64 more for each evicted writer and lane,
 so the loss of many workers at once has to be timed again.
+
+## Frontiers are not always facts
+
+The design calls a reported frontier a fact, whoever reports it. Rejections ended that too. In poisoned seed 4110145, one of 3,000, an owner got through an event and the next of
+its key, neither of which sent anything to one exchange, and reported a frontier beyond both. The leader kept that, since other bins lagged. The successor failed on the first event,
+found no sign of it in the exchanges, and rejected it. The second event now sent a record, but the old report had been appended meanwhile, and the receiver dropped the record as a repeat.
+The manual had called this a missed sign of success, and we had not seen that it loses a record.
+
+| Option, all by reasoning | Verdict |
+|---|---|
+| Report only what a mark covers | It adds a second to every later stage. |
+| Put the writer's highest report in `Fenced` | The input could then never be rejected, and late reports would still have to be ignored. |
+| Forget the reports at the eviction, and go on at once | A frontier that is on its way could land after the successor's scan. |
+| **Forget them, and record the fence once earlier frontiers are acknowledged** | Chosen. Every frontier that counts on the old owner is then where the successor looks. |
+
+The wait runs beside the fence's own trips. An idle aggregator may add its 100 ms of sleep, and the lane's other writers have to report again, which idle ones do each second.
+Neither was timed by itself. The seed passes with only this fix applied, though the fix shifts its timing, so `AggregatorTest` and `TakeoverTest` hold the rule.
+
+Two ways are left, and both need an input that succeeds once and then fails. A deposed leader may append what it had. And after a late handoff, an exchange that no timer feeds may have been
+told of a time beyond the cut.

@@ -201,6 +201,7 @@ The five seeds that were open above pass at be7413a with only their own fixes ap
 | | 902898, 903292 | A standby's copy waited for its paused owner's decision, and the worker's own bins on that cursor waited with it, 2 s for each such bin | Standbys have [cursors of their own](standbys.md#in-the-simulator) since 352734f. Followers for moves now [leave it at once](bad-records.md#whose-bins-wait) |
 | With standbys by default | 720453 | A later stage counted one record too many. A writer had woken after 90 s and run inputs before it read its eviction, among them, we infer, one that its successor had rejected | [Exchanges are now fenced](fenced-exchanges.md) |
 | 500 poisoned from 4100000 | 4100416 | The same, after the brokers had forgotten the fence | Fixed: [exchanges have a lease](fenced-exchanges.md) |
+| 3,000 poisoned from 4110000, at da8a460 | 4110145 | A fenced owner's frontier passed a record that only its successor's rejection brought about | Fixed: [such reports are forgotten](fenced-exchanges.md#frontiers-are-not-always-facts) |
 
 | Rule removed | Caught by |
 |---|---|

@@ -29,6 +29,9 @@ import java.util.stream.IntStream;
 
 /// Coordinators and stub writers over one log in memory, in simulated time.
 public final class Rig {
+    /// Only the leader writes to it, so the coordinators can share one.
+    final ExchangeBoard board = new ExchangeBoard();
+
     private static final long STEP_MS = 10;
     private static final long HEARTBEAT_MS = 200;
 
@@ -73,8 +76,8 @@ public final class Rig {
                 writer.directions = next;
             }
         };
-        Coordinator coordinator = new Coordinator(
-                name, layout, settings, log, outbox, new ExchangeBoard(), logbook, clock, planning::add);
+        Coordinator coordinator =
+                new Coordinator(name, layout, settings, log, outbox, board, logbook, clock, planning::add);
         coordinators.put(coordinator, log);
         return coordinator;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.guard.Hang;
 import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
+import dev.tidewater.core.coordinator.frontier.Aggregator;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
 import dev.tidewater.core.coordinator.view.PlanView;
@@ -22,6 +23,7 @@ import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.MemoryLog;
+import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.CheckpointId;
@@ -166,6 +168,24 @@ class TakeoverTest {
         rig.run(2_000);
 
         assertThat(rig.bins()).containsExactly(123, 125);
+    }
+
+    @Test
+    void aFenceIsRecordedOnlyOnceTheAggregatorHasForgottenItsWritersReports() {
+        Rig rig = Rig.running(2, 0);
+        Aggregator aggregator =
+                new Aggregator(rig.layout, rig.board, new MemoryLog(rig.topics, 99, rig.clock), rig.clock);
+        Assign first = rig.records(Assign.class).getFirst();
+        Writer owner = first.tenure().writer();
+        WorkerMessage.Frontier frontier = new WorkerMessage.Frontier(1, new LaneId(0, 0), first.bins(), 5);
+        aggregator.onReport(new WorkerMessage.Frontiers(List.of(frontier), List.of(), owner.id()));
+        rig.writer(owner.worker()).running = false;
+        rig.run(5_000);
+        assertThat(rig.leader().status().running()).isFalse();
+
+        aggregator.doWork();
+        rig.run(500);
+        assertThat(rig.leader().status().running()).isTrue();
     }
 
     @Test
