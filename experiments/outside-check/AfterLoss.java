@@ -12,7 +12,7 @@ class AfterLoss {
         }
         Thread.sleep(20_000);
         try (var consumer = clients.consumer(List.of(Row.INPUT, Row.SCORES)); var log = clients.create("log")) {
-            Clients.readToEnd(consumer, log);
+            Clients.readToEnd(consumer, record -> Clients.row(record).write(log));
         }
         long lostMs = Long.parseLong(Files.readString(clients.folder.resolve("lost")).strip());
         var inputs = new TreeMap<Long, Integer>();

@@ -16,6 +16,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /// `Clients KAFKA FOLDER RATE SEED` sends with Kafka's own producer until `FOLDER/stop` exists. It writes `sent`
 /// (acknowledgements), `live` (what a consumer got at the time) and `log` (every topic, read again at the end).
+/// `totals` says how many combined totals the fleets' exchange holds.
 /// With the further word `trimmed`, the input is copied to `log` as it comes, and `starts` has the first offset of each
 /// ledger and input lane, once a second. With `transactions`, a second producer commits, aborts and abandons some.
 /// Each further `NAME=VALUE` is a setting of the producers, which start from the manual's conditions.
@@ -57,9 +58,20 @@ class Clients {
             copying.get();
             try (var consumer = consumer(trimmed ? SINKS : Row.TOPICS)) {
                 if (Files.exists(folder.resolve("deleted"))) consumer.seekToBeginning(consumer.assignment());
-                readToEnd(consumer, log);
+                readToEnd(consumer, record -> row(record).write(log));
             }
         }
+        countTotals();
+    }
+
+    /// A value that begins with 2 is a total of several vehicle windows.
+    void countTotals() throws IOException {
+        var totals = new AtomicLong();
+        try (var consumer = consumer(List.of("fleet.exchange.fleets"))) {
+            consumer.seekToBeginning(consumer.assignment());
+            readToEnd(consumer, record -> totals.addAndGet(record.key() != null && record.value()[0] == 2 ? 1 : 0));
+        }
+        Files.writeString(folder.resolve("totals"), totals.toString());
     }
 
     static Future<?> start(Callable<?> work) {
@@ -68,17 +80,17 @@ class Clients {
         return task;
     }
 
-    static void readToEnd(KafkaConsumer<byte[], byte[]> consumer, DataOutputStream out) {
+    static void readToEnd(KafkaConsumer<byte[], byte[]> consumer, Consumer<ConsumerRecord<byte[], byte[]>> reader) {
         var ends = consumer.endOffsets(consumer.assignment());
         while (ends.keySet().stream().anyMatch(partition -> consumer.position(partition) < ends.get(partition))) {
-            consumer.poll(Duration.ofMillis(100)).forEach(record -> row(record).write(out));
+            consumer.poll(Duration.ofMillis(100)).forEach(reader);
         }
     }
 
     Void copyInput(DataOutputStream out, Future<?> watching) {
         try (var consumer = consumer(List.of(Row.INPUT))) {
             while (!watching.isDone()) consumer.poll(Duration.ofMillis(100)).forEach(record -> row(record).write(out));
-            readToEnd(consumer, out);
+            readToEnd(consumer, record -> row(record).write(out));
         }
         return null;
     }

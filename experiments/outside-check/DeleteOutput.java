@@ -12,7 +12,7 @@ class DeleteOutput {
                 var out = new DataOutputStream(new BufferedOutputStream(new FileOutputStream(args[1] + "/deleted", true)));
                 var admin = Admin.create(Map.of("bootstrap.servers", args[0]))) {
             consumer.seekToBeginning(consumer.assignment());
-            Clients.readToEnd(consumer, out);
+            Clients.readToEnd(consumer, record -> Clients.row(record).write(out));
             admin.deleteRecords(consumer.assignment().stream().collect(Collectors.toMap(
                     partition -> partition, partition -> RecordsToDelete.beforeOffset(consumer.position(partition))))).all().get();
         }

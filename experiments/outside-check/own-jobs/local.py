@@ -60,8 +60,13 @@ class Cluster:
         time.sleep(1)
         self.tidewater("up", check=False)
 
+    def restart_each(self, roles):
+        for name in [name for role in roles for name in self.pids(role)]:
+            self.tidewater("node", "stop", name)
+            self.tidewater("node", "start", name)
+
     def send(self, topic, *lines):
-        run("kcat", "-P", "-b", self.kafka, "-t", topic, "-K:", "-Z", "-X", "partitioner=murmur2", input="\n".join(lines) + "\n")
+        run("kcat", "-P", "-b", self.kafka, "-t", topic, "-K:", "-Z", "-Xpartitioner=murmur2", "-Xenable.idempotence=true", input="\n".join(lines) + "\n")
 
     def read(self, topic):
         """Each key's values, in order."""

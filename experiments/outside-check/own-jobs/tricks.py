@@ -73,9 +73,7 @@ try:
             began = time.time()
         elif step == "rolling":
             cluster.release = args.release
-            for name in cluster.pids():
-                cluster.tidewater("node", "stop", name)
-                cluster.tidewater("node", "start", name)
+            cluster.restart_each(["broker", "coordinator", "worker"])
             began = time.time()
         elif step == "surroundings":
             cluster.send("in", *(f"place{n}:surroundings" for n in range(20)))
