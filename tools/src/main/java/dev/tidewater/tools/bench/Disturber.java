@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 /// Carries out a [Disturbance] on Tidewater, as an operator or a fault would.
 final class Disturber {
     private static final Duration POLL = Duration.ofMillis(100);
-    private static final Duration LIMIT = Duration.ofMinutes(10);
+    private static final Duration LIMIT = Duration.ofMinutes(30);
     private static final Duration LONG_PAUSE = Duration.ofSeconds(60);
     /// Long enough for the pace of moves to go back to where it starts, and too short for an eviction.
     private static final Duration BETWEEN_MOVES = Duration.ofMillis(1100);
