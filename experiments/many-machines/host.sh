@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # host.sh STEP [UNIX_TIME]   does this machine's part of a step. Run each step on all machines at once, in this order:
-#   start, clocks, prefill, floor TIME, run TIME, verify, stop
+#   stolen, clocks, whole TIME, stop
 # The environment names this machine (HOST), the machines of each role (BROKERS, STORES, COORDINATORS, CLIENTS and
-# WORKERS), the programs (TIDEWATER, GARAGE), and folders for data (DIR) and for logs and results (RESULTS).
+# WORKERS), the programs (JAVA_HOME, TIDEWATER, GARAGE), and folders for data (DIR) and for logs and results (RESULTS).
 set -u
+here=$(dirname "$(readlink -f "$0")") zero=$(date +%s)
 read -ra brokers <<<"$BROKERS"
 read -ra stores <<<"$STORES"
 read -ra coordinators <<<"$COORDINATORS"
@@ -14,9 +15,9 @@ workers=${COUNT:-$((${#machines[@]} * per_machine))}
 export TIDEWATER_TOKEN=0123456789abcdef0123456789abcdef
 export AWS_ACCESS_KEY_ID=GK${TIDEWATER_TOKEN:0:24} AWS_SECRET_ACCESS_KEY=$TIDEWATER_TOKEN$TIDEWATER_TOKEN
 # shellcheck source=servers.sh
-. "$(dirname "$0")/servers.sh"
+. "$here/servers.sh"
 # shellcheck source=trial.sh
-. "$(dirname "$0")/trial.sh"
+. "$here/trial.sh"
 
 # Prints this machine's place among the given ones, and fails if it has none.
 place() {

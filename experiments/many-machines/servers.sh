@@ -29,7 +29,10 @@ launch() {
     echo $! >"$DIR/$1.pid"
 }
 
-node() { launch "$2" "$TIDEWATER" "$1" --config "$DIR/fleet.conf" --name "$2" --set "data=$DIR/$2" "${@:3}"; }
+node() {
+    JAVA_TOOL_OPTIONS="-Xlog:async -Xlog:safepoint:file=$RESULTS/$2.pauses:timemillis:filecount=0" \
+        launch "$2" "$TIDEWATER" "$1" --config "$DIR/fleet.conf" --name "$2" --set "data=$DIR/$2" "${@:3}"
+}
 
 garage() { "$GARAGE" -c "$DIR/garage.toml" "$@"; }
 members() { curl -s -H "Authorization: Bearer $TIDEWATER_TOKEN" "http://${stores[0]}:3903/v2/GetClusterStatus" | jq -r '.nodes[].id'; }

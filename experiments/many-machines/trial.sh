@@ -1,100 +1,117 @@
 # shellcheck shell=bash disable=SC2154
 # The load, moves and faults, for host.sh. RATE, VEHICLES and STATE size the load.
 
-# Seconds into the run at which each phase begins.
-STEADY=30 MOVE=50 RETURN=100 KILL=130 LOSS=155 END=185
+# Seconds into the run at which each phase begins. With END=100 the run has no faults, and with END=60 no drain.
+STEADY=30 MOVE=60 RETURN=100 KILL=125 LOSS=150 END=${END:-180}
+# The floor comes before the run. Its first 20 seconds do not count.
+FLOOR=-40
 paused=$((workers * 3 / 10 + 1)) killed=$((workers * 6 / 10 + 1))
 
 at() { sleep "$(awk -v due=$((zero + $1)) -v now="$EPOCHREALTIME" 'BEGIN {print (due > now ? due - now : 0)}')"; }
+note() { echo "$(($(date +%s) - zero)) $*"; }
 
+# A heap that grows would stall on fresh pages, and that would look like the job's latency.
 load() {
     local shard
     shard=$(place "${clients[@]}") || return 0
     # shellcheck disable=SC2086
-    tidewater load --shard "$shard/${#clients[@]}" --rate "$RATE" --vehicles "$VEHICLES" --state "$STATE" \
-        --seed "${SEED:-1}" ${LOAD_OPTIONS:-} "$@" 2>>"$RESULTS/load.log" | tail -n 1
+    JAVA_TOOL_OPTIONS="-Xms512m -Xmx512m -XX:+AlwaysPreTouch" tidewater load --shard "$shard/${#clients[@]}" --rate "$RATE" \
+        --vehicles "$VEHICLES" --state "$STATE" --seed "${SEED:-1}" ${LOAD_OPTIONS:-} "$@" 2>>"$RESULTS/load.log" | tail -n 1
 }
 
 # Alerts and windows are timed across two clocks.
 clocks() {
-    if directs; then "$(dirname "$0")/clocks"; else sleep 2 && "$(dirname "$0")/clocks" "${coordinators[0]}" | tee "$RESULTS/clock.txt"; fi
+    if directs; then "$here/clocks"; else sleep 2 && "$here/clocks" "${coordinators[0]}" | tee "$RESULTS/clock.txt"; fi
 }
 
-floor() {
-    zero=$1
-    at 0 && load --floor --duration 25s --log "$RESULTS/floor.hlog"
+# The share of the processors' time that the host takes away while all are busy.
+stolen() {
+    local core
+    for ((core = 0; core < $(nproc); core++)); do timeout 5 sh -c 'while :; do :; done' & done
+    vmstat 4 2 | awk 'END {print $17 "% stolen"}'
+    wait
 }
 
 prefill() {
+    if directs; then tidewater load --floor --duration 0s; fi
     place "${clients[@]}" >/dev/null || return 0
     until call GET status | grep -q '"running":true'; do sleep 1; done
     load --prefill --duration 0s --patience 3m
+    note prefilled
 }
 
-# Each line has the time, the machine's busy and total ticks, its bytes in and out, and a coordinator's ticks and the
-# bytes on its links.
-count() {
+# A bare relay stands in for each worker, on its machine.
+floor() {
+    local index
+    for index in $(own_workers); do
+        at $((FLOOR - 5))
+        JAVA_TOOL_OPTIONS="-Xms256m -Xmx256m -XX:+AlwaysPreTouch" tidewater load relay --shard "$index/$workers" \
+            --duration 47s >>"$RESULTS/relay.txt" 2>&1 &
+    done
+    at $FLOOR && load --floor --no-relay --duration 33s --patience 3s --log "$RESULTS/floor.hlog"
+}
+
+# Keeps what the report needs to say where the time went.
+observe() {
     local second pid
-    pid=$(cat "$DIR"/coordinator-*.pid 2>/dev/null)
-    for ((second = 0; second <= END; second += 5)); do
-        at $second
-        echo $second "$(awk '/^cpu / {busy = $2 + $3 + $4 + $7 + $8; print busy, busy + $5 + $6 + $9}' /proc/stat)" \
-            "$(awk 'NR > 2 && !/lo:/ {got = $2 > got ? $2 : got; sent = $10 > sent ? $10 : sent} END {printf "%.0f %.0f", got, sent}' /proc/net/dev)" "${pid:+$(coordinator_counts "$pid")}"
-    done >"$RESULTS/counts.txt"
+    echo "$zero" >"$RESULTS/zero"
+    "$here/sample" $((zero + FLOOR)) $((zero + END)) >"$RESULTS/machine.jsonl" &
+    if pid=$(cat "$DIR"/broker-*.pid 2>/dev/null); then
+        timeout $((zero + END + 2 - $(date +%s))) "$JAVA_HOME/bin/java" -XX:+UseSerialGC -XX:TieredStopAtLevel=1 \
+            "$here/BrokerCounts.java" "$pid" >"$RESULTS/requests.jsonl" &
+    fi
+    directs || return 0
+    for ((second = FLOOR; second <= END; second += 1 + workers / 200)); do
+        at $second && echo "{\"second\":$((zero + second)),\"status\":$(call GET status | grep . || echo null)}"
+    done | gzip -1 >"$RESULTS/status.jsonl.gz" &
 }
-
-coordinator_counts() {
-    awk '{printf "%d ", $14 + $15}' "/proc/$1/stat"
-    ss -tinH sport = :7030 | grep -oE 'bytes_(received|sent):[0-9]+' | awk -F: '{sum += $2} END {printf "%.0f", sum}'
-}
-
-note() { echo "$(($(date +%s) - zero)) $*"; }
 
 # await WHAT DEADLINE
 await() {
     until call GET status | grep -q '"movesPending":0,' || [ "$(date +%s)" -ge $((zero + $2)) ]; do sleep 1; done
-    note "$1 $(call GET status | jq -c '{term, movesPending, handoffs, handoffsFellBack, problems: .problems[:2]}')"
+    note "$1 $(call GET status | jq -c '{term, movesPending, handoffs, handoffsFellBack, binsWithoutStandby, problems: .problems[:2]}')"
 }
 
 # Drains every tenth worker, and then gives them their share back.
 direct() {
     local index
-    at $((MOVE - 5)) && call GET status >"$RESULTS/status.json"
+    await ready 0
+    [ "$END" -gt $MOVE ] || return 0
     at $MOVE
     for ((index = 2; index < workers; index += 10)); do call POST "drain?worker=$(worker $index)"; done |
-        jq -sc '{bins: map(.bins) | add, bytes: map(.bytes) | add}'
+        jq -sc '{bins: map(.bins) | add, bytes: map(.bytes) | add, copyBytes: map(.copyBytes) | add}'
     await drained $((RETURN - 5))
+    [ "$END" -gt $RETURN ] || return 0
     at $((RETURN - 4))
     for ((index = 2; index < workers; index += 10)); do call POST "undrain?worker=$(worker $index)" >/dev/null; done
-    at $RETURN && call POST rebalance | jq -c '{bins, bytes, expectedMs}'
+    at $RETURN && call POST rebalance | jq -c '{bins, bytes, copyBytes, expectedMs}'
     await rebalanced $((KILL - 1))
-    at $END && await ended $END
-    call GET latency >"$RESULTS/latency.json"
+    at "$END" && await ended "$END"
 }
 
-# One worker is paused for 10 s during the second move, one is killed, and then one in twenty.
+# One in twenty is lost. Two of those share a lane, and so some bins' only copies, as is likely among hundreds.
+is_lost() { [ "$1" = 6 ] || { [ $(($1 % 20)) = 5 ] && [ $(($1 + 20)) -lt $((workers > 25 ? workers : 26)) ]; }; }
+
+# One worker is paused for 10 s during the second move, one is killed, and then many.
 suffer() {
     local pid
+    [ "$END" -gt $RETURN ] || return 0
     pid=$(cat "$DIR/$(worker "$1").pid")
     if [ "$1" = $paused ]; then
         at $((RETURN + 1)) && kill -STOP "$pid"
         at $((RETURN + 11)) && kill -CONT "$pid"
     elif [ "$1" = $killed ]; then
         at $KILL && kill -KILL "$pid"
-    elif [ $(($1 % 20)) = 5 ]; then
+    elif is_lost "$1"; then
         at $LOSS && kill -KILL "$pid"
     fi
 }
 
 run() {
-    zero=$1
     local index
-    echo "$zero" >"$RESULTS/zero"
-    count &
     for index in $(own_workers); do suffer "$index" & done
-    if directs; then direct | tee "$RESULTS/moves.txt"; fi
+    if directs; then at 0 && direct | tee "$RESULTS/moves.txt"; fi
     at 0 && load --duration "${END}s" --watch "$(worker $paused),$(worker $killed)" --log "$RESULTS/run.hlog"
-    wait
 }
 
 # The workers make way, and each of their first machines, or of CHECKERS, checks one lane.
@@ -104,8 +121,21 @@ verify() {
     read -ra checkers <<<"${CHECKERS:-${machines[*]:0:LANES}}"
     cat "$DIR"/worker-*.pid 2>/dev/null | xargs -r kill -KILL 2>/dev/null
     shard=$(place "${checkers[@]}") || return 0
-    JAVA_TOOL_OPTIONS=-XX:MaxRAMPercentage=80 tidewater verify --shard "$shard/${#checkers[@]}" --run last \
+    JAVA_TOOL_OPTIONS="-XX:MaxRAMPercentage=80 -Xmn400m -XX:+UseTransparentHugePages" tidewater verify --shard "$shard/${#checkers[@]}" --run last \
         --patience 3m >"$RESULTS/verify.txt" 2>&1
+    note verified
+}
+
+# whole TIME   does every step. The run begins at that Unix time, which should be a multiple of 10, and 100 s away or more.
+# With UNCHECKED=1 it only counts the scores.
+whole() {
+    zero=$1
+    start && note started
+    prefill
+    observe
+    floor
+    run
+    [ -n "${UNCHECKED:-}" ] || { at $((END + 18)) && verify; }
 }
 
 # For workers whose disks are too full for the faults above. The last worker is kept empty until it takes a tenth of the
@@ -113,16 +143,14 @@ verify() {
 reserve() { ! directs || call POST "drain?worker=$(worker $((workers - 1)))" >/dev/null; }
 
 run_dense() {
-    zero=$1 killed=1 paused=1
-    echo "$zero" >"$RESULTS/zero"
-    count &
+    zero=$1 killed=1
+    observe
     if [ "$(own_workers)" = $killed ]; then at $KILL && kill -KILL "$(cat "$DIR/$(worker $killed).pid")" & fi
+    floor
     if directs; then
-        at $((MOVE - 5)) && call GET status >"$RESULTS/status.json"
-        call POST "undrain?worker=$(worker $((workers - 1)))" >/dev/null
+        at $((MOVE - 5)) && call POST "undrain?worker=$(worker $((workers - 1)))" >/dev/null
         at $MOVE && call POST "move?bins=1-$((BINS / workers / 10))&worker=$(worker $((workers - 1)))" | jq -c '{bins, bytes}'
         await moved $((KILL - 1))
     fi | tee "$RESULTS/moves.txt"
     at 0 && load --duration "${END}s" --watch "$(worker $killed)" --patience 3m --log "$RESULTS/run.hlog"
-    wait
 }
