@@ -61,6 +61,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
     private final Listener listener;
     private final CursorMembers members;
     private final Allowance allowance = new Allowance();
+    private final Inflow inflow = new Inflow();
     private final Timetable timetable;
     private final Dispatcher dispatcher;
     private final TimerSorter timerSorter;
@@ -133,7 +134,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
         allowance.grant(items);
         dispatcher.setLooksFar(isPrompt && !isWarm);
         try {
-            read(reader, settlesSoon ? Math.min(limit, position + 1) : limit);
+            read(reader, settlesSoon ? Math.min(limit, position + 1) : limit, presentMs);
             settlesSoon = false;
             dispatcher.setSettlingAwaited(false);
         } catch (LogGapException e) {
@@ -205,7 +206,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
         skip = found;
     }
 
-    private void read(LogReader records, long limit) {
+    private void read(LogReader records, long limit, long presentMs) {
         while (allowance.remains()) {
             dispatcher.prepare(records);
             LogRecord record = records.peek();
@@ -214,7 +215,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
                 return;
             }
             isMidRecord = true;
-            if (!apply(records, record)) {
+            if (!apply(records, record, presentMs)) {
                 return;
             }
             isMidRecord = false;
@@ -227,10 +228,12 @@ public final class Cursor implements BinCursor, AutoCloseable {
     }
 
     /// Takes the record as far as the budget and warm cells allow, and returns whether it is done. It can be resumed.
-    private boolean apply(LogReader records, LogRecord record) {
+    private boolean apply(LogReader records, LogRecord record, long presentMs) {
         Control control = null;
         if (Control.isIn(record)) {
             control = Control.read(record.value(), context.signer(), lane);
+        } else {
+            inflow.onEvent(record.timestampMs(), presentMs);
         }
         long toMs = timeMs();
         if (stage.kind() != Stage.Kind.EXCHANGE) {
@@ -315,6 +318,11 @@ public final class Cursor implements BinCursor, AutoCloseable {
         if (reader != null) {
             reader.gather(gatherMs());
         }
+    }
+
+    /// See [Inflow#expectedByMs].
+    public long eventExpectedByMs() {
+        return inflow.expectedByMs();
     }
 
     public boolean isStandby() {

@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 /// A writer's part in one lane. It reads the lane's ledger, gives each of its parts a turn, and ticks an idle lane.
 public final class LaneWorker implements AutoCloseable {
     private static final int LEDGER_RECORDS_PER_CYCLE = 4;
-    /// How long a busy lane is given to move its time on by itself.
+    /// How long any lane is given to move its time on by itself.
     private static final long TICK_DELAY_MS = 2;
 
     private static final long TICK_INTERVAL_MS = 5;
@@ -188,7 +188,13 @@ public final class LaneWorker implements AutoCloseable {
         if (awaitedMs == Long.MAX_VALUE || controls.isAppendingToLane()) {
             return Long.MAX_VALUE;
         }
-        return awaitedMs - context.presentMs() + TICK_DELAY_MS;
+        long tickMs = awaitedMs + TICK_DELAY_MS;
+        for (Cursor cursor : cursors.all()) {
+            if (!cursor.sending().isEmpty()) {
+                tickMs = Math.max(tickMs, cursor.eventExpectedByMs());
+            }
+        }
+        return tickMs - context.presentMs();
     }
 
     /// How long the thread may wait for I/O, as far as this lane goes.
