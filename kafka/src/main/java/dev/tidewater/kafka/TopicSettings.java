@@ -22,6 +22,9 @@ final class TopicSettings {
     private static final int CAPPED_BATCH_BYTES = 8 << 20;
     /// Trimming frees the disk a whole segment at a time.
     private static final int SEGMENT_BYTES = 128 << 20;
+    /// Enough for a whole segment's entries. Kafka's 10 MiB are mapped, and the first write to a new segment's two
+    /// indexes has the system read ahead through them while the partition waits. See `journal/fifty-workers.md`.
+    private static final int INDEX_BYTES = 400 << 10;
 
     /// A sync writes both of a segment's indexes too, if they have a new entry. A fetch scans from the last entry.
     private static final int SYNCED_INDEX_INTERVAL_BYTES = 32 << 10;
@@ -33,6 +36,7 @@ final class TopicSettings {
         settings.put(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, Integer.toString(minInSync(replicas)));
         settings.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(maxBatchBytes(use)));
         settings.put(TopicConfig.SEGMENT_BYTES_CONFIG, Integer.toString(SEGMENT_BYTES));
+        settings.put(TopicConfig.SEGMENT_INDEX_BYTES_CONFIG, Integer.toString(INDEX_BYTES));
         settings.put(TopicConfig.COMPRESSION_TYPE_CONFIG, "producer");
         settings.putIfAbsent(TopicConfig.RETENTION_BYTES_CONFIG, Long.toString(UNLIMITED));
         if (durability == Durability.SYNCED) {
