@@ -71,7 +71,7 @@ public final class Aggregator {
         for (WorkerMessage.Frontier frontier : report.frontiers()) {
             ExchangeFrontier exchange = exchanges.get(frontier.exchange());
             if (exchange != null && mayCount(frontier.lane(), report.writer())) {
-                exchange.onReport(frontier);
+                exchange.onReport(frontier, clock.nowMs());
             }
         }
         for (WorkerMessage.Want want : report.wants()) {

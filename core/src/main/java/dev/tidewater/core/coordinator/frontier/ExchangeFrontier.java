@@ -34,8 +34,8 @@ final class ExchangeFrontier {
     /// A want that is not repeated for this long no longer stands.
     private static final long WANT_MS = 3_500;
 
-    /// By how much a lane's report must be overdue before it is ticked, so that busy lanes get hardly any ticks.
-    private static final long QUIET_MS = 3;
+    /// A lane whose frontier is stuck for this long is ticked whatever was reported, since its log may have gone back.
+    private static final long STUCK_MS = 200;
 
     private static final int MAX_WANTS = 4_096;
     /// How far a lane's time may be ahead of this machine's clock and still be believed.
@@ -114,10 +114,13 @@ final class ExchangeFrontier {
         return frontierMs;
     }
 
-    void onReport(WorkerMessage.Frontier report) {
+    void onReport(WorkerMessage.Frontier report, long nowMs) {
         Feed feed = feeds.get(report.lane());
         if (feed != null) {
             feed.coverage.report(report.bins(), report.timeMs());
+            if (feed.ticker != null) {
+                feed.ticker.onReport(report.timeMs(), nowMs);
+            }
             reported = true;
         }
     }
@@ -235,7 +238,10 @@ final class ExchangeFrontier {
         boolean ticked = false;
         for (Feed feed : feeds.values()) {
             long laneMs = feed.coverage.frontierMs();
-            if (feed.ticker != null && laneMs <= wantedMs && nowMs - feed.movedMs > reportIntervalMs + QUIET_MS) {
+            if (feed.ticker != null
+                    && laneMs <= wantedMs
+                    && (feed.ticker.isQuietBefore(wantedMs, reportIntervalMs, nowMs)
+                            || nowMs - feed.movedMs > STUCK_MS)) {
                 ticked |= feed.ticker.maybeTick(wantedMs, laneMs, reportIntervalMs, nowMs);
             }
         }

@@ -13,6 +13,9 @@ final class Ticker {
     private static final long LEAST_GAP_MS = 10;
     private static final long MOST_GAP_MS = 1_000;
 
+    /// By how much a lane's next report must be overdue before the lane counts as quiet.
+    private static final long QUIET_MS = 3;
+
     private final Runnable append;
     private final Appender appender;
     private long lastTickMs = Member.NEVER;
@@ -20,9 +23,28 @@ final class Ticker {
     /// What the last tick was to take the lane's frontier past.
     private long aimMs;
 
+    /// The lane's time is known to have come this far, and that was learnt then.
+    private long reachedMs;
+
+    private long reachedAtMs = Member.NEVER;
+
     Ticker(LaneId lane, Appender appender, Signer signer) {
         this.appender = appender;
         this.append = () -> new Control.Tick().appendTo(appender, signer, lane);
+    }
+
+    /// Takes in any writer's frontier in the lane, for any exchange.
+    void onReport(long timeMs, long nowMs) {
+        if (timeMs > reachedMs) {
+            reachedMs = timeMs;
+            reachedAtMs = nowMs;
+        }
+    }
+
+    /// Whether the lane's own time stands still short of a want. Otherwise its frontier waits for some writer's
+    /// output, which no tick speeds up.
+    boolean isQuietBefore(long wantedMs, long reportIntervalMs, long nowMs) {
+        return reachedMs <= wantedMs && nowMs - reachedAtMs > reportIntervalMs + QUIET_MS;
     }
 
     /// Returns whether it appended a tick.

@@ -143,6 +143,20 @@ class AggregatorTest {
     }
 
     @Test
+    void aLaneThatOneWriterHasSeenPassAWantIsTickedOnlyOnceItIsStuck() {
+        long dueMs = clock.wallMs();
+        report(FIRST, ALL, dueMs + 1);
+        report(SECOND, ALL, dueMs - 1);
+        report(SECOND, BinSet.of(0, 1), dueMs + 1);
+        want(1, dueMs);
+        run(100);
+        assertThat(records(SECOND)).isEmpty();
+
+        run(200);
+        assertThat(records(SECOND)).isNotEmpty();
+    }
+
+    @Test
     void ticksThatDoNotHelpSlowDownAndTheWaitIsExplained() {
         long dueMs = clock.wallMs();
         report(FIRST, ALL, dueMs + 1);
