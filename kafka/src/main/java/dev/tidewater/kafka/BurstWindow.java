@@ -6,23 +6,28 @@ import static dev.tidewater.kafka.LoopTime.MS;
 ///
 /// When windows close, every writer has megabytes to send in the same millisecond. Sent at once, they queue on the
 /// brokers' links, ahead of every event. So the window shrinks while round trips take much longer than usual, and
-/// grows while they do not.
+/// grows while they are hardly longer. Across a network single trips vary by more than either margin, so it goes by
+/// their recent mean. See `journal/fifty-workers.md`.
 final class BurstWindow {
     static final int LEAST_BYTES = 4 << 10;
-    static final int FIRST_BYTES = 64 << 10;
+    static final int FIRST_BYTES = 32 << 10;
 
     private static final int MOST_BYTES = 4 << 20;
-    /// A round trip may take twice as long as usual, or this much longer.
+    /// Round trips may take twice as long as usual, or this much longer.
     private static final long LEAST_ALLOWANCE_NS = 10 * MS;
+    /// With a usual trip of up to this the window may double in each. A longer one brings news of a queue later, so
+    /// the steps are smaller in proportion.
+    private static final long DOUBLING_TRIP_NS = 2 * MS;
     /// A burst is over once the window has held nothing back for this long.
     private static final long QUIET_NS = 500 * MS;
 
     private int windowBytes = FIRST_BYTES;
     /// The next burst starts near this. By the end of one, other writers have finished and the window is too wide.
-    private int narrowestBytes = FIRST_BYTES / 2;
+    private int narrowestBytes = FIRST_BYTES;
 
     private int inFlightBytes;
     private long usualNs;
+    private long recentNs;
     private long limitedNs = Long.MIN_VALUE / 2;
     private long changedNs;
     private long answeredNs;
@@ -34,7 +39,7 @@ final class BurstWindow {
     /// How much of so many bytes may go now.
     int admit(int bytes, long nowNs) {
         if (!isBursting(nowNs)) {
-            windowBytes = Math.min(2 * narrowestBytes, MOST_BYTES);
+            windowBytes = Math.min(2 * narrowestBytes, FIRST_BYTES);
         }
         if (inFlightBytes + bytes <= windowBytes) {
             return bytes;
@@ -59,15 +64,25 @@ final class BurstWindow {
         long tripNs = nowNs - sentNs;
         if (!isBursting(nowNs)) {
             usualNs += usualNs == 0 ? tripNs : (tripNs - usualNs) / (tripNs < usualNs ? 8 : 32);
-        } else if (sentNs >= changedNs && tripNs > usualNs + Math.max(usualNs, LEAST_ALLOWANCE_NS)) {
+            recentNs = usualNs;
+            return;
+        }
+        recentNs += (tripNs - recentNs) / 4;
+        long queuedNs = Math.min(tripNs, recentNs) - usualNs;
+        if (sentNs >= changedNs && queuedNs > Math.max(usualNs, LEAST_ALLOWANCE_NS)) {
             windowBytes = Math.max(windowBytes / 2, LEAST_BYTES);
             narrowestBytes = Math.min(narrowestBytes, windowBytes);
             changedNs = nowNs;
-        } else if (sentNs >= changedNs && limitedNs >= changedNs) {
-            boolean isHardlyQueued = tripNs < usualNs + LEAST_ALLOWANCE_NS / 3;
-            windowBytes = Math.min(windowBytes + (isHardlyQueued ? windowBytes : windowBytes / 4), MOST_BYTES);
+        } else if (sentNs >= changedNs && limitedNs >= changedNs && hasRoom(Math.max(tripNs, recentNs) - usualNs)) {
+            long stepBytes = windowBytes * DOUBLING_TRIP_NS / Math.max(usualNs, DOUBLING_TRIP_NS);
+            windowBytes = (int) Math.min(windowBytes + Math.max(stepBytes, LEAST_BYTES), MOST_BYTES);
             changedNs = nowNs;
         }
+    }
+
+    /// A window that has shrunk comes back as soon as it may, but only an all but empty queue takes it further.
+    private boolean hasRoom(long queuedNs) {
+        return queuedNs < (windowBytes < FIRST_BYTES ? Math.max(usualNs, LEAST_ALLOWANCE_NS) : LEAST_ALLOWANCE_NS / 3);
     }
 
     /// When the log last acknowledged a batch. Output that waits only for the window has not stalled since then.

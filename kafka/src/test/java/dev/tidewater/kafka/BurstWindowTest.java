@@ -4,7 +4,6 @@ import static dev.tidewater.kafka.LoopTime.MS;
 import static dev.tidewater.kafka.LoopTime.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class BurstWindowTest {
@@ -31,30 +30,50 @@ class BurstWindowTest {
         return trip(BURST_BYTES, tripMs);
     }
 
-    @BeforeEach
-    void learnTheUsualRoundTrip() {
-        assertThat(trip(100, 4)).isEqualTo(100);
-    }
-
-    @Test
-    void growsWhileRoundTripsStayShort() {
-        assertThat(trips(1, 8)).isEqualTo(BurstWindow.FIRST_BYTES);
-        assertThat(trips(15, 8)).isGreaterThan(1 << 20);
+    private void learnUsualTrip(long tripMs) {
+        for (int i = 0; i < 200; i++) {
+            assertThat(trip(100, tripMs)).isEqualTo(100);
+        }
     }
 
     @Test
     void doublesWhileNothingQueues() {
-        assertThat(trips(5, 5)).isEqualTo(16 * BurstWindow.FIRST_BYTES);
+        learnUsualTrip(2);
+        assertThat(trips(1, 3)).isEqualTo(BurstWindow.FIRST_BYTES);
+        assertThat(trips(5, 3)).isEqualTo(32 * BurstWindow.FIRST_BYTES);
     }
 
     @Test
-    void shrinksWhileTheyAreLongButNeverCloses() {
-        assertThat(trips(2, 30)).isEqualTo(BurstWindow.FIRST_BYTES / 2);
+    void growsMoreGentlyWhereTripsAreLong() {
+        learnUsualTrip(10);
+        assertThat(trips(5, 10)).isBetween(2 * BurstWindow.FIRST_BYTES, 3 * BurstWindow.FIRST_BYTES);
+    }
+
+    @Test
+    void holdsWhileAShortQueueStands() {
+        learnUsualTrip(4);
+        assertThat(trips(15, 10)).isEqualTo(BurstWindow.FIRST_BYTES);
+    }
+
+    @Test
+    void singleSlowOrFastTripsChangeNothing() {
+        learnUsualTrip(10);
+        trips(5, 16);
+        for (long tripMs : new long[] {25, 16, 8, 16, 16, 25, 9, 16}) {
+            assertThat(trips(1, tripMs)).isEqualTo(BurstWindow.FIRST_BYTES);
+        }
+    }
+
+    @Test
+    void shrinksWhileTripsAreLongButNeverCloses() {
+        learnUsualTrip(4);
+        assertThat(trips(3, 30)).isEqualTo(BurstWindow.FIRST_BYTES / 2);
         assertThat(trips(20, 30)).isEqualTo(BurstWindow.LEAST_BYTES);
     }
 
     @Test
     void theNextBurstStartsNearTheNarrowestOfTheLast() {
+        learnUsualTrip(4);
         trips(20, 30);
         assertThat(trips(25, 5)).isGreaterThan(BurstWindow.FIRST_BYTES);
         nowNs += 10 * SECOND;
@@ -63,9 +82,8 @@ class BurstWindowTest {
 
     @Test
     void aLogThatIsAlwaysSlowIsNotTakenForCongested() {
-        for (int i = 0; i < 200; i++) {
-            trip(100, 40);
-        }
-        assertThat(trips(5, 50)).isGreaterThan(BurstWindow.FIRST_BYTES);
+        learnUsualTrip(4);
+        learnUsualTrip(40);
+        assertThat(trips(5, 50)).isGreaterThanOrEqualTo(BurstWindow.FIRST_BYTES);
     }
 }
