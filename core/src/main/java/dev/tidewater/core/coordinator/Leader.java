@@ -384,7 +384,8 @@ public final class Leader {
                 losses.notice(read),
                 member.writer().thread() == 0 ? context.store().notice() : null,
                 member.holdings().keySet().stream()
-                        .map(id -> followers.roles(lane(id), member, mover.following(id)))
+                        .map(id ->
+                                followers.roles(lane(id), member, mover.following(id), mover.awaitingCheckpoints(id)))
                         .toList(),
                 upgrader.combinable());
     }

@@ -152,6 +152,23 @@ class StandbysTest {
         assertThat(coveredOn(rig, "w0")).isZero();
     }
 
+    @Test
+    void aStepWhoseCheckpointIsLongAgoHasANewOneTakenAndWaitsForItAWhile() {
+        Rig rig = covered(2);
+        rig.startWriter("w2");
+        rig.writer("w0").mark(1_000_000);
+        rig.run(1_000);
+        int follows = rig.records(Follow.class).size();
+        rig.await(rig.leader().move(0, BinSet.range(0, 30), "w2", Tenure.AT_ONCE, Start.NOW));
+        rig.run(5_000);
+
+        assertThat(coveredOn(rig, "w0")).isEqualTo(94);
+        assertThat(rig.records(Follow.class)).hasSize(follows);
+
+        rig.run(6_000);
+        assertThat(rig.worker("w2").bins()).isEqualTo(30);
+    }
+
     private static int coveredOn(Rig rig, String worker) {
         return rig.writer(worker).directions.roles().stream()
                 .map(Roles::covered)

@@ -4,8 +4,10 @@ import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerReader;
+import dev.tidewater.core.ledger.LedgerRecord.Marked;
 import dev.tidewater.core.ledger.LedgerRecord.Released;
 import dev.tidewater.core.ledger.LedgerRecord.Scanned;
+import dev.tidewater.core.ledger.Mark;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Log;
@@ -105,6 +107,22 @@ public final class StubWriter {
                 problems,
                 List.of(),
                 site);
+    }
+
+    /// Records that its bins have come to an offset.
+    void mark(long offset) {
+        readers.forEach((lane, reader) -> {
+            for (LaneLedger.Group group : reader.ledger().groups()) {
+                Tenure head = group.status().head();
+                if (head != null && head.writer().equals(writer)) {
+                    List<Long> sinkOffsets = Collections.nCopies(
+                            layout.stage(lane.stage()).sinks(lane.index()).size(), 0L);
+                    Mark mark = Mark.of(group.bins(), new Mark.Place(offset, clock.wallMs(), sinkOffsets), List.of());
+                    LedgerCodec.append(
+                            log.appender(layout.ledger(lane)), new Marked(writer.id(), head.generation(), mark));
+                }
+            }
+        });
     }
 
     WorkerMessage.Load load() {

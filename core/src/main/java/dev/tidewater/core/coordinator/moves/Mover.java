@@ -73,6 +73,7 @@ public final class Mover {
     /// For each worker that is copying, the threads that are.
     private final Map<String, Set<Integer>> copying = new HashMap<>();
 
+    private final CheckpointWaits checkpointWaits = new CheckpointWaits();
     private int stirred;
 
     public Mover(
@@ -144,6 +145,7 @@ public final class Mover {
                 spacer.pass(move.step().to().worker(), Pacer.LIGHTEST_STEP);
             }
         }
+        checkpointWaits.beginPass();
         for (Move move : mostUrgentFirst()) {
             StoredPlan plan = planOf(move);
             String worker = move.step().to().worker();
@@ -157,6 +159,8 @@ public final class Mover {
                 record(move);
             } else if (!mayCopy) {
                 move.waitFor(move.whyNotDue());
+            } else if (!isHurried(move) && checkpointWaits.holdsBack(move, clock.nowMs())) {
+                move.waitFor("a newer checkpoint to start from");
             } else if (counts.getOrDefault(worker, 0.0) >= pacer.steps(worker)) {
                 move.waitFor("earlier steps to the same worker");
             } else if (total >= pacer.clusterSteps(worker)) {
@@ -210,9 +214,12 @@ public final class Mover {
     }
 
     private boolean mustRest(Move move) {
-        return !spacer.admits(move.step().to().worker())
-                && planOf(move).plan().plannedMs() == Tenure.AT_ONCE
-                && !isUrgent(move.step().from());
+        return !spacer.admits(move.step().to().worker()) && !isHurried(move);
+    }
+
+    private boolean isHurried(Move move) {
+        return planOf(move).plan().plannedMs() != Tenure.AT_ONCE
+                || isUrgent(move.step().from());
     }
 
     private boolean isUrgent(Slot source) {
@@ -283,6 +290,11 @@ public final class Mover {
             }
         }
         return following;
+    }
+
+    /// The bins of a lane whose steps would start from a checkpoint that is too old.
+    public BinSet awaitingCheckpoints(LaneId lane) {
+        return checkpointWaits.bins(lane);
     }
 
     public long workerBytesPerSecond(String worker) {

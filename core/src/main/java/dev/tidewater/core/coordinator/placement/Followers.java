@@ -242,13 +242,14 @@ public final class Followers {
     /// stopping. What that writer follows is about to be dropped, and is not worth setting apart.
     ///
     /// @param moving as for [#adjust]
-    public Roles roles(Lane lane, Member member, Map<Long, BinSet> moving) {
+    /// @param awaitingCheckpoints the bins that moves want a new checkpoint of
+    public Roles roles(Lane lane, Member member, Map<Long, BinSet> moving, BinSet awaitingCheckpoints) {
         if (standbys == 0 || member.heartbeat().leaving()) {
             return new Roles(lane.id(), member.holding(lane.id()).pinned(), BinSet.EMPTY);
         }
         BinSet covered = store.isDamaged(lane.id())
                 ? BinSet.EMPTY
-                : covered(lane).intersect(member.holding(lane.id()).head());
+                : covered(lane).intersect(member.holding(lane.id()).head()).minus(awaitingCheckpoints);
         for (Member holder : lane.holders()) {
             covered = covered.minus(holder.holding(lane.id())
                     .followed()
