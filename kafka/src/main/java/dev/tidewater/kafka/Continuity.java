@@ -55,6 +55,11 @@ final class Continuity {
         return trusted != null;
     }
 
+    /// Whether another reader's records go on in the log that this one has read.
+    boolean sharesContactWith(Continuity other) {
+        return !isAsking() && trusted != null && trusted.equals(other.trusted);
+    }
+
     /// Turns a fetch of records into a question about the landmark, if one is due.
     FetchPartition adapt(FetchPartition fetch, Contact contact) {
         boolean isSame = contact.equals(asked);

@@ -193,7 +193,7 @@ final class Fetcher {
         for (KafkaReader reader : group) {
             PartitionData result = find(answer, reader.route);
             if (result != null) {
-                brought |= reader.onAnswer(result);
+                brought |= deliver(reader, result);
             } else if (answer.throttleTimeMs() > 0) {
                 reader.onThrottled(answer.throttleTimeMs() * MS);
             } else {
@@ -206,6 +206,16 @@ final class Fetcher {
         if (!brought && pollEndNs % LONGEST_WAIT_NS == 0 && time.nowNs() >= pollEndNs - MS) {
             group.forEach(reader -> reader.restUntil(pollEndNs + REGROUP_NS));
         }
+    }
+
+    private boolean deliver(KafkaReader reader, PartitionData result) {
+        boolean hasRecords = reader.isFetchingRecords();
+        boolean brought = reader.onAnswer(result);
+        if (brought && hasRecords) {
+            boolean mayFetchAhead = heldBytes() < bufferBytes;
+            readers.forEach(other -> other.overhear(reader, result, mayFetchAhead));
+        }
+        return brought;
     }
 
     private static @Nullable PartitionData find(FetchResponseData answer, Route route) {

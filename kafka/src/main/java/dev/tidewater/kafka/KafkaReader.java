@@ -168,12 +168,10 @@ final class KafkaReader implements LogReader {
         if (gap == null && route.gap != null) {
             stop(route.gap);
         }
-        boolean wantsMore = records.heldBytes() < SMALL_BYTES
-                || (mayFetchAhead && (records.fetches() < 2 || records.heldBytes() < AHEAD_BYTES));
         if (inFlight || gap != null) {
             return null;
         }
-        if (!wantsMore) {
+        if (!wantsMore(mayFetchAhead)) {
             answerDueNs = Long.MAX_VALUE;
             return null;
         }
@@ -185,6 +183,28 @@ final class KafkaReader implements LogReader {
         }
         rangeCheck = null;
         return time.reached(notBeforeNs) ? route.target() : null;
+    }
+
+    private boolean wantsMore(boolean mayFetchAhead) {
+        return records.heldBytes() < SMALL_BYTES
+                || (mayFetchAhead && (records.fetches() < 2 || records.heldBytes() < AHEAD_BYTES));
+    }
+
+    /// Takes the records that another reader has just accepted, if they are this one's next too. So a standby costs the
+    /// brokers nothing in a lane that its writer reads anyway.
+    void overhear(KafkaReader other, PartitionData answer, boolean mayFetchAhead) {
+        boolean isResting = !inFlight && gap == null && rangeCheck == null;
+        if (isResting
+                && gatherNs > 0
+                && route.equals(other.route)
+                && isolation == other.isolation
+                && other.askedOffset <= records.fetchOffset()
+                && records.fetchOffset() < other.records.fetchOffset()
+                && continuity.sharesContactWith(other.continuity)
+                && wantsMore(mayFetchAhead)) {
+            answeredNs = time.nowNs();
+            accept(answer);
+        }
     }
 
     /// Whether it has rested enough to be worth a request of its own. One that gathers rests for longer than others,
@@ -237,6 +257,11 @@ final class KafkaReader implements LogReader {
     void restUntil(long timeNs) {
         notBeforeNs = Math.max(notBeforeNs, timeNs);
         time.wakeAt(notBeforeNs);
+    }
+
+    /// Whether the fetch in flight is for records, and not about a landmark.
+    boolean isFetchingRecords() {
+        return !isProbe && !continuity.isAsking();
     }
 
     /// Returns whether the answer brought any batch.

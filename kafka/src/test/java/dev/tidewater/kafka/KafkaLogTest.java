@@ -10,6 +10,7 @@ import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Topic;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,25 @@ class KafkaLogTest extends OnSharedBrokers {
         assertThat(appenders).allMatch(appender -> appender.backlogBytes() == 0);
         partitions.forEach(
                 partition -> assertThat(rig.readAll(log, partition, 0)).isEqualTo(values));
+    }
+
+    @Test
+    void aReaderThatGathersTakesItsRecordsFromAnothersFetches() {
+        Partition partition = rig.partition();
+        KafkaLog writer = rig.open();
+        KafkaLog log = rig.open();
+        LogReader prompt = log.read(partition, 0, Isolation.COMMITTED);
+        LogReader gathering = log.read(partition, 0, Isolation.COMMITTED);
+        List<String> values = Rig.numbers(20);
+        List<String> overheard = new ArrayList<>();
+        for (int i = 0; i < values.size(); i++) {
+            rig.write(writer, partition, values.get(i));
+            assertThat(rig.readTo(prompt, i + 1)).containsExactly(values.get(i));
+            overheard.addAll(rig.readTo(gathering, i + 1));
+            // By now both have their connections. It would next ask for itself long after the test has failed.
+            gathering.gather(i < 3 ? 0 : Duration.ofHours(1).toMillis());
+        }
+        assertThat(overheard).isEqualTo(values);
     }
 
     @Test
