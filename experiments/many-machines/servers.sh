@@ -19,6 +19,9 @@ listen = 0.0.0.0
 coordinators = $(addresses %s:7030 "${coordinators[@]}")
 api = $(addresses http://%s:7001 "${coordinators[@]}")
 expected-workers = $workers
+threads = 1
+broker.log.flush.interval.ms = 500
+broker.log.flush.scheduler.interval.ms = 500
 ${SETTINGS:-}
 CONF
 }
@@ -83,7 +86,9 @@ start() {
     local index began=$SECONDS
     configure
     acknowledge_stores_at_once
-    if index=$(place "${brokers[@]}"); then node broker "broker-$index" --set "broker-id=$index"; fi
+    if index=$(place "${brokers[@]}"); then
+        node broker "broker-$index" --set "broker-id=$index" --set "java-options=-XX:+UseZGC -Xms1g -XX:SoftMaxHeapSize=1g -Xmx3g -XX:+AlwaysPreTouch"
+    fi
     if index=$(place "${coordinators[@]}"); then node coordinator "coordinator-$index"; fi
     for index in $(own_workers); do node worker "$(worker "$index")"; done
     if place "${stores[@]}" >/dev/null; then start_store; fi

@@ -121,7 +121,7 @@ verify() {
     read -ra checkers <<<"${CHECKERS:-${machines[*]:0:LANES}}"
     cat "$DIR"/worker-*.pid 2>/dev/null | xargs -r kill -KILL 2>/dev/null
     shard=$(place "${checkers[@]}") || return 0
-    JAVA_TOOL_OPTIONS="-XX:MaxRAMPercentage=80 -Xmn400m -XX:+UseTransparentHugePages" tidewater verify --shard "$shard/${#checkers[@]}" --run last \
+    JAVA_TOOL_OPTIONS="-Xmx${CHECKER_HEAP:-2500m} -Xmn400m" tidewater verify --shard "$shard/${#checkers[@]}" --run last \
         --patience 3m >"$RESULTS/verify.txt" 2>&1
     note verified
 }
