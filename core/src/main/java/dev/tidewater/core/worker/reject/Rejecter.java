@@ -113,7 +113,8 @@ public final class Rejecter implements AutoCloseable {
 
     /// Takes in all that the ledger knows, before any bin is loaded.
     public void onInformed() {
-        sentCheck.onSuccession(lastRecordMs);
+        // A summary that it has jumped to does not say when its tenures began.
+        sentCheck.onSuccession(Math.max(lastRecordMs, context.presentMs()));
         ledger.rejections().kept().forEach(this::onRejected);
         heedHangs();
         ledger.hung().all().forEach(this::expectMore);

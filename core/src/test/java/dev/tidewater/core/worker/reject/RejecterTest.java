@@ -21,6 +21,8 @@ import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.HungCall;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.MemoryLog;
@@ -228,6 +230,26 @@ class RejecterTest {
         } else {
             assertThat(rig.decisions()).hasSize(1);
         }
+    }
+
+    @Test
+    void notEvenByAWriterThatKnowsItsTenureOnlyFromASummary() {
+        Partition exchange = rig.layout.stage(1).partition(0);
+        rig.time.wallMs = 60_000;
+        new Control.Frontier(60_001)
+                .appendTo(rig.log.appender(exchange), new Signer(rig.layout.spec()), new LaneId(1, 0));
+        takeOver(cut(0));
+        List<MemoryLog.Stored> records = rig.topics.of(rig.layout.ledger(WorkerRig.LANE));
+        LaneLedger ledger = new LaneLedger(rig.layout, WorkerRig.LANE);
+        records.forEach(record -> ledger.apply(LedgerCodec.decode(record, LedgerRecord.class)));
+        rig.topics.starts.put(rig.layout.ledger(WorkerRig.LANE), (long) records.size());
+        rig.record(new LedgerRecord.Summary(records.size(), ledger.snapshot()));
+
+        job.error = new NoClassDefFoundError("Rare");
+        rig.log
+                .appender(rig.layout.stage(0).partition(0))
+                .append(Slice.of("key".getBytes(UTF_8)), Slice.of("!".getBytes(UTF_8)));
+        assertWaits("its output was sent");
     }
 
     @Test
