@@ -1,0 +1,125 @@
+# The journal
+
+Each entry records one decision: the problem, the options, what was measured, and what we got wrong. An entry describes the code as it was
+when it was written. The [manual](../README.md#manual) describes it as it is, and [performance](../docs/performance.md) has the current figures.
+
+The figures below are each entry's own. They come from different commits and machines, often from single runs, so compare them only within a
+row. *Correctness* marks a choice that was made for right results and not for speed. Names such as P1, M1 and T1 are
+[benchmark cases](../docs/measuring.md), and a *closing* is the millisecond in which all windows end.
+
+## The design
+
+| Decision | What won | What it gained by itself |
+|---|---|---|
+| [The job and the number to aim at](main-job.md) | The p99 of the fleet job's scores during a move | It sets the targets. |
+| [Whether Meces or Megaphone would scale](meces-and-megaphone.md) | Megaphone's bins, with state moved before the handoff | Chosen by reading, and [measured later](move-styles.md). |
+| [Who decides on a bin's owner](ledger.md) | A ledger for each lane, which everyone reads by the same rules | Correctness |
+| [Exactly-once output](fenced-writer.md) | A fenced writer on our own Kafka client, with no transactions | A relay's p99 was 45 ms against 173, and a record's CPU time 385 ns against 2,610. |
+| [How records reach a later stage](tcp-exchange.md) | Kafka lanes, since TCP's traffic grows with the square of the workers | A loss on four workers: an alert takes 1.7 to 2.0 times as long as a score, and with TCP 1.3 to 1.4. |
+| [The link to the coordinators](link.md) | Netty, with one thread at each end | No rival was built. A report costs 2.8 to 4.9 µs. |
+| [Where windows and joins live](operators-as-a-library.md) | In a library over keyed functions | Not measured. Fixed windows later [moved into the engine](window-tables.md). |
+
+## Moves
+
+| Decision | What won | What it gained by itself |
+|---|---|---|
+| [When a bin's state travels](move-styles.md) | Before the handoff | Moved keys' p99 was 42.5 ms, against 50.4 to 2,064. One bin at a time was better over all keys: 49 against 74. |
+| [Where it is copied from](copy-source.md) | The store, and not the old owner | Nothing that the runs could show. |
+| [Which bins move, and how fast](planner-and-pacing.md) | Local moves by CPU and bytes, at a pace that follows p99 | A hot spot moves about 6.5% of the bytes against 12.5%. The pacing was not measured alone. |
+| [What a move adds to latency](move-latency.md) | Paced replays, short slices, and detours round cold cells | Not measured alone. Together they halve what a move adds, and it takes half as long again. |
+| [Bursts of small steps](small-moves.md) | A gap between steps, even at the top pace | With tight settings, p99 in moves was 1.3 to 1.7 times steady, against 2.0 to 2.5. |
+| [100,000 bins on a thread](many-bins.md) | Cheaper bins, and `Leeway`, a limit in time on bulk work | Not measured alone. p99 with the move fell from 79-104 ms to 46-62. [One scheduler](one-scheduler.md) replaced `Leeway`. |
+| [Whose clock times the pacing](workers-clocks.md) | The brokers', from the stamps on a worker's own appends | Not measured. A slow clock had turned the pacing off. |
+| [Where a step's result is kept](step-results.md) | In the lane's ledger | Correctness |
+| [Plans that can be trusted](previews-and-schedules.md) | Loads averaged over time | Of 40 previews of a drain, none gave one worker 200 bins of 288, against 17. |
+| [Relief of an overloaded worker](relief-and-autopilot.md) | A step commits once the destination has its files. The autopilot stays off. | A drain under overload took 12 to 13 s, where it had not ended in 300. |
+
+## Latency and closings
+
+| Decision | What won | What it gained by itself |
+|---|---|---|
+| [The first work on latency](latency.md) | Fewer requests, and an index of due timers | Not measured alone. L1's p99 fell from about 20 ms to 11-14. |
+| [Events that meet a closing](timer-bursts.md) | They pass other keys' timers | The entry's runs were too noisy. [Later](mechanisms.md), p99 was 24 to 96 ms against 93 to 114. |
+| [Windows' latency](forecasts.md) | Running timers ahead of their time | Windows' p99 fell from 124 to 82 ms. **[Removed](true-state.md#forecasts-went-too)** as unsafe. |
+| [Closings that leave events alone](closings.md) | Eight changes to timers, pages and the compiler | Not measured alone. L1's p99 fell to 12-14 ms. [Three of them](mechanisms.md#decision) later showed no gain. |
+| [Scores through a closing in P1](one-scheduler.md) | Sealed windows, and one scheduler for bulk work | Sealed windows: p99 with the move was 20 to 21 ms against 29 to 281. The scheduler gained only in the worst second. |
+| [How open windows are held](window-tables.md) | As rows of tables, with no cell or timer | Windows' p99 on one worker was 261 to 352 ms, against 655 to 799. |
+| [A job's own crowd of timers](crowds-of-timers.md) | `fromEvents`, and detours that go on with fresh records | Scores' p99 was 6 to 8 ms against 283 to 357, but mostly worse on a nearly full thread. With cold keys, 4 to 11 against 291 to 1,695. |
+| [The cheapest synced log](synced-log.md) | Our brokers sync one file for each append | At half of L2, p99 was 30 to 44 ms against 45 to 157. |
+| [Fewer requests and wake-ups](requests.md) | Latency: rarer fetches are only a setting | The change that was kept saved no requests. The setting and rarer frontiers saved a fifth, for 2 to 11 ms at p99. |
+
+## Cost and state
+
+| Decision | What won | What it gained by itself |
+|---|---|---|
+| [Events per CPU-second](throughput.md) | Prefetching, the Vector API, strides and compiling late | Prefetching took an event from 3,280 to 2,340 ns. The second round gave 1.8 times in all, which is 1.6 times Flink. |
+| [A codebook's layout](codebook-layout.md) | Two signals to an `int` | A search took 218 ns against 367. [The Vector API](throughput.md#kept) is now used where the JVM has it. |
+| [How state is held](state-backend.md) | Cells in pages, and runs in shards | No rival was built here. See the next row. |
+| [Our files or RocksDB](rocksdb.md) | Our files | 1.5 times the events per CPU-second in memory, and nearly 4 times beyond the cache. |
+| [State beyond memory](beyond-memory.md) | A cache that follows the process's real size, batched direct reads, and spills of cold cells only | A read takes 3.7 to 4.9 µs of CPU against 20 to 24. Spills wrote 2,547 MiB against 6,783. |
+| [15 GB on a worker](full-density.md) | Rare checkpoints, wider tiers, pooled indexes and a parallel clean-up | Tiers: 0.57 MB/s written against 0.665, and at most 2.9 GB at once against 10.6. Deltas wrote less, but lost on takeovers. |
+| [Backlogs and the heap](backlogs.md) | Budgets that are shares of the heap | Not measured alone. On five cores output resumed after 71 s, where it had not in 120. |
+| [Which speed mechanisms stay](mechanisms.md) | Those that gain when each is turned off in turn | It has a figure for each. `Stride` gains most: 207,000 to 231,000 events per CPU-second, against 125,000 to 134,000. |
+
+## Takeovers and scale
+
+| Decision | What won | What it gained by itself |
+|---|---|---|
+| [Standbys](standbys.md) | Copies that compute in spare time, and not files placed ahead | A killed worker's keys waited 0.8 s, against 2.3 to 3.5. |
+| [Where a takeover's scan starts](marks.md) | At counts and digests that owners put in the ledger | Not measured alone. It makes rare checkpoints affordable. |
+| [False evictions on a starved machine](overload.md) | Time-outs that stretch, and heartbeats that the link repeats | The last two changes halved the evictions, and were no cure. |
+| [An overloaded store](slow-store.md) | Fewer and larger requests, and checkpoints that give way | Not measured alone. The longest wait fell from 103-146 s to 32-59. One queue has [since replaced](mechanisms.md#cost) two of its parts. |
+| [Takeovers from S3 on one core](takeovers-at-scale.md) | Reads without the SDK's `getObject`. Three other changes were taken out. | A read takes 0.5 ms of CPU against 1.1 to 1.3. Only standbys met 3 s. |
+| [From 10 to 400 machines](scaling.md) | Paced bursts, and few readers for each lane of an exchange | Four readers, with twice the lanes, took p99 at 50 workers from 307 to 80 ms. Its `Scout` was [removed](backlogs.md). |
+| [The whole fleet on one machine](whole-fleet.md) | Checking afterwards, from links to the brokers' segments | Nothing: no rate held with 4M vehicles. |
+
+## Kafka and the store
+
+All of these are for correctness.
+
+| Decision | What won |
+|---|---|
+| [Brokers forget fences](forgotten-fences.md) | A writer sends under a short lease, and looks for a batch in doubt before it sends it again. |
+| [Whether exchanges are fenced](fenced-exchanges.md) | They are, with one lease for each lane. This overturned the first design. |
+| [Inputs that Kafka's producer doubled](doubled-inputs.md) | The cause is in that client, and two of its settings exclude it. |
+| [Brokers with empty or old disks](broker-disks.md) | Disks are compared before Kafka starts, and what is missing is copied. |
+| [A log that has gone back](gone-back.md) | Each reader looks for its last batch after a change of leader, and the store keeps landmarks. |
+| [Stops that outlast the sinks' retention](long-stops.md) | A stopping writer records its cuts. |
+| [Damage in the store](store-repair.md) | The leader finds it, and any worker rewrites the file in place. |
+| [Quotas and managed clusters](kafka-limits.md) | Throttles are reported, and excuse the delays that they explain. A minute under a quota had no election, against six. |
+| [Failures that take days](slow-failures.md) | Idle bins are checkpointed, and pins expire. What it left open was [closed later](long-stops.md). |
+| [New formats in a rolling upgrade](formats.md) | One number for the job, which the leader raises by itself. |
+| [Secrets in mistaken settings](secrets-in-settings.md) | They are refused where they are read, and never quoted. |
+
+## Job code
+
+All of these are for correctness.
+
+| Decision | What won |
+|---|---|
+| [Inputs that break the job](bad-records.md) | The owner records a rejection in the ledger, and every copy follows it. |
+| [Calls that hang](hung-calls.md) | The call is recorded, and the process replaces itself. A rejection takes a hang on two workers. |
+| [What a rehearsal may see](true-state.md) | Only state that the job could really have had. Rehearsing more then cut a backlog's trips for cold cells from 36,710 to 153. |
+| [A replay that differs](replay-check.md) | Each output carries a digest, and a successor compares before it sends. |
+| [Codecs and upgrades of state](exact-codecs.md) | Objects are stored field by field, in a form of our own. |
+| [A job's libraries and surroundings](job-environment.md) | The job's jar comes first, and its classes are rewritten for a fixed order of sets. |
+| [Upgrading a running job](live-upgrades.md) | A signed record in each lane says when a version begins. |
+| [The time of bridged records](source-time.md) | Partitions are merged at the reader. Lookups that were wrong fell from 358,311 of 400,000 to none of 5,000,000. |
+| [Dropping repeats](dropping-repeats.md) | Each id is kept with the time at which it passed. |
+
+## Checks and surveys
+
+These entries hold methods and findings more than choices.
+
+| Entry | What it holds |
+|---|---|
+| [Checking outputs](checking-outputs.md) | Why `verify` fixes its ends as offsets, and matches records in order. |
+| [Simulation](simulation.md) | Each sweep of seeds, the bugs that it found, and which missing rules it notices. |
+| [Faults on real processes](chaos.md) | How `chaos` works, and what it found. |
+| [The operators under faults](operators-under-faults.md) | One job with every operator, for the simulator and for `chaos`. |
+| [Power cuts](power-cut.md) | Why the log is synced by default: `replicated` lost acknowledged records, and `synced` lost none. |
+| [The check from outside](outside-check.md) | The promises, checked by a harness with none of Tidewater's classes. |
+| [The check of jobs](job-check.md) | What job authors are promised, and which tests became looser. |
+| [The baseline](baseline.md) | Later commits against the first whole version: M1's p99 with the move halved, and T1 rose 1.9 times. |
+| [The cost of 0.2.0's fixes](cost-of-the-fixes.md) | None in T1, but later windows, and more harm to other keys in a takeover. That was [traced later](standbys.md). |
+| [Other costs](other-costs.md) | Starting, stopping, idling, `verify`, large records and one core. |
