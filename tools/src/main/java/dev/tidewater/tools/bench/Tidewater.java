@@ -77,14 +77,13 @@ final class Tidewater implements Engine {
                 rig.dir().resolve("cluster"),
                 node -> node.startsWith("worker-") ? rig.limit().launcher(node, spec.workerMemory) : List.of(),
                 _ -> {});
-        Cluster cluster = nodes.up(blueprint, this::seedIfWanted);
+        Cluster cluster = nodes.up(blueprint, config -> {
+            nameRacks();
+            seedIfWanted(config);
+        });
         Layout layout = cluster.layout();
-        if (spec.backlog > 0 || spec.racks > 0) {
+        if (spec.backlog > 0) {
             nodes.down();
-        }
-        for (int rack = 0; rack < spec.racks; rack++) {
-            String name = "rack-" + rack;
-            Victims.inRack(spec, rack).forEach(worker -> nodes.configure(worker, Setting.RACK, name));
         }
         KafkaLogs logs = new KafkaLogs(rig.brokers().stock());
         operator = cluster.operator();
@@ -110,6 +109,19 @@ final class Tidewater implements Engine {
         return ledgers.layout().lanes().stream()
                 .flatMap(lane -> ledgers.history(lane).ledger().groups().stream())
                 .noneMatch(group -> Seeder.isSeed(group.status().current().id()));
+    }
+
+    /// Before any worker starts. A restart would be a takeover, and warm the code of the one that is timed.
+    private void nameRacks() {
+        Directory directory = new Directory(nodes.dir());
+        for (int rack = 0; rack < spec.racks; rack++) {
+            for (String worker : Victims.inRack(spec, rack).toList()) {
+                directory
+                        .readConfig()
+                        .with(worker, Setting.RACK.name(), "rack-" + rack)
+                        .write();
+            }
+        }
     }
 
     @Override
