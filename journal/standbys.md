@@ -70,8 +70,26 @@ The leader only decides what is worth keeping. In one run's prefill, which overl
 
 With standbys the worst second is the one in which the whole drain happens. The threads here are about 20% busy, and the machine has no room for P1's 40%.
 
-**So standbys stay off by default** until P1 and P2 have been seen to hold with them at full size. [The change](../experiments/standbys-by-default) is ready, and
-the tests on real clusters pass with it.
+## On by default
+
+These runs are of `bench P1 --seconds 10 --extra-warm-up 10` at full size, in turn, on a 32-core machine that ran nothing else. The engine is 5670a3d's.
+
+| | No standbys | One |
+|---|---|---|
+| Steady p99 → with the drain, ms | 36.1 → 32.4 (a noisy host), 18.1 → 19.2, 19.2 → 20.0 | 20.5 → 21.3, 17.7 → 20.0, 19.5 → 20.7 |
+| Worst second, ms | 65, 39, 34 | 64, 29, 39 |
+| The drain, s | 12.4, 8.9, 9.2 | 8.1, 8.6, 4.9 |
+| Alerts, ms | 73, 46, 47 | 49, 51, 46 |
+| Vehicles' windows, ms | 991, 971, 901 | 1,319, 2,884, 897 |
+| The engine's cores, steady | 4.2, 3.4, 3.5 | 4.3, 4.5, 4.5 |
+| Bins of 1,152 with no warm standby before the drain | | 304, 512, 396 |
+
+Scores hold, so one standby became the default. The windows were later in two runs.
+
+**But they held partly because the standbys had given way.** A median second had 240 ms of own events, 360 of standbys and 210 of sleep: the thread
+was at its limit of two thirds, with half of the machine idle. We had expected batches to make a standby's event cheaper than its owner's, and at this rate they do not.
+So `F1-peak` went to the store for some of its bins, and their output waited 2.3 s. The limit exists to leave the core to the compiler and the state's threads. It now holds only where
+the machine has no idle core for those.
 
 ## The rival
 

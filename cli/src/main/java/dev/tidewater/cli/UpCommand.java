@@ -56,7 +56,10 @@ final class UpCommand extends Action {
     @Nullable
     String threads;
 
-    @Option(names = "--standbys", paramLabel = "N", description = "Followers of each bin on other workers. Default: 0.")
+    @Option(
+            names = "--standbys",
+            paramLabel = "N",
+            description = "Warm copies of each bin on other workers. Default: 1.")
     @Nullable
     String standbys;
 

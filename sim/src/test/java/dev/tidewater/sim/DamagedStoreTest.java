@@ -33,7 +33,8 @@ class DamagedStoreTest {
     private final Workload workload = Traffic.draw(new Dice(3));
     private final Layout layout = workload.layout();
     private final Scheduler scheduler = new Scheduler(null);
-    private final World world = World.of(layout, realState(Setup.standard(3, 1)), scheduler, new Dice(1));
+    private final World world =
+            World.of(layout, realState(Setup.standard(3, 1).withStandbys(0)), scheduler, new Dice(1));
     private final Cluster cluster = new Cluster(world);
     private final Ledgers ledgers = new Ledgers(layout, world.brokers(), scheduler);
     private final OutputEqualsReference outputs = new OutputEqualsReference(layout, world.brokers());

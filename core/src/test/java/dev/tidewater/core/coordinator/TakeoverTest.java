@@ -37,7 +37,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TakeoverTest {
     @Test
     void firstPlacementWaitsForTheExpectedWorkersAndGivesRanges() {
-        Rig rig = new Rig(Fixtures.layout(4, 240, 1), CoordinatorSettings.DEFAULT.withExpectedWorkers(2));
+        Rig rig = new Rig(
+                Fixtures.layout(4, 240, 1),
+                CoordinatorSettings.DEFAULT.withExpectedWorkers(2).withStandbys(0));
         rig.startCoordinator("c0");
         rig.startWriter("w0");
         rig.run(5_000);

@@ -100,12 +100,8 @@ public final class Setting<T> {
             of("coordinator-memory", Setting::memory, "1g", "a coordinator's heap");
     public static final Setting<Integer> EXPECTED_WORKERS =
             of("expected-workers", between(1, 100_000), "1", "the workers to wait for before placing bins");
-    /// With 1, a lost worker's output resumes in about a second without the store, drains copy nothing, and checkpoints
-    /// are rare. It is off because P1 has not been seen to hold with it at full size. Turn it on where workers are
-    /// under
-    /// 40% busy and have disk for twice their state. See `journal/standbys.md`.
     public static final Setting<Integer> STANDBYS =
-            of("standbys", between(0, 4), "0", "followers of each bin on other workers");
+            of("standbys", between(0, 4), "1", "warm copies of each bin on other workers");
     public static final Setting<Duration> WORKER_TIMEOUT =
             of("worker-timeout", Setting::interval, null, "the silence after which a worker's bins are taken over");
     public static final Setting<Long> WORKER_COPY_RATE =

@@ -76,7 +76,7 @@ public final class ChaosCommand implements Callable<Integer> {
     @Nullable
     String store;
 
-    @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting of the cluster, such as standbys=1.")
+    @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting of the cluster, such as standbys=0.")
     Map<String, String> overrides = new LinkedHashMap<>();
 
     @Option(

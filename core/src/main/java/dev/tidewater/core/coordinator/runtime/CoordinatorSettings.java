@@ -21,7 +21,7 @@ public record CoordinatorSettings(
         int summaryInterval,
         PaceLimits pace) {
     public static final CoordinatorSettings DEFAULT =
-            new CoordinatorSettings(1, 15_000, 0, 1_500, 2_000, LedgerCursor.SUMMARY_INTERVAL, PaceLimits.DEFAULT);
+            new CoordinatorSettings(1, 15_000, 1, 1_500, 2_000, LedgerCursor.SUMMARY_INTERVAL, PaceLimits.DEFAULT);
 
     public CoordinatorSettings {
         if (expectedWorkers < 0 || standbys < 0) {
