@@ -307,6 +307,11 @@ public final class Worker implements AutoCloseable {
         return (heartbeats.isFollowing() && spareTime.isResting() ? 1 : Math.max(idleMs, 1)) * 1_000_000;
     }
 
+    /// Says whether the machine has an idle core, so that standbys may take all of this thread's spare time.
+    public void setCoreToSpare(boolean hasOne) {
+        spareTime.setCoreToSpare(hasOne);
+    }
+
     /// Asks the leader to move all of its bins away. Any thread may call it.
     public void leave() {
         heartbeats.announceLeaving();

@@ -40,7 +40,8 @@ final class EventLoop implements Runnable {
             KafkaConfig kafka,
             StateHost state,
             LinkClient links,
-            HangReport hangs) {}
+            HangReport hangs,
+            CpuWatch cpu) {}
 
     private final Shared shared;
     private final int thread;
@@ -101,6 +102,7 @@ final class EventLoop implements Runnable {
                 log.poll(PARKED_POLL.toNanos());
                 continue;
             }
+            worker.setCoreToSpare(shared.cpu.hasCoreToSpare());
             boolean worked = worker.doWork();
             // Job code has left its own, in which Kafka's classes would find the job's copies of themselves.
             JobEnvironment.switchTo(EventLoop.class.getClassLoader());

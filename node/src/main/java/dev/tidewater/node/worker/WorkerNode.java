@@ -50,7 +50,8 @@ public final class WorkerNode {
                         Tls.client(config),
                         Token.of(config),
                         cluster.job().id()),
-                new HangReport(cluster.kafka(), restart));
+                new HangReport(cluster.kafka(), restart),
+                CpuWatch.start(memory.threads()));
         MemoryWatch.start(memory, shared.state());
         loops = IntStream.range(0, memory.threads())
                 .mapToObj(thread -> new EventLoop(shared, thread))

@@ -10,8 +10,8 @@ public final class SpareTime {
 
     private static final int TURN_ITEMS = 32;
     /// Standbys rest while the thread works for more than this share of the time. Its sockets, the compiler and the
-    /// state's files need the rest of the core.
-    static final double BUSIEST = 2 / 3.0;
+    /// state's files need the rest of the core, unless the machine has another for them.
+    public static final double BUSIEST = 2 / 3.0;
 
     private static final long MOST_CREDIT_NS = 5_000_000;
     private static final long MOST_DEBT_NS = 20_000_000;
@@ -20,10 +20,15 @@ public final class SpareTime {
     private long creditNs = MOST_CREDIT_NS;
     private long settledNs;
     private boolean isResting;
+    private boolean hasCoreToSpare;
 
     public SpareTime(Clock clock) {
         this.clock = clock;
         this.settledNs = clock.nowNs();
+    }
+
+    public void setCoreToSpare(boolean hasOne) {
+        hasCoreToSpare = hasOne;
     }
 
     /// Ends a duty cycle in which there was other work.
@@ -37,7 +42,7 @@ public final class SpareTime {
 
     /// Ends one in which there was none with a slice of a job. Returns whether that got anywhere.
     public boolean offer(long cycleStartNs, BulkScheduler.Job job) {
-        isResting = creditNs + (cycleStartNs - settledNs) * BUSIEST < 0;
+        isResting = !hasCoreToSpare && creditNs + (cycleStartNs - settledNs) * BUSIEST < 0;
         if (isResting) {
             return false;
         }

@@ -17,6 +17,16 @@ class SpareTimeTest {
     @ParameterizedTest
     @ValueSource(doubles = {0, 0.3, 0.6, 0.8})
     void standbysGetShortSlicesOfWhatTheOwnWorkLeavesOfTwoThirds(double ownShare) {
+        assertThat(standbysShare(ownShare, false)).isCloseTo(Math.max(0, SpareTime.BUSIEST - ownShare), within(0.02));
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.5, 0.8})
+    void besideAnIdleCoreTheyGetAllThatItLeaves(double ownShare) {
+        assertThat(standbysShare(ownShare, true)).isCloseTo(1 - ownShare, within(0.02));
+    }
+
+    private double standbysShare(double ownShare, boolean hasCoreToSpare) {
         SpareTime spare = new SpareTime(new Clock() {
             @Override
             public long nowNs() {
@@ -28,6 +38,7 @@ class SpareTimeTest {
                 return nowNs / MS;
             }
         });
+        spare.setCoreToSpare(hasCoreToSpare);
         long ownNs = 0;
         while (nowNs < 2_000 * MS) {
             long startNs = nowNs;
@@ -42,7 +53,7 @@ class SpareTimeTest {
                 nowNs += MS / 4;
             }
         }
-        assertThat(standbyNs / (double) nowNs).isCloseTo(Math.max(0, SpareTime.BUSIEST - ownShare), within(0.02));
+        return standbyNs / (double) nowNs;
     }
 
     private boolean turn(int items) {
