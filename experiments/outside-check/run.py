@@ -175,7 +175,7 @@ def operate(rng):
 
 
 def has_standbys():
-    return settings.get("standbys", "0") != "0"
+    return settings.get("standbys") != "0"
 
 
 def apply_preview(path, seconds):
