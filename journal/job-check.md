@@ -3,7 +3,7 @@
 This check used only the manual and the changelog, new jobs, `kcat` and Kafka's Java clients. Each cluster had two small workers, on
 a busy machine. Each case ran once at each commit that is named.
 
-The first three sections are about 0.2.0. [The check of 0.3.0](#release-030) was made in the same way, by somebody who wrote none of the engine.
+The first three sections are about 0.2.0. [The check of 0.3.0](#release-030) was made in the same way, apart from the work on the engine.
 
 ## New jobs
 

@@ -15,7 +15,7 @@ stopped by itself. Promise 4 held in both calm phases, but [fails on nearly full
 
 ## Release 0.2.0
 
-The sections after this one are about 0.1.0. This check was made in the same way, by somebody who had not read the engine.
+The sections after this one are about 0.1.0. This check was made in the same way, without reading the engine's code.
 
 **At `94cb35c`, every run on separate machines passed, and three runs on one machine failed.** No run lost or doubled an acknowledged
 input or had a wrong output, except where all brokers' disks were put back on purpose. See [the failures](#failures).
@@ -88,7 +88,7 @@ Each of these had one VM of eight cores. A cell gives the seed, the faults and t
 | `run.py --old` | 713, 26, 569,055 | 823, 27, 708,199 | 933, 29, 576,754 |
 | `run.py --old --stopped` | 714, 20, 529,926 | 824, 23, 544,763 | 934, 23, 593,340 |
 
-The same programs were run again at `e6339a3`, this time by one of the engine's authors, on one VM of eight cores each. All outputs were right.
+The same programs were run again at `e6339a3`, this time with knowledge of the engine's code, on one VM of eight cores each. All outputs were right.
 
 | Run | Faults | Inputs acknowledged | Verdict |
 |---|--:|--:|---|

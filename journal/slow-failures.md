@@ -17,7 +17,7 @@ so a pin could be an hour old when it was made. The simulator failed 20 of its f
 counts from when it first saw the pin, so a restart only delays trimming.
 
 **Not fixed.** A job that is stopped for longer than its sinks' retention cannot scan either. A last checkpoint at
-`down` would cover a planned stop, but not a crash (reasoning).
+`down` would cover a planned stop, but not a crash (reasoning). [A later entry](long-stops.md) covers both.
 
 ## Where the engine and the reference differed
 

@@ -12,7 +12,7 @@ chosen ones was built. The costs are arithmetic, for 400 workers and 6 TB.
 
 | Option | Why not, or why |
 |---|---|
-| The owner uploads the run again with its next checkpoint | The smallest change, and my first thought. It cannot help when it matters most: a killed owner comes back with no right to publish, and a drain is pinned to the old checkpoint. |
+| The owner uploads the run again with its next checkpoint | The smallest change, and our first thought. It cannot help when it matters most: a killed owner comes back with no right to publish, and a drain is pinned to the old checkpoint. |
 | The new owner fetches from a peer | Workers have no connections to each other, and the store would stay damaged. |
 | **Rewrite the file in place** | A manifest has a checksum for every run and extra, so any process may write bytes that match. It needs no ownership, no ledger record and no new format. |
 
@@ -38,7 +38,7 @@ order of names the reader would chase a writer's new files for ever.
 ## What the simulator found
 
 The first version passed its scripted tests, a real cluster, and the first 2,500 seeds. A longer range had 16 failures
-by the time that I stopped it.
+by the time that we stopped it.
 
 | Cause | Change |
 |---|---|
@@ -46,7 +46,7 @@ by the time that I stopped it.
 | A follower restored from the only copy, and merged it away. | A restored run becomes spare when it is released. |
 | A bin left, the writer went on with its other bins, and their shared manifest was deleted. | Once any claim has asked to keep bytes, they are kept. |
 | A bridge that fell back to its start skipped the trimmed input, as bridges do, and so miscounted its rejects. | It waits for the repair, like any other bin. |
-| A standby's pin named pieces that nobody had any more, so the lane could never be trimmed. | After 20 s the standby is given a new pin. I first did that only if the current checkpoint was whole, but it often shares the damaged pack. |
+| A standby's pin named pieces that nobody had any more, so the lane could never be trimmed. | After 20 s the standby is given a new pin. We first did that only if the current checkpoint was whole, but it often shares the damaged pack. |
 
 Then all 2,559 seeds below 30,000 that damage the store passed.
 
