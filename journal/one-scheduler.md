@@ -15,7 +15,7 @@ These are two seconds of one worker, in ms, after the drain and before it.
 | With a closing, at about 83,000 events/s | 817 | 74 | 14 | 92 | 0 | 347 | 42 |
 | Without, at about 62,000 | 331 | 7 | 12 | 110 | 542 | 9 | 11 |
 
-**Our guess was wrong.** We, and the plan, took it that bulk work kept events from the thread. But timers and later stages had under a
+**Our guess was wrong.** We took it that bulk work kept events from the thread. But timers and later stages had under a
 tenth of it, and nothing held the events. The events themselves cost twice as much during a closing, 10 µs against 5, and filled the
 thread. Each one looked for its key's due timer, ran it early and kept its output. That also left so little for the other timers that
 the closing lasted for seconds, and so made more events pay.
@@ -42,7 +42,7 @@ divisors. It was not timed on M3, which `Leeway` was made for, nor on NEXMark.
 
 ## Sealed windows without tables
 
-The plan was a table of rows for each closing time, with no timer for each key. That needs a new stored format and a migration of
+We had meant to build a table of rows for each closing time, with no timer for each key. That needs a new stored format and a migration of
 open windows. But a window's cell already holds its closing time, and its timer touches no other cell. So an event can ignore its
 key's timers until it reads a cell whose time has passed, which only a late event does. It is then stopped, and takes the old path.
 
