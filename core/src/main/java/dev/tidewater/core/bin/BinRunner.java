@@ -134,9 +134,8 @@ public final class BinRunner {
         return programs.at(timeMs).isTimed(channel);
     }
 
-    /// Applies an event of a source although the bin has timers due, if that changes no channel's order. Where the
-    /// key's own
-    /// timers can matter to it they run first, and their output waits for their turn.
+    /// Applies an event of a source although the bin has timers due, if that changes no channel's order. Where
+    /// the key's own timers can matter to it they run first, and their output waits for their turn.
     public Passing applyAhead(Bin bin, LogRecord record, long timeMs, Prefetcher prefetcher) {
         Slice key = record.key();
         if (!isAtHome(record)) {

@@ -73,9 +73,8 @@ final class Programs {
         return hasWindows;
     }
 
-    /// Whether the state of a bin's keyed functions may depend on rows that close by a time. That takes an upgrade
-    /// which
-    /// has put a function behind windows that were open.
+    /// Whether the state of a bin's keyed functions may depend on rows that close by a time. That takes an
+    /// upgrade which has put a function behind windows that were open.
     boolean awaitRows(Bin bin, long throughMs) {
         return !areWindowsApart && bin.windows.nextMs() <= throughMs;
     }

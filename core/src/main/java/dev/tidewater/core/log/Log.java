@@ -1,5 +1,6 @@
 package dev.tidewater.core.log;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,14 @@ public interface Log {
 
     /// An offset that the partition's replicated end has reached. A stale leader may give a low one.
     CompletableFuture<Long> endOffset(Partition partition);
+
+    /// The same for several partitions. It fails if any does.
+    default CompletableFuture<List<Long>> endOffsets(List<Partition> partitions) {
+        List<CompletableFuture<Long>> ends =
+                partitions.stream().map(this::endOffset).toList();
+        return CompletableFuture.allOf(ends.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> ends.stream().map(CompletableFuture::resultNow).toList());
+    }
 
     /// Stops another producer id from ever appending to a partition. The result is the offset of a marker that has
     /// been read back from the replicated log: none of that producer's records is, or will be, after it. The future

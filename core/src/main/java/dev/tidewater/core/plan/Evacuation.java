@@ -32,9 +32,8 @@ final class Evacuation {
         }
     }
 
-    /// The heavy bins go first, each to its standby or else to the emptiest host. Standbys then take what they have
-    /// room
-    /// for, and the rest go in runs, until a host has its share.
+    /// The heavy bins go first, each to its standby or else to the emptiest host. Standbys then take what they
+    /// have room for, and the rest go in runs, until a host has its share.
     void toEmptiest() {
         if (draft.takers.length == 0) {
             return;

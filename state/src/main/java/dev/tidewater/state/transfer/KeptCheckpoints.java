@@ -17,9 +17,9 @@ import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Keeps all of each bin's current checkpoint on its writer's disk, so that the `StoreRepairer` can give the store back
-/// any
-/// part of it: the manifest, the extra, and the runs, even those that have since been merged away. Thread-safe.
+/// Keeps all of each bin's current checkpoint on its writer's disk, so that the `StoreRepairer` can give the
+/// store back any part of it: the manifest, the extra, and the runs, even those that have since been merged
+/// away. Thread-safe.
 ///
 /// A checkpoint is kept until the second one after it begins. The one between has been published by then.
 public final class KeptCheckpoints {

@@ -20,9 +20,8 @@ import org.jspecify.annotations.Nullable;
 /// Looks after the store for a leader: it deletes what a lane no longer needs, and checks the rest. Both go by one
 /// listing. It blocks on the store. Several threads may sweep at once, each a different lane.
 ///
-/// A lane rests between sweeps in proportion to its listing and manifests, so that the store's load stays about the
-/// same
-/// at any size. See `journal/full-density.md`.
+/// A lane rests between sweeps in proportion to its listing and manifests, so that the store's load stays about
+/// the same at any size. See `journal/full-density.md`.
 public final class Sweeper {
     /// How fast all lanes together are read back, unless a pass would then take over a day.
     public static final long LEAST_BYTES_PER_SECOND = 4 << 20;

@@ -30,8 +30,7 @@ import org.jspecify.annotations.Nullable;
 /// That costs no processor time while a job runs, and a third of the space.
 ///
 /// The broker must not fail meanwhile, since its segments might then hold records that were never committed. No
-/// producer
-/// may use transactions.
+/// producer may use transactions.
 final class Archive implements Logs {
     private static final int RECORDS_PER_POLL = 10_000;
     private static final String SUFFIX = ".log";

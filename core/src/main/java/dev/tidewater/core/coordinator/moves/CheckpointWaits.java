@@ -9,9 +9,9 @@ import java.util.Map;
 
 /// The queued steps whose bins are to be checkpointed before they start.
 ///
-/// A bin with a standby may have gone for minutes without a checkpoint. Its destination would fetch all of the lane
-/// since
-/// then, and a drain's many steps would multiply the brokers' traffic. See `journal/fifty-workers.md`.
+/// A bin with a standby may have gone for minutes without a checkpoint. Its destination would fetch all of the
+/// lane since then, and a drain's many steps would multiply the brokers' traffic. See
+/// `journal/fifty-workers.md`.
 final class CheckpointWaits {
     /// A replay is worth avoiding if it spans this much time and this many of the lane's records.
     private static final long LONG_REPLAY_MS = 15_000;

@@ -27,9 +27,8 @@ import java.util.function.BiPredicate;
 public final class Followers {
     /// For how long a takeover has the workers and the store to itself.
     private static final long TAKEOVER_MS = 3_000;
-    /// A bin that has lost its standby is soon checkpointed, which spares the next one minutes of replay. That is
-    /// waited
-    /// for unless its checkpoint is younger than this, and for no longer.
+    /// A bin that has lost its standby is soon checkpointed, which spares the next one minutes of replay. That
+    /// is waited for unless its checkpoint is younger than this, and for no longer.
     private static final long RECENT_MS = 8_000;
 
     private final int standbys;

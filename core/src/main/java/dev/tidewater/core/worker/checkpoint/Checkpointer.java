@@ -67,7 +67,7 @@ public final class Checkpointer {
     private record Resting(long sinceMs, long forMs) implements Phase {}
 
     /// The sinks' ends are asked for before the bins are captured, so that no later output can lie before them.
-    private record Locating(Cursor cursor, List<CompletableFuture<Long>> sinkEnds) implements Phase {}
+    private record Locating(Cursor cursor, CompletableFuture<List<Long>> sinkEnds) implements Phase {}
 
     private record Storing(
             LedgerRecord.Published record,
@@ -121,21 +121,14 @@ public final class Checkpointer {
                 phase = cursor == null ? rest() : locate(cursor);
             }
             case Locating(Cursor cursor, var sinkEnds)
-            when sinkEnds.stream().allMatch(CompletableFuture::isDone) -> {
+            when sinkEnds.isDone() -> {
                 if (cursor.members().stream().noneMatch(Checkpointer::canCapture)
-                        || sinkEnds.stream().anyMatch(CompletableFuture::isCompletedExceptionally)) {
+                        || sinkEnds.isCompletedExceptionally()) {
                     phase = rest();
                 } else if (cursor.isSettled()) {
                     Activity before = context.account().turnTo(Activity.CHECKPOINTS);
                     Holding first = neediest(cursor, _ -> true);
-                    phase = first == null
-                            ? rest()
-                            : capture(
-                                    cursor,
-                                    first,
-                                    sinkEnds.stream()
-                                            .map(CompletableFuture::resultNow)
-                                            .toList());
+                    phase = first == null ? rest() : capture(cursor, first, sinkEnds.resultNow());
                     context.account().turnTo(before);
                 } else {
                     cursor.awaitSettling();
@@ -216,9 +209,8 @@ public final class Checkpointer {
         };
     }
 
-    /// For how many intervals the cursor's bins may go without a checkpoint if they have no standby. Sizing more bins
-    /// than
-    /// one turn's would hold the thread.
+    /// For how many intervals the cursor's bins may go without a checkpoint if they have no standby. Sizing
+    /// more bins than one turn's would hold the thread.
     private static double intervalsAlone(Cursor cursor) {
         if (cursor.members().size() > MOST_BINS) {
             return 1;
@@ -242,9 +234,7 @@ public final class Checkpointer {
     private Phase locate(Cursor cursor) {
         return new Locating(
                 cursor,
-                context.layout().stage(lane.stage()).sinks(lane.index()).stream()
-                        .map(context.log()::endOffset)
-                        .toList());
+                context.log().endOffsets(context.layout().stage(lane.stage()).sinks(lane.index())));
     }
 
     /// The cursor with the bin that has the oldest checkpoint, among bins that a new one would help.

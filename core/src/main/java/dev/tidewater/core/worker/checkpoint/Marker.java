@@ -42,7 +42,7 @@ public final class Marker {
     private record Resting(long untilMs) implements Phase {}
 
     /// The sinks' ends are asked for before the bins are counted, so that no later output can lie before them.
-    private record Locating(List<CompletableFuture<Long>> sinkEnds) implements Phase {}
+    private record Locating(CompletableFuture<List<Long>> sinkEnds) implements Phase {}
 
     private record Sending(List<LedgerRecord.Marked> records, AckBarrier sent) implements Phase {}
 
@@ -87,17 +87,11 @@ public final class Marker {
             case Resting(long untilMs)
             when nowMs >= untilMs ->
                 phase = isMarked(stage, ledger) && isWorthwhile(nowMs)
-                        ? new Locating(stage.sinks(lane.index()).stream()
-                                .map(context.log()::endOffset)
-                                .toList())
+                        ? new Locating(context.log().endOffsets(stage.sinks(lane.index())))
                         : rest(nowMs);
             case Locating(var sinkEnds)
-            when sinkEnds.stream().allMatch(CompletableFuture::isDone) ->
-                phase = sinkEnds.stream().anyMatch(CompletableFuture::isCompletedExceptionally)
-                        ? rest(nowMs)
-                        : count(sinkEnds.stream()
-                                .map(CompletableFuture::resultNow)
-                                .toList());
+            when sinkEnds.isDone() ->
+                phase = sinkEnds.isCompletedExceptionally() ? rest(nowMs) : count(sinkEnds.resultNow());
             case Sending(var records, AckBarrier sent)
             when sent.hasPassed() -> {
                 records.forEach(controls::record);

@@ -100,9 +100,8 @@ public final class HeldOutput {
         this.budget = budget;
     }
 
-    @SuppressWarnings("JdkObsolete")
-    public // It is a queue that is also a list, and most have one chunk.
-    void add(Output output) {
+    @SuppressWarnings("JdkObsolete") // It is a queue that is also a list, and most have one chunk.
+    public void add(Output output) {
         if (chunks.isEmpty() || chunks.getLast().bytes.length() >= CHUNK_BYTES - 256) {
             chunks = chunks.isEmpty() ? new LinkedList<>() : chunks;
             chunks.add(new Chunk());
