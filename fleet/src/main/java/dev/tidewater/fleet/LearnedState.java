@@ -14,6 +14,10 @@ public final class LearnedState {
         AnomalyModel.COUNT.codec().encode(events, out);
     }
 
+    public static long cellAt(int latE6, int lonE6) {
+        return Reading.cellAt(latE6, lonE6);
+    }
+
     public static void writeEntry(long cell, ByteWriter out) {
         AnomalyModel.CODEBOOKS.keyCodec().encode(cell, out);
     }

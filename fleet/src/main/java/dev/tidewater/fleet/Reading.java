@@ -26,6 +26,10 @@ record Reading(long seq, long deviceTimeMs, int fleet, int latE6, int lonE6, int
 
     /// The cell of the map that it is in.
     long cell() {
+        return cellAt(latE6, lonE6);
+    }
+
+    static long cellAt(int latE6, int lonE6) {
         long row = Math.floorDiv(latE6, CELL_SIZE_E6);
         int column = Math.floorDiv(lonE6, CELL_SIZE_E6);
         return (row << 32) | Integer.toUnsignedLong(column);

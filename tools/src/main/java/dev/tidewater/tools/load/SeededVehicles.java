@@ -39,7 +39,7 @@ final class SeededVehicles implements CheckpointBuilder.Cells {
         int mapCell = cell % (mapCells + 1);
         CellNames.write(out, mapCell == mapCells ? COUNT : CODEBOOKS, Slice.of(keyOf(cell)));
         if (mapCell < mapCells) {
-            LearnedState.writeEntry(mapCell, out);
+            LearnedState.writeEntry(idOf(mapCell), out);
         }
     }
 
@@ -51,8 +51,13 @@ final class SeededVehicles implements CheckpointBuilder.Cells {
         } else {
             int[] signals = new int[TelemetryWriter.SIGNALS];
             LaneTraffic.usualSignals(numbers[cell / (mapCells + 1)], mapCell, 0, signals);
-            LearnedState.writeCodebook(new String(keyOf(cell), UTF_8), mapCell, signals, out);
+            LearnedState.writeCodebook(new String(keyOf(cell), UTF_8), idOf(mapCell), signals, out);
         }
+    }
+
+    /// The job knows a map cell by where it lies.
+    private static long idOf(int mapCell) {
+        return LearnedState.cellAt(TelemetryWriter.latE6(mapCell), TelemetryWriter.lonE6(mapCell));
     }
 
     private byte[] keyOf(int cell) {

@@ -26,8 +26,8 @@ final class TelemetryWriter {
         field(1, seq);
         field(2, deviceTimeMs);
         field(3, fleet);
-        field(4, zigZag(40_000_000 + cell / COLUMNS * CELL_E6));
-        field(5, zigZag(-100_000_000 + cell % COLUMNS * CELL_E6));
+        field(4, zigZag(latE6(cell)));
+        field(5, zigZag(lonE6(cell)));
         out.putByte(6 << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED);
         int lengthAt = out.reserve(1);
         for (int signal : signals) {
@@ -36,6 +36,14 @@ final class TelemetryWriter {
         out.array()[lengthAt] = (byte) (out.length() - lengthAt - 1);
         field(SENT_US_FIELD, sentUs);
         return out;
+    }
+
+    static int latE6(int cell) {
+        return 40_000_000 + cell / COLUMNS * CELL_E6;
+    }
+
+    static int lonE6(int cell) {
+        return -100_000_000 + cell % COLUMNS * CELL_E6;
     }
 
     /// Adds 5 KB to the message.

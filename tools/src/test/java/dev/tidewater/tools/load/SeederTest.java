@@ -3,9 +3,16 @@ package dev.tidewater.tools.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.Node;
+import dev.tidewater.core.bin.CellNames;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.fleet.FleetJob;
+import dev.tidewater.fleet.LearnedState;
 import dev.tidewater.fleet.proto.Score;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Setting;
@@ -15,6 +22,10 @@ import dev.tidewater.node.local.LocalCluster;
 import dev.tidewater.node.local.Ports;
 import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.store.CheckpointStore;
+import dev.tidewater.testkit.EarlierState;
+import dev.tidewater.testkit.Input;
+import dev.tidewater.testkit.Lane;
+import dev.tidewater.testkit.SourceLane;
 import dev.tidewater.tools.Shard;
 import dev.tidewater.tools.StockKafka;
 import dev.tidewater.tools.Unchecked;
@@ -25,10 +36,16 @@ import dev.tidewater.tools.verify.Spool;
 import dev.tidewater.tools.verify.Verdict;
 import dev.tidewater.tools.verify.Verifier;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -79,6 +96,44 @@ class SeederTest {
         } finally {
             local.destroy();
         }
+    }
+
+    /// A check cannot tell: a cell under a wrong name is absent for the workers and the reference alike.
+    @Test
+    void theSeededCellsAreThoseThatAPrefillWouldUse() {
+        Traffic traffic = new Traffic(1, 3, 1, 1_100, Set.of());
+        SeededVehicles vehicles = new SeededVehicles(new int[] {0, 1, 2}, traffic.cells());
+        Set<ByteBuffer> seeded = new HashSet<>();
+        for (int cell = 0; cell < vehicles.count(); cell++) {
+            ByteWriter name = new ByteWriter();
+            vehicles.writeName(cell, name);
+            seeded.add(ByteBuffer.wrap(name.toArray()));
+        }
+
+        Graph graph = Flow.graphOf(new FleetJob(), Map.of());
+        Set<ByteBuffer> used = new HashSet<>();
+        SourceLane reference = new SourceLane(graph, new Lane(0, 0), 1, (_, _) -> 0, _ -> {}, _ -> {});
+        reference.startFrom(cells -> {
+            for (EarlierState.Name cell : cells) {
+                if (((Node.Keyed) graph.nodes().get(cell.node())).name().equals(LearnedState.NODE)) {
+                    ByteWriter name = new ByteWriter();
+                    CellNames.write(
+                            name, CellNames.stateNumber(LearnedState.NODE, cell.state()), Slice.of(cell.keyBytes()));
+                    name.putBytes(cell.entryBytes());
+                    used.add(ByteBuffer.wrap(name.toArray()));
+                }
+            }
+            return Collections.nCopies(cells.size(), Optional.empty());
+        });
+        LaneTraffic lane = LaneTraffic.of(traffic, 1, List.of(0)).getFirst();
+        LongStream.range(0, lane.prefillEvents())
+                .forEach(index -> lane.sendPrefill(
+                        index,
+                        1_000_000,
+                        (_, key, value) ->
+                                reference.accept(Input.event(index, 1_000, key.toArray(), value.toArray()))));
+
+        assertThat(used).hasSize(vehicles.count()).isEqualTo(seeded);
     }
 
     private static Blueprint blueprint() {
