@@ -2,6 +2,7 @@ package dev.tidewater.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.coordinator.lanes.LongReplay;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.ledger.LedgerRecord.Assign;
@@ -165,8 +166,21 @@ class StandbysTest {
         assertThat(coveredOn(rig, "w0")).isEqualTo(94);
         assertThat(rig.records(Follow.class)).hasSize(follows);
 
-        rig.run(6_000);
+        rig.run(LongReplay.WAIT_MS);
         assertThat(rig.worker("w2").bins()).isEqualTo(30);
+    }
+
+    @Test
+    void soDoesANewStandby() {
+        Rig rig = covered(4);
+        rig.writers.values().forEach(writer -> writer.mark(1_000_000));
+        rig.run(1_000);
+        rig.kill("w0");
+        rig.run(15_000);
+        assertThat(uncovered(rig)).isGreaterThan(100);
+
+        rig.run(LongReplay.WAIT_MS);
+        assertThat(uncovered(rig)).isZero();
     }
 
     private static int coveredOn(Rig rig, String worker) {

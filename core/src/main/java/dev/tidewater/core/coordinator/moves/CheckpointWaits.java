@@ -1,24 +1,13 @@
 package dev.tidewater.core.coordinator.moves;
 
-import dev.tidewater.core.ledger.BinStatus;
-import dev.tidewater.core.ledger.Mark;
+import dev.tidewater.core.coordinator.lanes.LongReplay;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import java.util.HashMap;
 import java.util.Map;
 
-/// The queued steps whose bins are to be checkpointed before they start.
-///
-/// A bin with a standby may have gone for minutes without a checkpoint. Its destination would fetch all of the
-/// lane since then, and a drain's many steps would multiply the brokers' traffic. See
-/// `journal/fifty-workers.md`.
+/// The queued steps whose bins are to be checkpointed before they start, to spare them a [LongReplay].
 final class CheckpointWaits {
-    /// A replay is worth avoiding if it spans this much time and this many of the lane's records.
-    private static final long LONG_REPLAY_MS = 15_000;
-
-    private static final long LONG_REPLAY_RECORDS = 200_000;
-    private static final long LONGEST_WAIT_MS = 8_000;
-
     private Map<Move, Long> sinceMs = new HashMap<>();
     private Map<Move, Long> before = Map.of();
 
@@ -34,7 +23,7 @@ final class CheckpointWaits {
         }
         long beganMs = before.getOrDefault(move, nowMs);
         sinceMs.put(move, beganMs);
-        return nowMs - beganMs < LONGEST_WAIT_MS;
+        return nowMs - beganMs < LongReplay.WAIT_MS;
     }
 
     BinSet bins(LaneId lane) {
@@ -47,12 +36,8 @@ final class CheckpointWaits {
     /// One bin speaks for the step, since a long queue is looked at often.
     private static boolean hasLongReplay(Move move) {
         int bin = move.step().bins().firstFrom(0);
-        BinStatus status = move.lane().ledger().status(bin);
-        Mark.Place marked = move.lane().ledger().marks().place(bin);
-        return marked != null
-                && status.pins().size() > 1
-                && marked.takenMs() - status.current().takenMs() > LONG_REPLAY_MS
-                && marked.offset() - status.current().offset() > LONG_REPLAY_RECORDS
+        return move.lane().ledger().status(bin).pins().size() > 1
+                && LongReplay.awaits(move.lane(), bin)
                 && !move.destinationHolding().pinned().contains(bin);
     }
 }

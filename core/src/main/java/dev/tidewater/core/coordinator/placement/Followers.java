@@ -1,6 +1,7 @@
 package dev.tidewater.core.coordinator.placement;
 
 import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.lanes.LongReplay;
 import dev.tidewater.core.coordinator.load.CopySpacer;
 import dev.tidewater.core.coordinator.load.Loads;
 import dev.tidewater.core.coordinator.membership.LaneShare;
@@ -107,14 +108,16 @@ public final class Followers {
     }
 
     private BinSet worthLoading(Lane lane, BinSet bins) {
-        if (bins.isEmpty()
-                || clock.nowMs() - lackingSinceMs.computeIfAbsent(lane.id(), _ -> clock.nowMs()) > RECENT_MS) {
+        if (bins.isEmpty()) {
             return bins;
         }
+        long waitedMs = clock.nowMs() - lackingSinceMs.computeIfAbsent(lane.id(), _ -> clock.nowMs());
         long recentMs = clock.wallMs() - RECENT_MS;
         return BinSet.of(bins.stream().filter(bin -> {
             long takenMs = lane.ledger().status(bin).current().takenMs();
-            return takenMs == 0 || takenMs > recentMs;
+            return LongReplay.awaits(lane, bin)
+                    ? waitedMs > LongReplay.WAIT_MS
+                    : waitedMs > RECENT_MS || takenMs == 0 || takenMs > recentMs;
         }));
     }
 
