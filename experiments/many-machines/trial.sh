@@ -1,8 +1,9 @@
 # shellcheck shell=bash disable=SC2154
 # The load, moves and faults, for host.sh. RATE, VEHICLES and STATE size the load.
 
-# Seconds into the run at which each phase begins. With END=100 the run has no faults, and with END=60 no drain.
-STEADY=30 MOVE=60 RETURN=100 KILL=125 LOSS=150 END=${END:-180}
+# Seconds into the run at which each phase begins. With END=120 the run has no faults, and with END=60 no drain.
+STEADY=30 MOVE=60 RETURN=${RETURN:-120}
+KILL=$((RETURN + 25)) LOSS=$((RETURN + 50)) END=${END:-$((RETURN + 80))}
 # The floor comes before the run. Its first 20 seconds do not count.
 FLOOR=-40
 paused=$((workers * 3 / 10 + 1)) killed=$((workers * 6 / 10 + 1))
@@ -35,7 +36,7 @@ stolen() {
 prefill() {
     if directs; then tidewater load --floor --duration 0s; fi
     place "${clients[@]}" >/dev/null || return 0
-    until call GET status | grep -q '"running":true'; do sleep 1; done
+    until call GET status | grep -q '"running":true'; do sleep 3; done
     load --prefill --duration 0s --patience 3m
     note prefilled
 }
@@ -55,6 +56,7 @@ floor() {
 observe() {
     local second pid
     echo "$zero" >"$RESULTS/zero"
+    echo "FLOOR=$FLOOR STEADY=$STEADY MOVE=$MOVE RETURN=$RETURN KILL=$KILL LOSS=$LOSS" >"$RESULTS/phases"
     "$here/sample" $((zero + FLOOR)) $((zero + END)) >"$RESULTS/machine.jsonl" &
     if pid=$(cat "$DIR"/broker-*.pid 2>/dev/null); then
         timeout $((zero + END + 2 - $(date +%s))) "$JAVA_HOME/bin/java" -XX:+UseSerialGC -XX:TieredStopAtLevel=1 \
@@ -126,7 +128,7 @@ verify() {
     note verified
 }
 
-# whole TIME   does every step. The run begins at that Unix time, which should be a multiple of 10, and 100 s away or more.
+# whole TIME   does every step. The run begins at that Unix time, which should be a multiple of 10, and 140 s away or more.
 # With UNCHECKED=1 it only counts the scores.
 whole() {
     zero=$1
