@@ -20,6 +20,10 @@ slow store is not blamed on the job. It first runs each batch of input to no eff
 with timers, windows or output before it is refused. The builder and the reader share the run format with the engine, so a fault there could hide; `SeederTest`
 also checks a score's count against the known number of events.
 
+**A wrong seed passed the check.** The first seeder numbered map cells as the load does, while the job names them by latitude and longitude. No event ever found a seeded codebook, and
+neither did the reference, so all outputs agreed. It showed only when takers on separate machines made 2 reads from the store where 400 were due. `SeederTest` now compares the seeded names with those
+that a prefill reads.
+
 ## What checkpoints write
 
 `CheckpointBytes` runs the production backend on simulated time, for 4 of the 328 bins, and scales the counts. It starts from seeded state. Extras are left out, and
@@ -54,9 +58,12 @@ Files average 29 GB over the five days, in which live state grows from 15 to 21 
 | 30 s; 24 h | 0.50 | 1.41 | 1.08 | 0.15 |
 | 60 s; 48 h | 0.33 | 1.32 | 0.83 | 0.10 |
 
-(A real worker of the first release, whose open windows were cells too, had written 6.1 MB/s at 5 s. The gap was not traced.) None of these meets 0.6 MB/s, so C1 needs standbys. But a worker whose disk has no room
-for them is just the one with the most to write. Its takeover already waits many seconds for the store, so `Checkpointer` gives a cursor one interval for each 2.5 GB, up to six,
-and at most 250,000 events. At full density that is 30 s and 150,000 events, with 4,300 more cells to read than at 5 s in the worst case. Small state stays at 5 s.
+(A real worker of the first release, whose open windows were cells too, had written 6.1 MB/s at 5 s. The gap was not traced.) None of these meets 0.6 MB/s, so C1 needs standbys.
+
+**Tried and taken back** (f421fde): one interval for each 2.5 GB of a cursor, up to 30 s and 250,000 events. It cuts the bytes to a third, and I reckoned that such a takeover waits many seconds
+anyway. But its replay has 3,600 more cold cells at worst, or 500 for each of seven takers, and on separate machines a taker got only 25 to 50 small reads a second from the store (below).
+That would add up to ten seconds or more, to miss C1 by less. This is arithmetic: the two intervals were not run side by side. So a bin with no standby stays at 5 s, which bounds its replay,
+and stretches to 30 s only while the store is overloaded, as before.
 
 ### The rival: frequent checkpoints of changed bytes
 
@@ -109,3 +116,28 @@ Parallel lanes alone would have read 880 MB of manifests every minute, so a lane
 Small stores are still swept in every round. Caching manifests was the first idea and was dropped: they name 29 million pieces, and a cached one says nothing of whether the stored one is
 still sound, which trimming depends on. Four lanes' pieces as objects made the first round cost 81 and 107 s of CPU, mostly in the collector, against 28 before. As bytes, and with the
 JVM held to four processors, it costs 24.
+
+## On separate machines: the attempt at S3 failed
+
+`run.sh` had eight workers of one core and 4 GiB, three brokers of two cores, and Garage with one copy on six machines of one core, at 60716a3. Each disk had 25.7 GB free, so standbys
+would have fitted beside 7.5 GB at most. The machines could be had for 29 minutes, and the run with standbys was never reached.
+
+| Step | What happened |
+|---|---|
+| Seeding through the store's own machines | 90 MB/s in all, since each block crossed two of them. Given up. |
+| Through a gateway on each worker's machine | 121 GB in under 8 minutes, about 260 MB/s, bound by the store's CPU. The gateways first lacked a role in Garage's layout, which lost 4 minutes. |
+| The load began before the copy, by a fault of the script | **Eight workers that all start cold under load did not catch up.** Each got about 50 reads a second and copied 17 MB/s, with 10,000 cells to read before its lag could fall. After 80 s they were 80 s behind. |
+| Again from the same seed, with no load | 280 MB/s in all, too slow for the time left. The gateways of one lane's four workers were frozen, and only the other lane was loaded. |
+
+That left four workers with 15.1 GB and 5,000 events/s each, with no standbys and the wrong seed. So their files were real, but their codebooks were all new: **no event read a codebook from a disk or the store.**
+
+| | |
+|---|---|
+| Scores p99, steady for 15 s; in the 25 s of a move | 57 ms; 62 ms, with a worst second of 84 and a max of 122. No floor was run. |
+| The move of 1.46 GB | Paced at 25 to 37 MB/s. It had copied 0.57 GB by the kill, and no handoff fell back. |
+| A checkpoint, 30 s after the last | 13 to 16 MB |
+| The kill | Two takers resumed within 9 s, and the third after 18. Their 190 requests each, nearly all for indexes, took 4 to 8 s of that. |
+| The other four sevenths of the victim's bins | They went to the workers with frozen gateways, and waited until the end. 95,197 of 1,792,875 scores had not come, and nothing was checked. |
+
+None of this is a result for S3. It does show that a takeover without a standby goes at the store's rate of small requests, and that a whole cluster which starts cold needs a far faster store, or
+its input held back. Next time: a store with several cores to a machine, the load on a trial of one worker first, and twice the time.

@@ -51,13 +51,6 @@ public final class Checkpointer {
     private static final int BACKLOG_STRETCH = 2;
     /// With a warm standby, a checkpoint is for the loss of both copies. Their takers replay at most so many events.
     private static final long MOST_REPLAYED_EVENTS = 2_000_000;
-    /// Without one, a takeover of much state waits for the store in any case, and its checkpoints cost most. So each
-    /// such share of a cursor adds an interval. See `journal/full-density.md`.
-    private static final double BYTES_PER_INTERVAL = 2.5e9;
-
-    private static final int MOST_INTERVALS_ALONE = 6;
-    private static final long MOST_EVENTS_ALONE = 250_000;
-
     /// A ledger forgets decisions to reject only at checkpoints.
     private static final int MOST_REJECTIONS = 2_048;
 
@@ -180,8 +173,8 @@ public final class Checkpointer {
         covered = bins;
     }
 
-    /// How much of its time between checkpoints a bin has used up. Only a warm standby or much state gives it more than
-    /// one rest, and only marks let a taker start without reading all since the checkpoint.
+    /// How much of its time between checkpoints a bin has used up. Only a warm standby gives it more than one rest, and
+    /// only marks let that take over without reading all since the checkpoint.
     private IntToDoubleFunction ripeness(Cursor cursor) {
         Stage stage = context.layout().stage(lane.stage());
         if (!Marker.isMarked(stage, ledger) || ledger.rejections().kept().size() > MOST_REJECTIONS) {
@@ -190,36 +183,16 @@ public final class Checkpointer {
         List<JobVersion> versions = cursor.versions();
         double share = cursor.members().size() / (double) stage.binsPerLane();
         long presentMs = context.presentMs();
-        double intervalsAlone = intervalsAlone(cursor);
         return bin -> {
             Checkpoint current = ledger.status(bin).current();
-            boolean isCovered = covered.contains(bin);
-            if ((!isCovered && intervalsAlone <= 1) || !current.versions().equals(versions)) {
+            if (!covered.contains(bin) || !current.versions().equals(versions)) {
                 return 1;
             }
             double events = (cursor.position() - current.offset()) * share;
             double ageMs = Math.abs(presentMs - current.takenMs());
-            return isCovered
-                    ? Math.max(
-                            events / MOST_REPLAYED_EVENTS,
-                            ageMs / context.settings().rareCheckpointMs())
-                    : Math.max(
-                            events / MOST_EVENTS_ALONE,
-                            ageMs / intervalsAlone / context.settings().checkpointMs());
+            return Math.max(
+                    events / MOST_REPLAYED_EVENTS, ageMs / context.settings().rareCheckpointMs());
         };
-    }
-
-    /// For how many intervals the cursor's bins may go without a checkpoint if they have no standby. Sizing
-    /// more bins than one turn's would hold the thread.
-    private static double intervalsAlone(Cursor cursor) {
-        if (cursor.members().size() > MOST_BINS) {
-            return 1;
-        }
-        long bytes = cursor.members().stream()
-                .flatMap(holding -> Stream.ofNullable(holding.copy()))
-                .mapToLong(copy -> copy.bin.cells().sizeBytes())
-                .sum();
-        return Math.min(bytes / BYTES_PER_INTERVAL, MOST_INTERVALS_ALONE);
     }
 
     private Phase rest() {
