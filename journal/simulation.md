@@ -202,6 +202,7 @@ The five seeds that were open above pass at be7413a with only their own fixes ap
 | With standbys by default | 720453 | A later stage counted one record too many. A writer had woken after 90 s and run inputs before it read its eviction, among them, we infer, one that its successor had rejected | [Exchanges are now fenced](fenced-exchanges.md) |
 | 500 poisoned from 4100000 | 4100416 | The same, after the brokers had forgotten the fence | Fixed: [exchanges have a lease](fenced-exchanges.md) |
 | 3,000 poisoned from 4110000, at da8a460 | 4110145 | A fenced owner's frontier passed a record that only its successor's rejection brought about | Fixed: [such reports are forgotten](fenced-exchanges.md#frontiers-are-not-always-facts) |
+| 8,000 poisoned from 4130000, with that fix | 4135128 | A window's result always failed. Events of its key had passed it, and its successor took that to mean that it had run, since some version of the job had other timers. The bin waited for ever | Fixed: only a timer that can change what events read counts so |
 
 | Rule removed | Caught by |
 |---|---|

@@ -193,6 +193,11 @@ public final class BinRunner {
         return !programs.isSealing();
     }
 
+    /// Whether the later events of a timer's key may count on what it does to their state.
+    public boolean mayEventsNeed(Suspect timer) {
+        return programs.at(timer.id.timeMs()).mayEventsNeed(timer.node());
+    }
+
     private boolean hasTimedOutput(Bin bin) {
         for (int i = 0; i < step.effects.outputs.size(); i++) {
             int channel = step.effects.outputs.number(i);

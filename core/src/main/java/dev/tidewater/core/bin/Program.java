@@ -87,6 +87,13 @@ final class Program {
         return isSealing;
     }
 
+    /// Whether a node's timers can change state that events read. A window that has closed is gone for them either
+    /// way, even if its result is rejected.
+    boolean mayEventsNeed(int node) {
+        WindowOperator window = windows[node];
+        return !isSealing && (window == null || !window.isApart());
+    }
+
     Stream<WindowOperator> windows() {
         return Arrays.stream(windows).filter(Objects::nonNull);
     }

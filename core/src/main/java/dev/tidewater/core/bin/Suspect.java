@@ -82,6 +82,11 @@ public final class Suspect {
         return cause[0] != TIMER && causeStage() == stage;
     }
 
+    /// The operator whose timer it is.
+    int node() {
+        return ~ByteBuffer.wrap(cause).getInt(TIMER_KEY_AT + key.length);
+    }
+
     private int causeStage() {
         return ByteBuffer.wrap(cause).getInt(1);
     }

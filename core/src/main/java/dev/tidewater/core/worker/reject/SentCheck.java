@@ -73,7 +73,8 @@ final class SentCheck implements AutoCloseable {
                                 || isWitnessedLater(suspect.bin, copy.bin, channel))) {
             return Answer.SENT;
         }
-        long passedMs = isPassable && runner.looksForTimers() ? unreplayedMs(suspect.bin, copy.bin, ownership) : 0;
+        long passedMs =
+                isPassable && runner.mayEventsNeed(suspect) ? unreplayedMs(suspect.bin, copy.bin, ownership) : 0;
         if (passedMs > timeMs) {
             // An event of the timer's own key has run it first, so any output after that event counts on it.
             KeyScan scan =

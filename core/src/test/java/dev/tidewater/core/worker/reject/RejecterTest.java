@@ -6,6 +6,7 @@ import static dev.tidewater.core.worker.WorkerRig.SELF;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
@@ -16,6 +17,7 @@ import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
+import dev.tidewater.api.Windows;
 import dev.tidewater.api.guard.Hang;
 import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.ledger.Checkpoint;
@@ -24,6 +26,7 @@ import dev.tidewater.core.ledger.HungCall;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Rejection;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Partition;
@@ -40,6 +43,7 @@ import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.ExchangeValue;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.core.worker.WorkerRig;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -274,6 +278,18 @@ class RejecterTest {
         assertThat(rig.decisions()).hasSize(rejects);
     }
 
+    @Test
+    void aWindowsResultIsRejectedThoughEventsOfItsKeyHavePassedIt() {
+        rig = new WorkerRig(new BrokenWindow());
+        takeOver(new Cut(40, List.of(0L, 3L, 0L, 0L, 0L), List.of(0, 0, 0, 0, 0)));
+        send(rig, "opens it");
+        sendAt(30, "key");
+        sendAt(40, "last");
+        rig.pass(10_000);
+
+        assertThat(rig.decisions()).first().extracting(Rejection::key).isEqualTo("key");
+    }
+
     @ParameterizedTest
     @CsvSource({"15, 0", "40, 1"})
     void aTimerBeforeAReleaseHasFiredUnlessItsOwnerOnlyPassedAScanOn(long scannedMs, int rejects) {
@@ -461,6 +477,26 @@ class RejecterTest {
         @Override
         public void onTimer(long tag, Context<String, String> context) {
             throw new NoClassDefFoundError("Rare");
+        }
+    }
+
+    /// Echoes each event. It has a function that could set timers, and windows whose results fail.
+    private static final class BrokenWindow implements Job {
+        @Override
+        public String name() {
+            return "window";
+        }
+
+        @Override
+        public void define(Flow flow, Params params) {
+            KeyedStream<String, String> in = flow.source("in", Codecs.strings(), Codecs.strings());
+            in.sink("echoes", Codecs.strings());
+            in.filter(_ -> false).process("alarm", new BrokenAlarm()).sink("rings", Codecs.strings());
+            in.window("counts", Windows.tumbling(Duration.ofMillis(20)), Aggregate.count())
+                    .<String>map(_ -> {
+                        throw new NoClassDefFoundError("Rare");
+                    })
+                    .sink("counts", Codecs.strings());
         }
     }
 
