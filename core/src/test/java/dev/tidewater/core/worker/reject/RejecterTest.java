@@ -285,6 +285,7 @@ class RejecterTest {
         send(rig, "opens it");
         sendAt(30, "key");
         sendAt(40, "last");
+        rig.time.wallMs = 5_000; // In a backlog the successor's events pass nothing.
         rig.pass(10_000);
 
         assertThat(rig.decisions()).first().extracting(Rejection::key).isEqualTo("key");
