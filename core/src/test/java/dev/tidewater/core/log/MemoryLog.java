@@ -38,6 +38,8 @@ public final class MemoryLog implements Log {
     private final Map<Partition, Appender> appenders = new HashMap<>();
     private long cutOffMs = -1;
     public boolean fencesHang;
+    /// One for each reader that has been opened.
+    public final List<Partition> reads = new ArrayList<>();
 
     public MemoryLog(Topics topics, long producerId, Clock clock) {
         this.topics = topics;
@@ -62,6 +64,7 @@ public final class MemoryLog implements Log {
 
     @Override
     public LogReader read(Partition partition, long offset, Isolation isolation) {
+        reads.add(partition);
         List<Stored> records = topics.of(partition);
         return new LogReader() {
             private int next = (int) offset;

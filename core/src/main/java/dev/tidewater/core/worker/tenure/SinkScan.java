@@ -3,6 +3,7 @@ package dev.tidewater.core.worker.tenure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LaneLedger;
@@ -36,6 +37,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +65,9 @@ final class SinkScan implements AutoCloseable {
     /// A bin's cut so far.
     private static final class Found {
         final Holding holding;
+        /// Of the tenure that is to start. Each step that was committed when its source failed has its own.
+        final int generation;
+
         final Checkpoint current;
         /// That of its mark or of its checkpoint, whichever is newer.
         Mark.Place from;
@@ -74,9 +79,10 @@ final class SinkScan implements AutoCloseable {
         long rejectsFrom;
         Count count = Count.AWAITED;
 
-        Found(Holding holding, Cut last, Checkpoint current) {
+        Found(Holding holding, Cut last, BinStatus status) {
             this.holding = holding;
-            this.current = current;
+            this.generation = status.tenures().getFirst().generation();
+            this.current = status.current();
             ordinals = new ArrayList<>(last.ordinals());
             // A checkpoint may have passed any other cut. What came after that is found again.
             digests = new ArrayList<>(last.parked() ? last.digests() : Collections.nCopies(ordinals.size(), 0));
@@ -163,7 +169,6 @@ final class SinkScan implements AutoCloseable {
     private final WriterContext context;
     private final LaneId lane;
     private final LaneLedger ledger;
-    private final int generation;
     private final BinSet bins;
     private final int firstBinNumber;
     private final long giveUpMs;
@@ -181,11 +186,10 @@ final class SinkScan implements AutoCloseable {
     private @Nullable String problem;
 
     /// @param holdings in ascending order
-    SinkScan(WriterContext context, LaneId lane, LaneLedger ledger, int generation, List<Holding> holdings) {
+    SinkScan(WriterContext context, LaneId lane, LaneLedger ledger, List<Holding> holdings) {
         this.context = context;
         this.lane = lane;
         this.ledger = ledger;
-        this.generation = generation;
         this.bins = BinSet.of(holdings.stream().mapToInt(holding -> holding.number));
         Stage stage = context.layout().stage(lane.stage());
         this.firstBinNumber = stage.binNumber(lane.index(), 0);
@@ -193,8 +197,7 @@ final class SinkScan implements AutoCloseable {
         this.found = new Found[stage.binsPerLane()];
         for (Holding holding : holdings) {
             int bin = holding.number;
-            unreported.add(
-                    new Found(holding, ledger.lastCut(bin), ledger.status(bin).current()));
+            unreported.add(new Found(holding, ledger.lastCut(bin), ledger.status(bin)));
             found[bin] = unreported.getLast();
             unreported.getLast().noteMark(ledger.marks());
         }
@@ -255,7 +258,7 @@ final class SinkScan implements AutoCloseable {
                 bin.countCheckpointed(context.layout().stage(lane.stage()).kind() == Stage.Kind.EXCHANGE);
             }
             if (bin.count == Count.AWAITED
-                    && (isOverdue || ledger.status(bin.holding.number).newestGeneration() > generation)) {
+                    && (isOverdue || ledger.status(bin.holding.number).newestGeneration() > bin.generation)) {
                 bin.count = Count.GIVEN_UP;
             }
         }
@@ -311,14 +314,18 @@ final class SinkScan implements AutoCloseable {
     }
 
     private LedgerRecord.@Nullable Scanned report(Count count) {
-        List<Found> ready =
-                unreported.stream().filter(bin -> bin.count == count).toList();
-        if (ready.isEmpty()) {
+        Found first = unreported.stream()
+                .filter(bin -> bin.count == count)
+                .findFirst()
+                .orElse(null);
+        if (first == null) {
             return null;
         }
-        unreported.removeIf(bin -> bin.count == count);
+        Predicate<Found> isReady = bin -> bin.count == count && bin.generation == first.generation;
+        List<Found> ready = unreported.stream().filter(isReady).toList();
+        unreported.removeIf(isReady);
         return new LedgerRecord.Scanned(
-                generation,
+                first.generation,
                 BinSet.of(ready.stream().mapToInt(bin -> bin.holding.number)),
                 ready.stream().map(Found::cut).toList(),
                 count == Count.EXACT);

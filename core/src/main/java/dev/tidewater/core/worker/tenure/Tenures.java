@@ -25,7 +25,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -93,7 +92,7 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
     /// Begins no more starts than the items allow, and queues the rest.
     private void reconcile(BinSet bins, int items) {
         int startsLeft = Math.ceilDiv(items + 1, ITEMS_PER_START);
-        Map<Integer, List<Holding>> toScan = new TreeMap<>();
+        List<Holding> toScan = new ArrayList<>();
         Map<Succession, List<Holding>> toRelease = new LinkedHashMap<>();
         for (int bin : bins.toArray()) {
             queued.clear(bin);
@@ -107,7 +106,7 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
                 if (!scanning.get(bin)) {
                     scanning.set(bin);
                     recountRejects(holding);
-                    toScan.computeIfAbsent(generation, _ -> new ArrayList<>()).add(holding);
+                    toScan.add(holding);
                 }
                 continue;
             }
@@ -127,7 +126,9 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
                         .add(holding);
             }
         }
-        toScan.forEach((generation, which) -> scans.add(new SinkScan(context, id, ledger, generation, which)));
+        if (!toScan.isEmpty()) {
+            scans.add(new SinkScan(context, id, ledger, toScan));
+        }
         toRelease.forEach(this::beginHandoff);
     }
 

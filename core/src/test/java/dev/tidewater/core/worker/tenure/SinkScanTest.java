@@ -16,6 +16,10 @@ import dev.tidewater.core.ledger.History.Span;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.log.MemoryLog;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.worker.Crowd;
@@ -91,6 +95,22 @@ class SinkScanTest {
         assertThat(behind.topics.of(behind.layout.ledger(LANE)))
                 .map(record -> LedgerCodec.decode(record, LedgerRecord.class))
                 .hasAtLeastOneElementOfType(LedgerRecord.Scanned.class);
+    }
+
+    @Test
+    void stepsThatWereCommittedWhenTheirSourceFailedShareOneScan() {
+        WorkerRig many = new WorkerRig(new Echo(), SELF, new MemoryLog.Topics(), Formats.NEWEST, 4);
+        List<Partition> sinks = many.layout.stage(0).sinks(0);
+        many.record(new LedgerRecord.Assign(1, BinSet.range(0, 4), new Tenure(1, OTHER, Tenure.AT_ONCE), null));
+        many.record(new LedgerRecord.Assign(1, BinSet.of(0, 2), new Tenure(2, SELF, Tenure.AT_ONCE), null));
+        many.record(new LedgerRecord.Assign(1, BinSet.of(1, 3), new Tenure(3, SELF, Tenure.AT_ONCE), null));
+        many.append(1, 20);
+        many.record(new LedgerRecord.Evicted(1, OTHER.id(), "silent"));
+        many.record(new LedgerRecord.Fenced(OTHER.id(), Collections.nCopies(sinks.size(), 0L)));
+        many.pass(100);
+
+        assertThat(many.values("out")).hasSize(20).doesNotHaveDuplicates();
+        assertThat(many.log.reads).containsOnlyOnceElementsOf(sinks);
     }
 
     private void takeOver() {
