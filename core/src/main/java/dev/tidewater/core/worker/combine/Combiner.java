@@ -231,7 +231,7 @@ public final class Combiner implements Interceptor {
     }
 
     @Override
-    public void flush(IntPredicate bins) {
+    public void flush(BinSet bins) {
         crowds().forEach(crowd -> crowd.flush(bins));
     }
 

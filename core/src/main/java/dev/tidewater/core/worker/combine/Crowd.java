@@ -1,6 +1,7 @@
 package dev.tidewater.core.worker.combine;
 
 import dev.tidewater.core.bin.Output;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.worker.output.AckBarrier;
 import dev.tidewater.core.worker.output.Outlet;
@@ -11,8 +12,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// The records that a lane's timers produce for one channel and time. They are gathered, and then sent by [Block].
@@ -127,13 +126,18 @@ final class Crowd {
 
     /// Sends some bins' records as they are, and names those bins in no later total. The rest of a block that is under
     /// way starts again in narrower ones, which the totals that it has sent cover.
-    void flush(IntPredicate which) {
-        IntStream.range(0, lane.width()).filter(which).forEach(bin -> {
-            whole.clear(bin);
-            sender = sender != null && sender.block.includes(lane.first() + bin) ? null : sender;
-        });
-        for (BinRecords bin : List.copyOf(bins.values())) {
-            if (which.test(bin.bin)) {
+    ///
+    /// Thousands of small crowds may be waiting at a handoff, so it looks at no bins but these.
+    void flush(BinSet which) {
+        if (!whole.isEmpty() || sender != null) {
+            which.stream().forEach(bin -> {
+                whole.clear(bin);
+                sender = sender != null && sender.block.includes(lane.first() + bin) ? null : sender;
+            });
+        }
+        for (BinRecords bin :
+                List.copyOf(bins.subMap(which.firstFrom(0), which.end()).values())) {
+            if (which.contains(bin.bin)) {
                 bin.sendAll(outlet);
                 remove(bin);
             }

@@ -1,6 +1,7 @@
 package dev.tidewater.core.worker.output;
 
 import dev.tidewater.core.bin.Output;
+import dev.tidewater.core.model.BinSet;
 import java.util.function.IntPredicate;
 
 /// Keeps some of an [Outlet]'s exchange records for a while, and then sends them or something that stands for them.
@@ -12,7 +13,7 @@ public interface Interceptor {
     void holdUp(AckBarrier barrier, IntPredicate channels);
 
     /// Sends what it keeps of some bins at once, and nothing for them afterwards.
-    void flush(IntPredicate bins);
+    void flush(BinSet bins);
 
     /// Whether timers should wait until it has made room.
     boolean isCongested();

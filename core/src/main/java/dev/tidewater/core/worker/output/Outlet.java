@@ -7,6 +7,7 @@ import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
@@ -173,7 +174,7 @@ public final class Outlet {
     }
 
     /// Stands behind all that some bins have sent, and hurries it. They must have stopped.
-    public AckBarrier urgentBarrier(IntPredicate bins) {
+    public AckBarrier urgentBarrier(BinSet bins) {
         if (interceptor != null) {
             interceptor.flush(bins);
         }

@@ -115,20 +115,21 @@ public final class Handoff {
             if (cuts.isEmpty() || !(isLate || running.isEmpty())) {
                 return null;
             }
-            sent = outlet.urgentBarrier(cuts::containsKey);
+            sent = outlet.urgentBarrier(stopped());
         }
         if (!sent.hasPassed()) {
             return null;
         }
         LedgerRecord.Released released = new LedgerRecord.Released(
-                generation,
-                BinSet.of(cuts.keySet().stream().mapToInt(Integer::intValue)),
-                missedRecord ? 0 : agreedMs,
-                List.copyOf(cuts.values()));
+                generation, stopped(), missedRecord ? 0 : agreedMs, List.copyOf(cuts.values()));
         cuts.clear();
         missedRecord = false;
         sent = null;
         return released;
+    }
+
+    private BinSet stopped() {
+        return BinSet.of(cuts.keySet().stream().mapToInt(Integer::intValue));
     }
 
     public boolean isOver() {

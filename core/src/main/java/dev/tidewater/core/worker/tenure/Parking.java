@@ -34,7 +34,7 @@ public final class Parking {
                 cuts.computeIfAbsent(ownership.generation, _ -> new TreeMap<>()).put(holding.number, ownership.stop(0));
             }
         }
-        this.sent = outlet.urgentBarrier(_ -> true);
+        this.sent = outlet.urgentBarrier(BinSet.range(0, BinSet.MAX_BINS));
     }
 
     /// Writes the cuts once all output before them is acknowledged. Returns whether they are in the ledger.

@@ -16,6 +16,7 @@ import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
@@ -92,7 +93,7 @@ class CrowdTest {
         while (sent().isEmpty()) {
             crowd.step();
         }
-        crowd.flush(bin -> bin == 6);
+        crowd.flush(BinSet.of(6));
         assertThat(sent()).containsExactly("a 0-7: 14", "a", "b", "a", "b");
 
         sendAll();
@@ -103,7 +104,7 @@ class CrowdTest {
     void soIsOneThatHadNothingToSend() {
         closeWithout();
         crowd.step();
-        crowd.flush(bin -> bin == 7);
+        crowd.flush(BinSet.of(7));
         sendAll();
 
         assertThat(sent()).filteredOn(text -> text.startsWith("a")).containsExactly("a 0-3: 8", "a 4-5: 4", "a 6-6: 2");
