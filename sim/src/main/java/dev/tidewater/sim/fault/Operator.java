@@ -22,6 +22,7 @@ import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.cluster.World;
 import dev.tidewater.sim.invariant.PreviewsAreWhatRuns;
 import dev.tidewater.sim.world.Dice;
+import dev.tidewater.testkit.workload.TotalsJob;
 import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneId;
@@ -155,6 +156,9 @@ public final class Operator {
     private long nameATime() {
         long nowMs = world.scheduler().wallMs();
         namedMs = reckless ? nowMs + dice.between(-500, 1_500) : Math.max(nowMs, namedMs) + dice.between(700, 1_500);
+        if (world.layout().graph().name().equals(TotalsJob.NAME)) {
+            namedMs += 101 - namedMs % 100; // Just after a closing, whose totals are then being added up.
+        }
         return namedMs;
     }
 

@@ -21,6 +21,8 @@ import java.time.Duration;
 ///         └─ a few ──┘                             └─ keyBy ─ window ─► all
 /// ```
 public final class TotalsJob implements Job {
+    public static final String NAME = "totals";
+
     /// It rejects a value now and then, which must not take the others with it.
     private static final Aggregate<Long, Long> SUM = Aggregate.merging(
             VALUES,
@@ -35,7 +37,7 @@ public final class TotalsJob implements Job {
 
     @Override
     public String name() {
-        return "totals";
+        return NAME;
     }
 
     @Override
