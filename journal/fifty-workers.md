@@ -1,0 +1,98 @@
+# Fifty workers, before four hundred
+
+**Problem.** The one run on 400 machines had a p99 of 223 ms against a floor of 43. Its causes had been inferred, not traced. So
+`experiments/many-machines` got a floor whose relays run on the workers' machines, and a record of each second: threads, stolen time,
+disk writes, JVM pauses and the brokers' requests. We then went from 8 workers to 20 and 52, each of two cores, 5,000 events/s and 277 MB,
+with one standby. The results that stand are on [the scaling page](../docs/scaling.md).
+
+**Every row here is one run,** and the floor moved between 35 and 57 ms on the same machines as their hosts' load changed. So we went by
+counts, and by which seconds were slow. Runs with 20 workers only counted their scores. Those after the second had totals combined
+before the exchange, from a build that was not yet on main.
+
+A round trip between two of these machines takes 2 to 3 ms, and a replicated append 6 to 10. That alone makes a median of 21 ms.
+
+| Workers; brokers | New in it | Floor p99 | Steady p99 | Drain p99 |
+|---|---|--:|--:|--:|
+| 8; 3 | | 46, still cold | 75 | 54 |
+| 20; 3 | | 48 | 106 | |
+| 20; 3 | No ticks from writers | 57 | 158, with a broker losing a fifth of its time | |
+| 20; 3 | Totals; brokers flush every 0.5 s | 37 | 87 | |
+| 20; 3 | Small indexes, ZGC, no flushing; four pacings in turn | 35 | 47 | |
+| 20; 3 | Fewer ticks from the leader, G1, flushing; four pacings in turn | 55 | 62 | |
+| 52; 8 | ZGC, flushing; three pacings in turn | 40 | 63 | 82 |
+| 52; 13, at 688e5ff | Shared fetches; moves wait 8 s for a checkpoint | 47, beside the store's uploads | 48 | 55 |
+| 52; 13, at 9aa4c56 | They wait 25 s | 41 | 47 | 43 |
+
+The step from 8 brokers to 13 came together with two changes, and its share is unknown. With 8, five brokers led two lanes each.
+The check of the run with 8 had passed on 12 lanes of 13 when we gave its machines back too early.
+
+## Most appends to the input were ticks
+
+The floor's input took 315 batches a second from the load, and the job's took 881. A writer ticked its lane 2 ms after a timer fell
+due, unless an event had come. On one machine one always had. Here batches are 6 ms apart, and late events' windows close 50 times a second on
+each writer. Every tick was then fetched by two replicas and four writers.
+
+| Input batches a second | The floor's | The job's | Ticks, by difference |
+|---|--:|--:|--:|
+| Before, 2 lanes | 315 | 881 | 283 a lane |
+| Writers wait while events flow (`Inflow`), 5 lanes, two runs | 552; 711 | 684; 922 | 26; 42 |
+| The leader goes by a lane's foremost report, 13 lanes, two runs | 1,804; 1,960 | 2,110; 2,182 | 24; 17 |
+
+A fixed longer delay would have held up timers in every quiet lane. The price of this one is up to 65 ms, once, when a flowing lane falls silent.
+
+## A new segment stalled its partition
+
+Besides the closings, two seconds of each run had a p99 of 140 to 200 ms, with every writer idle.
+
+- **We guessed the brokers' collector.** Its pauses were 10 to 20 ms, in other seconds.
+- The brokers wrote 400 MB in just those seconds: lanes of equal rates fill their segments together, and Kafka syncs a full one. **So we guessed the sync.**
+  Flushing every half second spread the writes, and the two seconds were 157 and 187 ms as before.
+- Each new segment also made two major page faults. Kafka maps two empty indexes of 10 MiB, and these machines read 8 MiB ahead, into
+  pages that cost 18 µs each when first touched.
+
+Topics now ask for indexes of 400 KiB, which hold a whole segment's entries. The same seconds were then 87 and 53 ms without flushing, though a later roll
+reached 195. With flushing too they were 70 and 54. The trial keeps both. Flushing is not the brokers' default, since it was not tried where they share a disk.
+
+## Pacing followed the noise
+
+`BurstWindow` doubled on one short trip and halved on one long one, and trips here vary by more than either margin. Each run below changed the rule at every
+closing, so all rules met the same machines. Figures are the p99 of scores in each ten seconds, leaving out those with a fault or a roll's stall.
+
+| Rule | 20 workers | 20, on busier hosts | 52, before the drain | Their windows' p99 |
+|---|---|---|---|---|
+| As it was | 50, 49, 47, 56 | 64, 70, 63 | 68, 68 | 300 to 620 |
+| Fixed at 8 KiB | 42, 43, 53, 43 | | | 900 to 1,160 |
+| At 16 KiB | 47, 48 | | | 500 to 640 |
+| At 32 KiB | 47, 44, 45 | 68, 56, 54, 53, 48 | 60, 63 | 310 to 490 |
+| Grows only on its own trips, halves as before (two forms) | | 90, 63, 54; 63, 60, 72 | | 610 to 1,540 |
+| **By the mean of recent trips, from 32 KiB** | | | 59 | 545 |
+
+A fixed 32 KiB was as good as anything here, but suits neither one machine nor a thin link. The rule that we kept stays near it on this network, and still doubles where
+trips are short. It had one clean closing in the comparison, so the evidence is mostly the later runs'. **No rule got windows to 250 ms.** A worker's closing is 0.7 MB,
+and sending it faster than this showed in the scores.
+
+## A drain replayed its lanes from minutes ago
+
+In the first drain of 52 workers, the brokers' traffic tripled for 20 s. A bin with a standby is checkpointed every 300 s. Each of 53 steps, and each new standby, fetched its
+whole lane from there, for a few dozen bins. A step now asks for a checkpoint first (`CheckpointWaits`), and a new standby waits for one (`LongReplay`).
+
+| Longest wait for it | Workers' traffic at its peak, over steady | Worst second's p99 | The drain took, s |
+|---|--:|--:|--:|
+| None, with 8 brokers | | 181 | 17 |
+| 8 s | 18 times | 106 | 23 |
+| **25 s** | 6 times | 61 | 26 |
+
+**Eight seconds made the peak worse:** the store had not taken the checkpoints by then, and everything began at once. Some still reach the 25 s, since the trial's first rare
+checkpoint holds the whole prefill. Steps with a planned time, and those off a lagging or leaving worker, do not wait. The price is that bins lack a standby for longer:
+30 s after a drain began, as before, but over 30 s after the loss of 5%, where it was under 30.
+
+## A standby fetched its lane again
+
+Its cursor has a reader of its own. That now takes the records of the owner's fetches (`KafkaReader.overhear`). A worker receives 1.9 MB/s, of which the lane is 1.5.
+The standby's share of the thread went from 33 to 42 ms a second, since it runs in smaller batches. Its gain in latency was not timed alone.
+
+## Left
+
+- Scores are 55% of the appends, at one for each writer and round trip. A drain adds 40% to those, since it spreads bins over writers in other lanes.
+- Late windows and frontiers are still a quarter. Gathering them for longer was not tried.
+- Alerts wait for the slowest of all writers and then make two more trips, so they stay at about three times the floor.
