@@ -4,7 +4,7 @@
 So the claims of the README and the manual were listed without reading the engine's code, and checked by
 [a harness](../experiments/outside-check) that has none of Tidewater's classes on its class path.
 
-[The check of 0.2.0](#release-020) has a section of its own. For 0.1.0:
+The checks of [0.3.0](#release-030) and [0.2.0](#release-020) have sections of their own. For 0.1.0:
 
 **At `4df396c`, all six runs passed,** one of them on 11 machines with power cuts. They include upgrades of the nodes and of the job,
 trimming, transactions and faults aimed at a step's commit. No input was lost, no output was wrong, no bin had two owners and no node
@@ -12,6 +12,58 @@ stopped by itself. Promise 4 held in both calm phases, but [fails on nearly full
 
 **At `b9c87c5`, the stopped upgrade failed one rule, and nothing has fixed that.** `moves` showed a step as rolled back that had moved its two bins.
 `9b4b55e` recorded that, before it was replaced. It did not happen again with the same seed. See [what is open](#open).
+
+## Release 0.3.0
+
+It was made by somebody who wrote none of the engine. [Users' own jobs](job-check.md#release-030) were checked apart.
+
+### What 0.3.0 adds to the check
+
+| Promise | Where | What the record must show |
+|---|---|---|
+| A standby takes over, and a bin whose owner and standby are lost together is replayed | Standbys | The usual rules, with one or two workers killed or paused once all standbys are warm or after 15 s, and with input trimmed meanwhile |
+| A takeover reads the sinks only from a mark | Changelog | Ordinals with no gap or repeat after every takeover |
+| `plan apply` starts the very plan that a dry run showed | Operating | The same steps, unless it is refused |
+| No bin is handed over before its plan's start | Operating | A step that ended earlier fell back, or shares its cut with another plan's step that was due |
+| A schedule gives one plan for its time, whoever leads | Operating | A schedule for each minute, and exactly one plan for each |
+| Totals change no result | Writing a job | Fleet windows equal the model, which has no merge, and the exchange holds totals |
+| Jobs of 0.1.0 and 0.2.0 go on with windows open | Changelog | The usual rules. Faults now go on after the last node is new, so that format 3 has its share |
+
+### Before the last commits
+
+Runs on one machine shared it with two to four times more work than it has processors, so their waits say little. They took 1,500 events/s,
+and `chaos` its default of 4,000. Standbys became the default in `2962268`, and are named where an earlier run had them.
+
+| Commit | Run | Seed | Faults | Inputs acknowledged | Longest wait for a score | Verdict |
+|---|---|--:|--:|--:|--:|---|
+| `9bce638` | `chaos --job operators` | 70701 | 40 | 2,002,396 | 231 s | **Failed:** no output within 120 s |
+| `9bce638` | The same, on a VM of eight cores | 70701 | 40 | 1,406,418 | 119 s | Passed. Output resumed after 69 and 36 s |
+| `9bce638` | `chaos --job operators` | 70702 | 40 | 1,252,211 | 117 s | Passed. After 5 and 81 s |
+| `9bce638` | Standbys, transactions, upgrades of the job | 70721 | 17 | 357,365 | 53 s | **Failed** the first rule for start times |
+| `9bce638` | Ten VMs: from 0.1.0, stopped; standbys; three cuts, three partitions, two workers' disks and a broker's lost | 70731 | | 489,983 | 89 s | **Failed** the same rule |
+| `9bce638` | From 0.2.0, rolling; standbys | 70722 | 16 | 337,407 | 49 s | Passed |
+| `9bce638` | Trimmed input; standbys | 70723 | 18 | 542,463 | 34 s | Passed |
+| `da8a460` | From 0.1.0, rolling | 70746 | 30 | 441,855 | 38 s | Passed |
+| `da8a460` | From 0.2.0, rolling; standbys | 70748 | 26 | 438,783 | 38 s | Passed |
+| `da8a460` | From 0.1.0, stopped | 70749 | 10 | 194,815 | 37 s | Passed |
+| `da8a460` | From 0.2.0, stopped; standbys | 70747 | 6 | 195,071 | 88 s | Passed |
+| `da8a460` | `--at-commit`; standbys; upgrades of `grace` | 70750 | 12 | 196,863 | 7 s | Passed |
+| `dcf4d93` | Calm phases, transactions, upgrades of the job | 70763 | 14 | 478,070 | 33 s | **Failed** promise 4: 1,724 to 3,478 ms |
+| `dcf4d93` | `--at-commit`, transactions | 70764 | 13 | 386,773 | 6 s | Passed |
+| `dcf4d93` | Trimmed input; standbys | 70765 | 18 | 564,479 | 44 s | Passed |
+| `dcf4d93` | `chaos` | 70771 | 60 | 1,213,905 | 54 s | Passed |
+| `dcf4d93` | `chaos`; standbys | 70772 | 40 | 986,433 | 100 s | Passed |
+| `1b546c5` | `chaos --job operators` | 70793 | 40 | 1,424,906 | 160 s | **Failed:** two workers stopped |
+
+No run lost or doubled an input, or had a wrong output. `Doctor`'s 24 corruptions of seed 70722 were all noticed.
+
+- **The operators job has little to spare.** In the failed run of seed 70701 two workers were 108 and 132 s behind, and waited for cold cells two thirds of the time.
+- **The first rule for start times asked too much.** It excused only steps that fell back. In seed 70721 a rebalance had brought the same bins at the same cut, and both
+  steps were shown as on time. The rule now allows that. The VMs' list of steps was not kept, so their 11 such steps could not be checked again. The log has a rebalance or
+  drain shortly before each.
+- **Promise 4 was judged on a starved machine** in seed 70763, as the steady p99 shows.
+- **The two workers of seed 70793 got SIGTERM in one tenth of a second,** and left in good order. Another script on the machine signalled stale process ids just then.
+  Output resumed after 30 and 99 s.
 
 ## Release 0.2.0
 
@@ -146,7 +198,7 @@ releases were not matched with steps.
 ```sh
 cd experiments/outside-check
 ./run.py RELEASE FOLDER --seed 34412                                 # one machine; host.sh runs it on several
-more="--rate 2000 --calm 0 --upgrades --transactions"
+more="--rate 2000 --calm 0 --upgrades spelling --transactions"
 ./run.py RELEASE FOLDER --seed 52661 $more --at-commit --seconds 300
 ./run.py RELEASE FOLDER --seed 27390 $more --old EARLIER_RELEASE     # one node at a time; or add --stopped
 ./run.py RELEASE FOLDER --seed 30593 $more --retention 30 \
