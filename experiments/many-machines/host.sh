@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # host.sh STEP [UNIX_TIME]   does this machine's part of a step. Run each step on all machines at once, in this order:
-#   stolen, clocks, whole TIME, stop
+#   stolen, clocks, prepare, measure TIME, stop
 # The environment names this machine (HOST), the machines of each role (BROKERS, STORES, COORDINATORS, CLIENTS and
 # WORKERS), the programs (JAVA_HOME, TIDEWATER, GARAGE), and folders for data (DIR) and for logs and results (RESULTS).
 set -u

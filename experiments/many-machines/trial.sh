@@ -128,31 +128,17 @@ verify() {
     note verified
 }
 
-# whole TIME   does every step. The run begins at that Unix time, which should be a multiple of 10, and 140 s away or more.
-# With UNCHECKED=1 it only counts the scores.
-whole() {
-    zero=$1
+prepare() {
     start && note started
     prefill
+}
+
+# measure TIME   The run begins at that Unix time. It should be a multiple of 10, 50 s away or more, and after the store has
+# taken the prefill. With UNCHECKED=1 it only counts the scores.
+measure() {
+    zero=$1
     observe
     floor
     run
     [ -n "${UNCHECKED:-}" ] || { at $((END + 18)) && verify; }
-}
-
-# For workers whose disks are too full for the faults above. The last worker is kept empty until it takes a tenth of the
-# first one's bins, and then the second is killed.
-reserve() { ! directs || call POST "drain?worker=$(worker $((workers - 1)))" >/dev/null; }
-
-run_dense() {
-    zero=$1 killed=1
-    observe
-    if [ "$(own_workers)" = $killed ]; then at $KILL && kill -KILL "$(cat "$DIR/$(worker $killed).pid")" & fi
-    floor
-    if directs; then
-        at $((MOVE - 5)) && call POST "undrain?worker=$(worker $((workers - 1)))" >/dev/null
-        at $MOVE && call POST "move?bins=1-$((BINS / workers / 10))&worker=$(worker $((workers - 1)))" | jq -c '{bins, bytes}'
-        await moved $((KILL - 1))
-    fi | tee "$RESULTS/moves.txt"
-    at 0 && load --duration "${END}s" --watch "$(worker $killed)" --patience 3m --log "$RESULTS/run.hlog"
 }
