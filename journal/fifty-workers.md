@@ -22,9 +22,16 @@ A round trip between two of these machines takes 2 to 3 ms, and a replicated app
 | 52; 8 | ZGC, flushing; three pacings in turn | 40 | 63 | 82 |
 | 52; 13, at 688e5ff | Shared fetches; moves wait 8 s for a checkpoint | 47, beside the store's uploads | 48 | 55 |
 | 52; 13, at 9aa4c56 | They wait 25 s | 41 | 47 | 43 |
+| The same again | | 37 | 40 | 45 |
 
 The step from 8 brokers to 13 came together with two changes, and its share is unknown. With 8, five brokers led two lanes each.
 The check of the run with 8 had passed on 12 lanes of 13 when we gave its machines back too early.
+
+| 52 workers, 13 brokers | Alerts p99, ms | Vehicle and fleet windows | Longest wait, s: paused | Killed | Three killed, two of one lane |
+|---|--:|--:|--:|--:|--:|
+| 688e5ff | 124 | 387; 561 | 1.49 | 0.65 | 7.8 |
+| 9aa4c56 | 143 | 344; 485 | 1.65 | 0.86 | 8.1 |
+| 9aa4c56 | 166 | 373; 514 | 1.32 | 1.11 | 13.5 |
 
 ## Most appends to the input were ticks
 
@@ -80,7 +87,7 @@ whole lane from there, for a few dozen bins. A step now asks for a checkpoint fi
 |---|--:|--:|--:|
 | None, with 8 brokers | | 181 | 17 |
 | 8 s | 18 times | 106 | 23 |
-| **25 s** | 6 times | 61 | 26 |
+| **25 s** | 6 times | 61; 112 | 26; 35 |
 
 **Eight seconds made the peak worse:** the store had not taken the checkpoints by then, and everything began at once. Some still reach the 25 s, since the trial's first rare
 checkpoint holds the whole prefill. Steps with a planned time, and those off a lagging or leaving worker, do not wait. The price is that bins lack a standby for longer:
