@@ -63,9 +63,11 @@ public final class Tree {
         return shards.get(low).runs();
     }
 
+    /// It asks the oldest run first, which has most of the cells.
     public boolean mayContain(int hash) {
-        for (Run run : runsFor(hash)) {
-            if (run.mayContain(hash)) {
+        List<Run> candidates = runsFor(hash);
+        for (int i = candidates.size() - 1; i >= 0; i--) {
+            if (candidates.get(i).mayContain(hash)) {
                 return true;
             }
         }
