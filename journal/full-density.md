@@ -43,7 +43,7 @@ Above that come the merges, each of which is uploaded. A shard takes 45 kB from 
 The largest checkpoint was the surprise. All shards get a run from each checkpoint, so all reached their third tier together, and a worker would have written
 10 GB at once and held the inputs on its disk as well. A short run never shows it. (The last row's 2.9 is mostly two whole shards in a sample of sixteen.) The newest tier
 is not staggered: its runs share packs, and a pack that dies by degrees is written again. Bins under 16 MiB keep tiers of 6, since 100,000 of them would pay for
-more runs in heap. The price for large bins is 14 filters for a cold read in place of 10, and as many more indexes in a takeover. Its cost in time was not measured.
+more runs in heap. The price for large bins is 14 filters for a cold read in place of 10, and as many more indexes in a takeover.  The table under Indexes shows no cost in CPU.
 
 **Not built: never uploading a merge.** The store would keep a tree of its own, of what each checkpoint changed. That gives about 0.3 MB/s, but 288 more runs a day
 in each shard, which a taker would have to fetch and search just when output waits. Wider tiers are the same trade, stopped where the target is met.
@@ -95,6 +95,19 @@ budget. With all of them outside, a worker of 300 MiB would have lost a third of
 
 Beyond half of the budget, indexes make way in turn and are read again from the disk. Reads stay right and get slower, and the log says so once.
 
+**The pool first made cold events dearer.** A filter is two more pointers away, and the event thread asked a shard's filters newest first, so nearly all of them. `StateBenchmark`, with 32 MiB, 75,000 vehicles
+and 54% of events cold, ran five builds side by side on a busy machine, three times:
+
+| µs of CPU for an event | Event thread | Whole process |
+|---|--:|--:|
+| Before (9bce638) | 6.0, 6.0, 5.1 | 26.9, 23.3, 25.7 |
+| The pool | 6.8, 7.2, 6.4 | 29.9, 32.5, 29.6 |
+| The pool and wide tiers | 7.1, 7.6, 6.1 | 28.7, 28.4, 27.7 |
+| The pool, asking the oldest run first | 6.4, 6.1, 5.1 | 27.6, 26.2, 28.3 |
+| **All three** | 6.3, 6.0, 5.3 | 27.0, 25.4, 28.6 |
+
+The event thread is about where it was. The process is up to a tenth dearer, since the disk's threads must still go newest first. T2 was not run again.
+
 ## The clean-up
 
 `StoreSweep` fills a directory with 6 TB of sparse files: 100 lanes, 572,000 files, 1,600 live manifests of 550 kB. It adds 30 ms to each request, 100 ms to each thousand
@@ -116,6 +129,21 @@ Parallel lanes alone would have read 880 MB of manifests every minute, so a lane
 Small stores are still swept in every round. Caching manifests was the first idea and was dropped: they name 29 million pieces, and a cached one says nothing of whether the stored one is
 still sound, which trimming depends on. Four lanes' pieces as objects made the first round cost 81 and 107 s of CPU, mostly in the collector, against 28 before. As bytes, and with the
 JVM held to four processors, it costs 24.
+
+## One bin of 40 GB
+
+`bench M2-40g --set standbys=0`, once, at 23c50ff with the seeder of 61bb293, on a machine with three times as many busy threads as cores. The bin had 41.4 GB of files, 26,667 vehicles and 13,333 events/s, and each worker 4 GiB.
+The destination's files were in memory. To fit the disk, each seeded file in the store was replaced by a hard link to the source's copy of it. Memory was not limited.
+
+| | |
+|---|---|
+| Seeding, with the nodes' start | 74 s |
+| The source's copy, until its first checkpoint | 88 s |
+| **The move** | **229 s:** about 170 s to copy, and the rest to catch up. The handoff did not fall back. |
+| Each worker's resident memory | 3.9 GB at most |
+| The check | All outputs of 3.9 million events equal, in 148 s |
+
+Its latencies are the machine's: p99 was 112 ms before and 61 with the move. In the median second the bin stood still for 293 ms at cold cells, so [that miss](move-latency.md#m2-10g-a-bin-waits-as-one) will remain.
 
 ## On separate machines: the attempt at S3 failed
 
@@ -140,4 +168,4 @@ That left four workers with 15.1 GB and 5,000 events/s each, with no standbys an
 | The other four sevenths of the victim's bins | They went to the workers with frozen gateways, and waited until the end. 95,197 of 1,792,875 scores had not come, and nothing was checked. |
 
 None of this is a result for S3. It does show that a takeover without a standby goes at the store's rate of small requests, and that a whole cluster which starts cold needs a far faster store, or
-its input held back. Next time: a store with several cores to a machine, the load on a trial of one worker first, and twice the time.
+its input held back. The script's gateway step was done by hand then, and has not run as it now stands. Next time: a store with several cores to a machine, the load on a trial of one worker first, and twice the time.
