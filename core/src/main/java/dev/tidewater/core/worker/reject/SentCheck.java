@@ -77,8 +77,8 @@ final class SentCheck implements AutoCloseable {
                 isPassable && runner.mayEventsNeed(suspect) ? unreplayedMs(suspect.bin, copy.bin, ownership) : 0;
         if (passedMs > timeMs) {
             // An event of the timer's own key has run it first, so any output after that event counts on it.
-            KeyScan scan =
-                    keyScans.computeIfAbsent(suspect, _ -> new KeyScan(copy.cursor.readAhead(), suspect, passedMs));
+            KeyScan scan = keyScans.computeIfAbsent(
+                    suspect, _ -> new KeyScan(copy.cursor.readAhead(), suspect, runner, passedMs));
             if (scan.isFound() || !scan.isOver()) {
                 return scan.isFound() ? Answer.SENT : Answer.NOT_KNOWN_YET;
             }

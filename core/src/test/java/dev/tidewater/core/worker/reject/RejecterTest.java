@@ -278,6 +278,21 @@ class RejecterTest {
         assertThat(rig.decisions()).hasSize(rejects);
     }
 
+    @ParameterizedTest
+    @CsvSource({"key, other, 0", "other, key, 1"})
+    void theLastOutputCountsOnItIfItsKeysEventCameFirstInThatMillisecond(String first, String second, int rejects) {
+        rig = new WorkerRig(new BrokenAlarm());
+        takeOver(new Cut(40, List.of(0L, 2L, 0L, 0L), List.of(0, 0, 0, 0)));
+        send(rig, "sets it");
+        sendAt(40, first);
+        sendAt(40, second);
+        sendAt(50, "last");
+        rig.time.wallMs = 5_000;
+        rig.pass(10_000);
+
+        assertThat(rig.decisions()).hasSize(rejects);
+    }
+
     @Test
     void aWindowsResultIsRejectedThoughEventsOfItsKeyHavePassedIt() {
         rig = new WorkerRig(new BrokenWindow());
