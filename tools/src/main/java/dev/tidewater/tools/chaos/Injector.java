@@ -1,5 +1,6 @@
 package dev.tidewater.tools.chaos;
 
+import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.local.LocalCluster;
@@ -18,6 +19,8 @@ import org.apache.kafka.common.KafkaException;
 /// Carries out one incident, and repairs it: on return its nodes run, and the ways that it cut are whole.
 final class Injector {
     private static final List<String> STORE = List.of(Wiring.STORE);
+    private static final Duration STANDBY_WAIT = Duration.ofSeconds(20);
+    private static final Duration STANDBY_POLL = Duration.ofMillis(200);
     private static final Duration REFILL = Duration.ofMillis(50);
 
     private final Rig rig;
@@ -72,6 +75,7 @@ final class Injector {
             case KILL_SOURCE_MID_HANDOFF -> () -> midMove(true, true);
             case KILL_TARGET_MID_HANDOFF -> () -> midMove(false, true);
             case TAKEOVER_CHAIN -> this::chain;
+            case KILL_OWNER_OF_STANDBYS -> this::promote;
             case KILL_OWNER_AND_STANDBY -> this::killPair;
             case EMPTY_DISK ->
                 () -> crashAnd(() -> {
@@ -186,6 +190,19 @@ final class Injector {
         }
         incident.nodes().forEach(local::resume);
         restart(incident.nodes());
+    }
+
+    /// Other faults follow each other so closely that their takeovers seldom find a warm standby.
+    private void promote() {
+        attempt(() -> Waits.until(STANDBY_WAIT, STANDBY_POLL, this::hasWarmStandbys));
+        crash(node);
+    }
+
+    /// Whether the victim owns more bins than lack a standby, so that some of its own must have one.
+    private boolean hasWarmStandbys() {
+        StatusView status = rig.cluster().operator().status();
+        return status.workers().stream()
+                .anyMatch(worker -> worker.name().equals(node) && worker.bins() > status.binsWithoutStandby());
     }
 
     /// An owner's standbys are spread over three others, so among four workers any two share some bins' only copies.
