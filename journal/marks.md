@@ -43,3 +43,4 @@ A mark names at most 1,024 bins, so it holds the thread no longer with 100,000. 
 | A scan that starts at a mark takes its counts | 10 | `CutsAreTrue` |
 | A summary holds the marks | 37 | `CutsAreTrue` |
 | An accepted loss ends all marks | 13 | `LossesAreTrue` |
+| A mark allows no trimming | 12 | `CheckpointsCoverTheirPast` |

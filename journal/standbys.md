@@ -1,6 +1,6 @@
 # Standbys, and a takeover in a second
 
-All runs are on 8-core VMs that also ran three brokers and the load, with the store on tmpfs and at most 2 s of stolen time, and every
+Unless a section says otherwise, runs are on 8-core VMs that also ran three brokers and the load, with the store on tmpfs and at most 2 s of stolen time, and every
 output was right. Those machines are nearly full before anything fails, so every tail is longer than on 32 cores. `F1` is
 `bench F1 --scale 0.25 --seconds 10 --linger 5ms`, with 20 to 25 s more of warm-up.
 
@@ -91,6 +91,30 @@ was at its limit of two thirds, with half of the machine idle. We had expected b
 So `F1-peak` went to the store for some of its bins, and their output waited 2.3 s. The limit exists to leave the core to the compiler and the state's threads. It now holds only where
 the machine has no idle core for those.
 
+| With that change, at 35136ef | Before | After |
+|---|---|---|
+| P1: bins with no warm standby before the drain | 304, 512, 396 | 37 |
+| P1: steady p99 → with the drain, ms | As above | 21.1 → 19.7 |
+| `F1-peak`: bins with no warm standby | 340 | 0 |
+| `F1-peak`: longest wait of the lost keys, ms | 2,327 | 746 |
+| `F1-peak`: other keys' p99, ms, and over steady | 30.7, 1.40 | 22.7, 1.28 |
+
+The later commit has other changes too, among them totals that are combined before an exchange, which make a closing cheaper for a standby as well.
+
+## Takeovers on 32 cores
+
+These are `benchmarks/with-s3 CASE --seconds 10 --extra-warm-up 10`, with SeaweedFS and all other files on tmpfs. Each run began while the outputs of the one before were
+being checked. [A script](../experiments/takeovers) prints each second's p99 beside the workers' accounts.
+
+| Case | Longest wait of the lost keys, ms | Under 50 ms again, s | Other keys' p99: steady → after, ms | Ratio |
+|---|--:|--:|---|--:|
+| `F1-peak` | 746 | 1 | 17.7 → 22.7 | 1.28 |
+| `F3-rack` | 786 | 1 | 19.2 → 30.7 | 1.60 |
+
+**The other keys' rise on eight cores was mostly that machine's.** We had blamed 150 to 200 ms of code that runs for the first time, and planned a rehearsal at start-up.
+Samples of the thread's own CPU time found 60 to 80 ms for a whole takeover: 20 to 35 in reading the ledger, and the rest in scans and checks. It loads
+about 50 classes. On 32 cores the longest stretch was 15 ms, so the rehearsal was not built.
+
 ## The rival
 
 [Files placed ahead](../experiments/files-ahead) follow each checkpoint and compute nothing. One run of F1 each, on one machine:
@@ -130,3 +154,5 @@ work's, and two others failed for reasons that have nothing to do with standbys.
 | A standby that is promoted leaves the others' cursor | 99 | `Progress` |
 | An old owner that is not wanted as a standby is dropped | 0 | `Progress` |
 | A standby makes checkpoints rare only while none is damaged | 1208 | `Progress` |
+
+The last is a rare catch. With later code none of 1,500 seeds noticed it, so `StandbysTest` now checks that rule directly.

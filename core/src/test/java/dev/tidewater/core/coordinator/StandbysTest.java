@@ -12,7 +12,11 @@ import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.message.CoordinatorMessage.Roles;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Site;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.DamagedFile;
+import dev.tidewater.core.state.StoreFindings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -180,6 +184,19 @@ class StandbysTest {
         assertThat(uncovered(rig)).isGreaterThan(100);
 
         rig.run(LongReplay.WAIT_MS);
+        assertThat(uncovered(rig)).isZero();
+    }
+
+    @Test
+    void noBinIsCoveredWhileItsLaneHasADamagedCheckpoint() {
+        Rig rig = covered(2);
+        for (LaneId lane : rig.writer("w0").directions.lanes()) {
+            List<DamagedFile> damaged = List.of(new DamagedFile(lane, "run", List.of(new CheckpointId(1, 1))));
+            rig.leader().needs().store().onSwept(lane, new StoreFindings(damaged, 1, 0, null, null));
+        }
+        rig.run(1_000);
+
+        assertThat(coveredOn(rig, "w0")).isZero();
         assertThat(uncovered(rig)).isZero();
     }
 
