@@ -22,6 +22,14 @@ public record MemoryPlan(int threads, long totalBytes, long heapBytes, long cach
     /// What an idle worker has on its heap: classes' data, clients and buffers.
     private static final long FIXED_HEAP_BYTES = 24 * MIB;
 
+    /// A bin's objects and those of its files take about 6 KiB, and the collector needs room beside them. See
+    /// `journal/many-bins.md`.
+    private static final long HEAP_PER_BIN = 10 << 10;
+    /// The usual heap has room for so many.
+    private static final int FEW_BINS = 8_192;
+    /// The most that a worker is taken to read, where the settings do not say how many workers there are.
+    private static final int LANES_PER_WORKER = 4;
+
     public static MemoryPlan of(Config config) {
         long total =
                 config.find(Setting.WORKER_MEMORY).orElseGet(() -> Math.max(Setting.LEAST_MEMORY, machineBytes() / 2));
@@ -32,7 +40,23 @@ public record MemoryPlan(int threads, long totalBytes, long heapBytes, long cach
             throw new UserError("%d threads need a worker-memory of at least %dm. Raise it, or use at most %d."
                     .formatted(threads, threads * 3L * LEAST_HEAP_PER_THREAD / MIB, most));
         }
-        long heap = Math.min(total / 3, (threads + 1) * MOST_HEAP_PER_THREAD);
+        return of(threads, total, likelyBins(config));
+    }
+
+    /// Very many bins enlarge the heap, by up to a third of what the cache would have had.
+    static MemoryPlan of(int threads, long total, long bins) {
+        MemoryPlan usual = withHeap(threads, total, Math.min(total / 3, (threads + 1) * MOST_HEAP_PER_THREAD));
+        long more = Math.min((bins - FEW_BINS) * HEAP_PER_BIN, usual.cacheBytes / 3);
+        return more > 0 ? withHeap(threads, total, usual.heapBytes + more) : usual;
+    }
+
+    /// That a worker owns or stands by for.
+    private static long likelyBins(Config config) {
+        int workers = Math.max(config.get(Setting.EXPECTED_WORKERS), config.get(Setting.LANES) / LANES_PER_WORKER);
+        return (long) config.get(Setting.BINS) * Math.min(1 + config.get(Setting.STANDBYS), workers) / workers;
+    }
+
+    private static MemoryPlan withHeap(int threads, long total, long heap) {
         long overhead =
                 JVM_BYTES + threads * BUFFER_BYTES_PER_THREAD + total / KERNEL_SHARE + collectorBytes(heap, threads);
         return new MemoryPlan(threads, total, heap, total - heap - overhead);

@@ -17,6 +17,20 @@ class MemoryPlanTest {
         assertThat(plan.cacheBytesBeside(4000 * MIB)).isEqualTo(1375 * MIB);
     }
 
+    @Test
+    void onlyVeryManyBinsEnlargeTheHeap() {
+        assertThat(MemoryPlan.of(1, 4096 * MIB, 8_000).heapBytes()).isEqualTo(1024 * MIB);
+        assertThat(MemoryPlan.of(1, 4096 * MIB, 100_000).heapBytes()).isBetween(1800 * MIB, 2048 * MIB);
+    }
+
+    @Test
+    void manyBinsLeaveTheCacheOfAnyWorkerOverAThirdOfItsRoom() {
+        for (long total = 300 * MIB; total < 8192 * MIB; total += 10 * MIB) {
+            assertThat(MemoryPlan.of(1, total, 131_072).cacheBytes())
+                    .isGreaterThan(MemoryPlan.of(1, total, 1).cacheBytes() / 3);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"100, 1", "100, 2", "1024, 1", "4608, 8"})
     void theBuffersOfAllWritersTakeAtMostHalfOfTheHeap(long heapMib, int threads) {
