@@ -47,6 +47,7 @@ public final class Member {
     private @Nullable String doom;
     private boolean evicted;
     private long shunnedUntilMs;
+    private long burdenedUntilMs = Long.MIN_VALUE;
 
     Member(Writer writer) {
         heartbeat = new Heartbeat(
@@ -224,6 +225,15 @@ public final class Member {
     /// Keeps plans from choosing it for a while, after it failed to take bins.
     public void shunUntil(long timeMs) {
         shunnedUntilMs = timeMs;
+    }
+
+    /// Notes that it has been given bins although it is overloaded.
+    public void burdenUntil(long timeMs) {
+        burdenedUntilMs = timeMs;
+    }
+
+    public boolean isBurdened(long nowMs) {
+        return nowMs < burdenedUntilMs;
     }
 
     public boolean isShunned(long nowMs) {

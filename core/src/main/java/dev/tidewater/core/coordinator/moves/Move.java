@@ -263,6 +263,9 @@ public final class Move {
         } else if (!mayAssign && plan.plannedMs() == Tenure.AT_ONCE && sourceLagMs() == 0) {
             enter(Phase.READY, "earlier handoffs to the same worker");
         } else {
+            if (destinationLagMs(to) > 0) {
+                to.burdenUntil(clock.nowMs() + OVERLOAD_MS * bins.size() / Step.MAX_BINS);
+            }
             lane.assign(bins, to, plan.plannedMs(), new Transfer.Cause(planId, index, requireNonNull(startedMs)));
             enter(Phase.ASSIGNED, step.from().worker() + " to release the bins");
         }
@@ -272,12 +275,21 @@ public final class Move {
     /// only to drop it. Handing over now at most doubles the lag.
     ///
     /// An overloaded destination has no time to spare for a follower, so it gets the bins once it has their files.
+    /// It then reads the lane once more for each such step, so those of an owner that can wait come one at a time.
     private boolean isNearEnough(Member to, Followed followed) {
         Long behindMs = followed.behindMs();
         boolean isNear = behindMs != null && behindMs < 2 * sourceLagMs();
-        return (isNear || (destinationLagMs(to) > 0 && followed.missingBytes() == 0))
+        boolean isForced = destinationLagMs(to) > 0
+                && followed.missingBytes() == 0
+                && !(to.isBurdened(clock.nowMs()) && canSourceWait());
+        return (isNear || isForced)
                 && clock.wallMs() - requireNonNull(startedMs) > HEARD_MS
                 && followed.outdated().intersect(step.bins()).isEmpty();
+    }
+
+    private boolean canSourceWait() {
+        Member source = roster.find(step.from());
+        return source != null && !source.heartbeat().leaving() && loads.overloadLagMs(source) == 0;
     }
 
     /// Whether it only evens out load.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.coordinator.Rig;
 import dev.tidewater.core.coordinator.planning.Start;
+import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.plan.PaceLimits;
 import dev.tidewater.core.plan.Step;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,19 @@ class ReliefTest {
         rig.writer("w1").missingBytes = 0;
         rig.run(30_000);
         assertThat(rig.worker("w0").bins()).isZero();
+    }
+
+    @Test
+    void anOwnerThatKeepsUpGivesAnOverloadedWorkerOneStepAtATime() {
+        rig.writer("w1").lagMs = 5_000;
+        rig.writer("w1").missingBytes = 1;
+        rig.await(rig.leader().drain("w0"));
+        rig.run(20_000);
+        int placements = rig.records(LedgerRecord.Assign.class).size();
+
+        rig.writer("w1").missingBytes = 0;
+        rig.run(600);
+        assertThat(rig.records(LedgerRecord.Assign.class)).hasSize(placements + 1);
     }
 
     @Test
