@@ -17,7 +17,7 @@ These are at 9bce638, without standbys. M5 had no extra warm-up.
 |---|---|--:|---|
 | P2 | 4,719 → 49,545 | 1,819 | Stopped during the check |
 | P2-timers | 205 → 1,532 | 470 | Stopped during the check |
-| M3, on 16 processors | No end to the drain in 200 s | 271 | |
+| M3, on 16 processors | No result in 200 s | 271 | |
 | M5, on the other 16 | Lag gone in 12.4 s, at 1.46 times its capacity; other keys 45 → 33 | | Yes |
 | L1, on 16 | 22.8, against a floor of 12.3; alerts 46, windows 136 and 156 | 87 | Yes |
 | M1, on the other 16 | 18.3 → 18.6, in 7.1 s; moved keys 0.93x, worst second 38, max 72 | | Yes |
@@ -50,7 +50,7 @@ p99, but they explain no wait of seconds. These did, in the order in which one h
 | Moved keys waited for up to 15.7 s, and other keys for 1.1. | From the code: steps that share a replay are ready together, so thousands of bins were released at once. Their tenures started as bulk work, three in a turn. | Starts get a slice in each cycle (eb1846a). A step is committed only while under 256 bins are being handed between its two writers (25ad706). |
 | The source stood still for seconds at each handoff, and was evicted. | [Totals](combining.md) flushed each small waiting crowd by going over all 25,000 bins of the lane. | Only the stopped bins are looked at (0824ba4). The longest flush then took 2 ms. |
 | A minute after that eviction, 90,000 bins had no owner. | Each committed step is a generation, and each generation had a scan of the sinks: 163 of them. | One scan serves all that begin together (77c37ab). |
-| The destination waited for memory 64 times, for 6.8 s in all and 0.8 s at most. | 96,000 bins kept 590 MB alive, a quarter of it for their 384,000 files, in a heap of 1 GiB. | The heap grows with the bins (38f9a8a). With 1.9 GiB there was no such wait. |
+| The destination waited for memory 64 times, for 6.8 s in all and 0.8 s at most. | 96,000 bins kept 590 MB alive, over a fifth of it for their 384,000 files, in a heap of 1 GiB. | The heap grows with the bins (38f9a8a). With 1.9 GiB there was no such wait. |
 | A destination that had fallen behind ended up 150 s late. | It was given each step [once it had the files](relief-and-autopilot.md). Those cursors are cold and cannot merge, so 220 of them each read the whole lane. | An owner that keeps up gives it one full step in ten seconds (a5863d4). |
 
 The second and third are our explanation of the missing scores. They were found by repeating the case on the shared machine, since the failed run kept no logs.
@@ -64,7 +64,7 @@ Three smaller stretches went too. None was timed by itself in a whole run.
 
 - A destination read all of a step's windows and timers in one go: 7 to 12 ms at a fifth of P2's size. That is now bulk work (9c34b84).
 - Writers decoded each summary of their ledgers, which is megabytes for 25,000 bins (from the code). They now pass over it (55c9d21). A writer that joins a lane still reads one.
-- Followers counted their missing bytes with a stream for each bin, and looked for cold bins from the first, fifty times a second. The count fell from 2.1 s of a run to 0.3.
+- Followers counted their missing bytes with a stream for each bin, and looked for cold bins from the first, fifty times a second. Now it is a loop, and the look goes on where it stopped.
 
 ## P2-timers
 

@@ -124,3 +124,5 @@ closing. No order of work helps a thread that has more than it can do.
 |---|---|
 | A limit of 1 ms, halving the slices after any long cycle | One pair of M1 at 200,000 events/s: 38 → 73 with the move, and windows took twice as long. We suspect that losing the processor passed for work. Hence 2 ms, and equal small steps either way. |
 | A heap of 2 GiB; G1 with huge pages | Neither run ended in 260 s, nor did the one that they were to be compared with. The larger heap logged a quarter as many lines of collections. |
+
+[A later entry](full-size.md) has this case at full size, with the causes of its stalls and a heap that grows with the bins.

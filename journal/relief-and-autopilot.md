@@ -78,3 +78,5 @@ undoes what an operator has placed by hand. It also rebalanced once the load had
 **Missed, traced only in part, and no fix was tried.** In most of the worst seconds, upkeep takes 300 to 700 ms of a thread, at either end, in stretches of up to
 446 ms. A profile of the destination was flat: a quarter in replays, 16% in tending its lanes and heartbeats, 15% in reading ledgers and 9% in frontier reports. In two profiled runs
 on a shared machine, moved keys waited for up to 2.2 and 4.8 s, which the workers' own latencies did not show. That points to the time between a release and the successor's start.
+
+[A later entry](full-size.md) traces those waits, and has M5 at full size.

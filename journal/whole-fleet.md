@@ -96,3 +96,5 @@ The older code is seconds late too, so the work on closings did not bring that a
 open. In both checked runs the worst seconds came *after* the drain, and in one the drain itself had a p99 of 231. In
 the steady phase the brokers' threads already waited for a processor about as long as they ran, and the writers a third
 as long. Our guess is that the machine's processors or disk give out, but neither was measured in those seconds.
+
+Once closings had become small, 500,000 events/s [held through a drain](full-size.md).
