@@ -203,7 +203,8 @@ The five seeds that were open above pass at be7413a with only their own fixes ap
 | 500 poisoned from 4100000 | 4100416 | The same, after the brokers had forgotten the fence | Fixed: [exchanges have a lease](fenced-exchanges.md) |
 | 3,000 poisoned from 4110000, at da8a460 | 4110145 | A fenced owner's frontier passed a record that only its successor's rejection brought about | Fixed: [such reports are forgotten](fenced-exchanges.md#frontiers-are-not-always-facts) |
 | 8,000 poisoned from 4130000, with that fix | 4135128 | A window's result always failed. Events of its key had passed it, and its successor took that to mean that it had run, since some version of the job had other timers. The bin waited for ever | Fixed: only a timer that can change what events read counts so |
-| 10,000 poisoned from 4150000, at 4b8ba3d | 4154012 | A timer had run for the very event that sent a bin's last output. It failed on the successor, which looked only at earlier milliseconds, and was rejected | Fixed where that event is its bin's first of the millisecond. Otherwise the cut cannot tell it from the event at which a timer that always fails stops its bin, which is far likelier |
+| 10,000 poisoned from 4150000, at 4b8ba3d | 4154012, 4154525, 4158402 | A timer had run for the very event that sent a bin's last output. It failed on the successor, which looked only at earlier milliseconds, and was rejected | Fixed where that event is its bin's first of the millisecond. Otherwise the cut cannot tell it from the event at which a timer that always fails stops its bin, which is far likelier |
+| 8,000 poisoned from 4180000, with that fix | None | | Six failures in the 21,500 poisoned seeds above came from four faults. Only one seed in thirteen is poisoned by itself, so such sweeps force it in `Scenario.draw` |
 
 | Rule removed | Caught by |
 |---|---|

@@ -104,6 +104,8 @@ In the run of 157 ms, 36 s of CPU time were stolen, and in the others at most 4.
 - **Kept: one file synced** (`broker.AppendSync`). It halves the floor. Tidewater's own brokers redirect one call in Kafka's append, so that it syncs the
   segment and leaves the recovery point alone. Kafka then treats the indexes as in any unsynced topic. Merely skipping their syncs would have been unsafe: the
   recovery point would pass a full segment whose indexes were never written. The price is a change to a class of Kafka's, which a new version must be checked for.
+  We read Kafka 4.4's bytecode for the case of a roll, with no further trial. A new segment's first append takes Kafka's own way, which syncs every segment from the recovery point
+  on, and the folder too, since the new segment does not start before that point. Only then is the segment treated as settled.
   A broker refuses to start unless it finds exactly that one call.
 - **More threads were a wrong guess,** from the first pair of runs. They were built as the default and taken out again: in turn with the others they gained nothing sure.
 - **A disk for the brokers alone** showed no gain in its one run.
