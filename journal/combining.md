@@ -57,8 +57,8 @@ This is why totals won. It is not a measurement of 400 workers.
 | | e658e1c | 2823178, with totals |
 |---|---|---|
 | Scores, steady → with the move | 36.6 → 28.3, 19.8 → 22.3, 19.1 → 22.0 | 22.7 → 20.9, 17.0 → 18.7, 18.2 → 22.1 |
-| Their worst second | 62, 43, 37 | **30, 25, 30** |
-| Alerts with the move | 81, 56, 103 | **48, 46, 52** |
+| Their worst second | 62, 43, 37 | 30, 25, 30 |
+| Alerts with the move | 81, 56, 103 | 48, 46, 52 |
 | Vehicle windows, steady | 510, 553, 770 | **428, 410, 440** |
 | The same with the move | 1,098, 1,368, 844 | 1,188, 905, 946 |
 | Fleet windows, steady | 606, 578, 815 | 627, 635, 684 |
@@ -67,11 +67,31 @@ This is why totals won. It is not a measurement of 400 workers.
 | Brokers' cores, steady | 8.15, 7.59, 7.45 | 7.12, 7.63, 7.32 |
 | Seconds that the processors waited for the host's | 3, 49, 48 | 48, 4, 41 |
 
-**P1's 500 ms is still missed, and the fleet windows are no earlier.** With the move their median run is 180 ms later, which is within the old spread.
+Then the rival, in the same way. It was spared the positions that the replay check needs.
+
+| | Dense batches | 2823178, with totals |
+|---|---|---|
+| Scores, steady → with the move | 28.9 → 28.2, 17.7 → 19.3, 20.5 → 22.1 | 17.9 → 18.3, 17.0 → 20.9, 26.6 → 24.1 |
+| Their worst second | 84, 34, 36 | 24, 48, 43 |
+| Alerts with the move | 50, 43, 52 | 40, 52, 54 |
+| Vehicle windows, steady | 502, 420, 598 | 255, 428, 504 |
+| The same with the move | 946, 676, 1,212 | 766, 930, 1,229 |
+| Fleet windows, steady | 614, 492, 668 | 410, 684, 717 |
+| The same with the move | 1,442, 799, 1,335 | 975, 1,147, 1,737 |
+| Engine's cores, steady | 4.25, 3.39, 3.71 | 3.30, 3.55, 3.77 |
+| Seconds that the processors waited for the host's | 8, 2, 79 | 1, 23, 76 |
+
+The first run of each series was the first on its machine, and took the most processor time, so it counts against the left column unfairly.
+
+**P1's 500 ms is still missed, the fleet windows are no earlier, and P1 cannot tell totals from batches.** All six runs with totals had earlier vehicle windows in the steady phase than any
+with single records, and alerts no later. The gain in the scores' worst second did not hold in the second series. The windows follow the host's noise more than the design.
 
 We guessed wrong that what was left of P1's windows was the exchange. Four workers share that work evenly, so totals only trade it for the adding up. That took 0.6 to 0.9 µs
-a record in a running worker, and has to follow the closing, whereas receivers took records in meanwhile. Fleet windows now come 200 to 250 ms after the vehicles' when steady, and 390 to 480 with
-the move. The vehicles' own 900 ms and more with the move are not touched by totals. After the drain a thread closes 167,000 windows in what its events and the log leave, which is about half of its time.
+a record in a running worker, and has to follow the closing, whereas receivers took records in meanwhile. Fleet windows now come 150 to 260 ms after the vehicles' when steady, and 210 to 510 with
+the move, against about 100 before. The vehicles' own 900 ms and more with the move are not touched by totals. After the drain a thread closes 167,000 windows in what its events and the log leave, which is about half of its time.
+
+A handoff at first looked at every bin of the lane for each crowd that waited. With 25,000 bins and thousands of small crowds, that held a writer until it was evicted (0824ba4).
+Neither P1 nor the simulator has so many.
 
 In a harness, about a quarter of the adding up is cache misses, from visiting records by key. Adding them up in the order of their arrival would avoid those, but keeps
 every key's totals on the heap at once, for up to 1,000 sliding windows each. It was not built.
@@ -81,7 +101,7 @@ every key's totals on the heap at once, for up to 1,000 sliding windows each. It
 One seed in thirteen runs `TotalsJob`, and the fleet job's seeds combine too. 7,300 new seeds of all kinds passed, with 60,000 totals and 8,000 records or totals that came after one which
 overlapped them. So did 2,400 more of `TotalsJob` alone, 1,000 of them chosen for inputs that break or hang the job.
 
-Each rule was removed in turn as `sim/mutations` says, and `TotalsJob`'s seeds run from 0. Two lie beyond the 3,000 that `sim/mutate` tries unless it is told.
+Each rule was removed in turn as `sim/mutations` says, and `TotalsJob`'s seeds run from 0. Three lie beyond the 3,000 that `sim/mutate` tries unless it is told.
 
 | Rule removed | Seed that failed | Caught by |
 |---|--:|---|
