@@ -68,6 +68,19 @@ M6 at `--scale 0.5` ran out of disk. A bin that the autopilot has moved stays fo
 moves other bins. That meets the target, at 1.22x. But a worker that can carry its rush hour showed no harm from it, the autopilot made two moves for every three bins, and it
 undoes what an operator has placed by hand. It also rebalanced once the load had stopped, at 3% busy. A rush hour that overloads a worker was not run.
 
+### With standbys
+
+These are single runs of 26bbc90's engine, on a 32-core machine that other work overloaded (load average 120 to 180). Their latencies mean nothing. Every output was right.
+
+| Case | Result |
+|---|---|
+| `M6 --scale 0.1` | Four plans moved 769 bins, and none back. Each plan was over in 2.5 to 4.8 s, and most steps in under a second. |
+| `M5 --scale 0.15` | The lag was gone in 4.7 s, at 1.48 times the worker's capacity. But 1,091 of 1,152 bins had no warm standby by then, so it shows nothing about standbys. |
+| `M4 --scale 0.2` | The others' move took 2.78 s, and 2.78 s without the faults. All bins had standbys at the start. |
+
+Standbys make the autopilot's moves short, and it moves as many bins as before. It still begins 25 to 31 s into a rush hour of 60, and still undoes what was placed by hand.
+No run has shown it to lower p99 here, so **it stays off**.
+
 ## M3
 
 | 100,000 bins | Done, s | Steady p99 → with the move | Worst second | Max |

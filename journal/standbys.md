@@ -143,6 +143,21 @@ Two things went wrong with rare checkpoints.
 - After a drain, the new standbys replayed from old checkpoints, for 30% of each thread. The leader now waits up to 8 s for a fresh one.
 - Seed 711116 damaged a current checkpoint that nobody could repair, and nothing replaced it for minutes. A lane with damage now keeps the frequent interval.
 
+## Under faults
+
+`chaos` ran with the new default on a 32-core machine that other work overloaded. No run lost an input or gave a wrong output.
+
+| Options | Load average | Result |
+|---|--:|---|
+| `--seed 727045 --faults 50` | 110 | Passed |
+| `--seed 263372 --only kill-owner-of-standbys,kill-owner-and-standby --faults 12 --at-once 1` | 100 | Passed. Five kills found warm standbys, and seven were of two workers. |
+| `--job operators --seed 942401 --faults 40` | 150 to 195 | **Failed** after 20 faults: output did not resume in 120 s |
+| The same 20 faults, with `standbys=0` and with 1, side by side | 100 to 130 | Both passed, and resumed in 21 and 32 s |
+
+In the failed run, two workers were 100 and 150 s behind, over 90% busy, and waiting for cells for 70% of the time. They had been giving up standbys since the first
+second, and 106 of 113 bins had none. That points to the starved machine, as in [other such runs](overload.md). One pair cannot rule out that standbys slow this job's recovery, whose
+state outgrows the cache even without them.
+
 ## In the simulator
 
 One seed in three with standbys also kills all of a bin's copies at once, and closes living writers' links. Of 9,000 seeds on the way, 711116 was this
