@@ -98,6 +98,31 @@ checkpoint holds the whole prefill. Steps with a planned time, and those off a l
 Its cursor has a reader of its own. That now takes the records of the owner's fetches (`KafkaReader.overhear`). A worker receives 1.9 MB/s, of which the lane is 1.5.
 The standby's share of the thread went from 33 to 42 ms a second, since it runs in smaller batches. Its gain in latency was not timed alone.
 
+## Four hundred
+
+With the ratios met in three runs of 52, we ran 400 once, at 727026f, with a broker for each of 100 lanes. **It missed: 119 ms against a floor of 50,** where the first
+release had 223 against a floor of 43 whose relays were beside the load. The drain's ratio held, at 1.10. The workers' threads were 15% busy, and the wait was in their appends.
+
+| Brokers | How many | Appends a second | Of those, to the fleets' exchange | Batches of scores, for one lane each |
+|---|--:|--:|--:|--:|
+| Leading a lane of that exchange | 12 | 2,250 | 1,454 | 210 |
+| Losing over 5% of their time to the host | 11 | 487 | 0 | 318 |
+| Leading no exchange, and not so robbed | 75 | 620 | 0 | 387 |
+
+Fewer batches mean longer round trips. Kafka had given both exchanges' lanes mostly the same leaders. Of the 34 load machines, nine saw a p99 of 54 ms or less, and eleven 128 or more.
+
+**Fifty workers had hidden this, since their exchanges have one lane.** A writer gathers late windows for each partition apart. With one lane that made 21 appends a second
+for each writer; with twelve it made 44, nearly one for each window, and 17,500 in all. Each writer also shares one `BurstWindow` between its sink and those slow brokers, which
+by our reading is why windows took 1.8 s. The leader's machine took in 20,000 packets a second, and the tunnel there was nearly a full core.
+
+There was no budget for a second run. What we would try next, first with 52 workers and twelve exchange lanes, which should show the same trickle:
+
+- Gather a writer's trickle to an exchange for longer as its lanes and writers become more. Fleet windows close only each second.
+- Keep exchanges' replicas off the brokers that hold input and scores.
+- A window for each broker.
+
+The simulated leader takes 0.32 cores with 400 workers and their standbys, and 0.39 in a drain (`sim/scale 400`). Without standbys it had taken 0.08.
+
 ## Left
 
 - Scores are 55% of the appends, at one for each writer and round trip. A drain adds 40% to those, since it spreads bins over writers in other lanes.

@@ -73,3 +73,16 @@ These matter only with many brokers, and nothing here could have measured them. 
 - **Whole workers within a lane.** The first placement gives that whenever the lanes divide the workers: 100 lanes for 400, and not 128. To force it
   otherwise would load some workers a third more than others.
 - **Fewer lanes for later stages.** `exchange-lanes` does that. A default of 4 would suit the fleet job, but not one that keys every event again.
+
+## After ticks were cut
+
+[Ticks were most of the appends to the input](fifty-workers.md#most-appends-to-the-input-were-ticks) across a network. On one machine cutting them saved nothing that shows. These are 9bce638
+and 9aa4c56 in turn on an 8-core VM, so they differ by others' changes too. One run of the first failed at its start, on a port that was taken.
+
+| Half of L1, no standbys | Requests | Wake-ups | p99 | Alerts' p99 | Vehicle windows' p99 |
+|---|--:|--:|--:|--:|--:|
+| Before | 8,830; 8,860 | 4,860; 4,770 | 26.5; 33.3 | 53; 67 | 128; 144 |
+| After | 10,400; 8,560; 8,600 | 5,240; 4,610; 4,610 | 19.3; 26.5; 27.3 | 40; 50; 53 | 111; 155; 192 |
+
+The new pacing of closings may cost these windows something. Half of T4 gave 47,400, 50,300 and 48,000 events for each CPU-second, and Flink 51,200, 51,600 and 49,900.
+**Requests are still not halved.** On many machines the job now makes 1.2 times the floor's.

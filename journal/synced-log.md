@@ -114,6 +114,9 @@ In the run of 157 ms, 36 s of CPU time were stolen, and in the others at most 4.
 
 **Half of L2 is met in six runs of six with one file synced. The whole case has not been run with it, nor a drain.** Other people's Kafka gains nothing.
 
+The whole case was later run twice on an 8-core VM, at 9aa4c56 with standbys: 66.6 and 52.2 ms, against floors of 18 and 24. That is a miss, on a machine that it fills.
+A third run failed at its start, on a port that was taken.
+
 ### Against power cuts
 
 A VM with three such brokers and the fleet job lost its unsynced writes three times, under load. `experiments/power-cut/Acknowledged.java` noted each

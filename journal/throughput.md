@@ -168,3 +168,9 @@ Five times Flink's 365,000 on the shared machine leaves 550 ns for everything. T
 
 Going further would take code generated for each job, with no operators, codecs or buffers between its steps, and a native
 prefetch (reasoning). Memory and the empty job already add up to 550 ns, so even that would not give five times.
+
+## Level with Flink on an 8-core VM
+
+At 9aa4c56, `bench T1 --peer flink` gave 141,000, 151,000 and 158,000 events for each CPU-second, and Flink 136,000, 164,000 and 181,000, in turn. Both are far below their figures on
+32 cores, and our lead is gone. The cause was not traced. Four JVMs are still compiling in so short a run, and a fresh page costs about 18 µs on these VMs, which Flink pays
+before it is timed. A slower engine is not ruled out. T2 did not fit the VM's disk.
