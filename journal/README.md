@@ -33,6 +33,7 @@ row. *Correctness* marks a choice that was made for right results and not for sp
 | [Where a step's result is kept](step-results.md) | In the lane's ledger | Correctness |
 | [Plans that can be trusted](previews-and-schedules.md) | Loads averaged over time | Of 40 previews of a drain, none gave one worker 200 bins of 288, against 17. |
 | [Relief of an overloaded worker](relief-and-autopilot.md) | A step commits once the destination has its files. The autopilot stays off. | A drain under overload took 12 to 13 s, where it had not ended in 300. |
+| [The targets at full size, and M3's stalls](full-size.md) | Handoffs of 256 bins at a time, one scan for many steps, and a heap that grows with the bins | Not measured alone. Two changes took moved keys' longest wait from 7-16 s to 2.2, under unequal loads. |
 
 ## Latency and closings
 
@@ -46,14 +47,14 @@ row. *Correctness* marks a choice that was made for right results and not for sp
 | [How open windows are held](window-tables.md) | As rows of tables, with no cell or timer | Windows' p99 on one worker was 261 to 352 ms, against 655 to 799. |
 | [A later stage's busiest key](combining.md) | Totals by nested blocks of bins, against dense batches | With 4 million vehicles, its thread spent 8 to 11 ms on a closing against 624 to 859. P1's fleet windows came no earlier. |
 | [A job's own crowd of timers](crowds-of-timers.md) | `fromEvents`, and detours that go on with fresh records | Scores' p99 was 6 to 8 ms against 283 to 357, but mostly worse on a nearly full thread. With cold keys, 4 to 11 against 291 to 1,695. |
-| [The cheapest synced log](synced-log.md) | Our brokers sync one file for each append | At half of L2, p99 was 30 to 44 ms against 45 to 157. |
+| [The cheapest synced log](synced-log.md) | Our brokers sync one file for each append | At half of L2, p99 was 30 to 44 ms against 45 to 157. The whole case still missed 50 on eight cores. |
 | [Fewer requests and wake-ups](requests.md) | Latency: rarer fetches are only a setting | The change that was kept saved no requests. The setting and rarer frontiers saved a fifth, for 2 to 11 ms at p99. |
 
 ## Cost and state
 
 | Decision | What won | What it gained by itself |
 |---|---|---|
-| [Events per CPU-second](throughput.md) | Prefetching, the Vector API, strides and compiling late | Prefetching took an event from 3,280 to 2,340 ns. The second round gave 1.8 times in all, which is 1.6 times Flink. |
+| [Events per CPU-second](throughput.md) | Prefetching, the Vector API, strides and compiling late | Prefetching took an event from 3,280 to 2,340 ns. The second round gave 1.8 times in all, which was 1.6 times Flink. A later run on eight cores was only level with it. |
 | [A codebook's layout](codebook-layout.md) | Two signals to an `int` | A search took 218 ns against 367. [The Vector API](throughput.md#kept) is now used where the JVM has it. |
 | [How state is held](state-backend.md) | Cells in pages, and runs in shards | No rival was built here. See the next row. |
 | [Our files or RocksDB](rocksdb.md) | Our files | 1.5 times the events per CPU-second in memory, and nearly 4 times beyond the cache. |
@@ -66,13 +67,15 @@ row. *Correctness* marks a choice that was made for right results and not for sp
 
 | Decision | What won | What it gained by itself |
 |---|---|---|
-| [Standbys](standbys.md) | Copies that compute in spare time, and not files placed ahead. One is now the default. | A killed worker's keys waited 0.8 s, against 2.3 to 3.5. |
+| [Standbys](standbys.md) | Copies that compute in spare time, and not files placed ahead. One is now the default. | On eight cores, a killed worker's keys waited 0.8 s, against 2.3 to 3.5. |
 | [Where a takeover's scan starts](marks.md) | At counts and digests that owners put in the ledger | Not measured alone. It makes rare checkpoints affordable. |
 | [False evictions on a starved machine](overload.md) | Time-outs that stretch, and heartbeats that the link repeats | The last two changes halved the evictions, and were no cure. |
-| [An overloaded store](slow-store.md) | Fewer and larger requests, and checkpoints that give way | Not measured alone. The longest wait fell from 103-146 s to 32-59. One queue has [since replaced](mechanisms.md#cost) two of its parts. |
+| [An overloaded store](slow-store.md) | Fewer and larger requests, and checkpoints that give way | Not measured alone. The longest wait fell from 103-146 s to 32-59. One queue has since replaced two of its parts. |
+| [Sharing the store between its uses](store-queue.md) | One queue, with shares of what is in flight | Not measured. |
 | [Takeovers from S3 on one core](takeovers-at-scale.md) | Reads without the SDK's `getObject`. Three other changes were taken out. | A read takes 0.5 ms of CPU against 1.1 to 1.3. Only standbys met 3 s. |
 | [From 10 to 400 machines](scaling.md) | Paced bursts, and few readers for each lane of an exchange | Four readers, with twice the lanes, took p99 at 50 workers from 307 to 80 ms. Its `Scout` was [removed](backlogs.md). |
-| [The whole fleet on one machine](whole-fleet.md) | Checking afterwards, from links to the brokers' segments | Nothing: no rate held with 4M vehicles. |
+| [Fifty workers, and 400 again](fifty-workers.md) | Fewer ticks, small indexes for Kafka's segments, pacing by mean round trips, and a new checkpoint before a move | Ticks fell from 283 a second in a lane to 17-42, and a drain's peak traffic from 18 times steady to 6. 400 workers still missed: 119 ms against a floor of 50. |
+| [The whole fleet on one machine](whole-fleet.md) | Checking afterwards, from links to the brokers' segments | Nothing: no rate held with 4M vehicles. [Later](full-size.md), 500,000 events/s did. |
 
 ## Kafka and the store
 

@@ -20,7 +20,7 @@ That gets worse with size. The largest fleet has a tenth of the vehicles, and on
 alone. Two owners may cut a lane differently, but their blocks are apart or nested. So the receiver takes the widest, drops what it covers, and sending twice stays harmless.
 The price is paid for ragged ownership: a run of 86 bins that a drain had moved made 7 blocks.
 
-**What main's other mechanisms needed.**
+**What the engine's other mechanisms needed.**
 
 | Mechanism | Rule |
 |---|---|

@@ -25,7 +25,7 @@ A round trip between two of these machines takes 2 to 3 ms, and a replicated app
 | The same again | | 37 | 40 | 45 |
 
 The step from 8 brokers to 13 came together with two changes, and its share is unknown. With 8, five brokers led two lanes each.
-The check of the run with 8 had passed on 12 lanes of 13 when we gave its machines back too early.
+The check of the run with 8 had passed on 12 lanes of 13 when we shut its machines down too early.
 
 | 52 workers, 13 brokers | Alerts p99, ms | Vehicle and fleet windows | Longest wait, s: paused | Killed | Three killed, two of one lane |
 |---|--:|--:|--:|--:|--:|
@@ -115,7 +115,7 @@ Fewer batches mean longer round trips. Kafka had given both exchanges' lanes mos
 for each writer; with twelve it made 44, nearly one for each window, and 17,500 in all. Each writer also shares one `BurstWindow` between its sink and those slow brokers, which
 by our reading is why windows took 1.8 s. The leader's machine took in 20,000 packets a second, and the tunnel there was nearly a full core.
 
-There was no budget for a second run. What we would try next, first with 52 workers and twelve exchange lanes, which should show the same trickle:
+It was not run a second time. What we would try next, first with 52 workers and twelve exchange lanes, which should show the same trickle:
 
 - Gather a writer's trickle to an exchange for longer as its lanes and writers become more. Fleet windows close only each second.
 - Keep exchanges' replicas off the brokers that hold input and scores.

@@ -43,7 +43,7 @@ Above that come the merges, each of which is uploaded. A shard takes 45 kB from 
 The largest checkpoint was the surprise. All shards get a run from each checkpoint, so all reached their third tier together, and a worker would have written
 10 GB at once and held the inputs on its disk as well. A short run never shows it. (The last row's 2.9 is mostly two whole shards in a sample of sixteen.) The newest tier
 is not staggered: its runs share packs, and a pack that dies by degrees is written again. Bins under 16 MiB keep tiers of 6, since 100,000 of them would pay for
-more runs in heap. The price for large bins is 14 filters for a cold read in place of 10, and as many more indexes in a takeover.  The table under Indexes shows no cost in CPU.
+more runs in heap. The price for large bins is 14 filters for a cold read in place of 10, and as many more indexes in a takeover. The table under Indexes shows no cost in CPU.
 
 **Not built: never uploading a merge.** The store would keep a tree of its own, of what each checkpoint changed. That gives about 0.3 MB/s, but 288 more runs a day
 in each shard, which a taker would have to fetch and search just when output waits. Wider tiers are the same trade, stopped where the target is met.
@@ -60,7 +60,7 @@ Files average 29 GB over the five days, in which live state grows from 15 to 21 
 
 (A real worker of the first release, whose open windows were cells too, had written 6.1 MB/s at 5 s. The gap was not traced.) None of these meets 0.6 MB/s, so C1 needs standbys.
 
-**Tried and taken back** (f421fde): one interval for each 2.5 GB of a cursor, up to 30 s and 250,000 events. It cuts the bytes to a third, and I reckoned that such a takeover waits many seconds
+**Tried and taken back** (f421fde): one interval for each 2.5 GB of a cursor, up to 30 s and 250,000 events. It cuts the bytes to a third, and we reckoned that such a takeover waits many seconds
 anyway. But its replay has 3,600 more cold cells at worst, or 500 for each of seven takers, and on separate machines a taker got only 25 to 50 small reads a second from the store (below).
 That would add up to ten seconds or more, to miss C1 by less. This is arithmetic: the two intervals were not run side by side. So a bin with no standby stays at 5 s, which bounds its replay,
 and stretches to 30 s only while the store is overloaded, as before.

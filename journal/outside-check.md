@@ -15,7 +15,7 @@ stopped by itself. Promise 4 held in both calm phases, but [fails on nearly full
 
 ## Release 0.3.0
 
-It was made by somebody who wrote none of the engine. [Users' own jobs](job-check.md#release-030) were checked apart.
+This check was made apart from the work on the engine. [Users' own jobs](job-check.md#release-030) have one of their own.
 
 ### What 0.3.0 adds to the check
 
