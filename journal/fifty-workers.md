@@ -91,7 +91,7 @@ whole lane from there, for a few dozen bins. A step now asks for a checkpoint fi
 
 **Eight seconds made the peak worse:** the store had not taken the checkpoints by then, and everything began at once. Some still reach the 25 s, since the trial's first rare
 checkpoint holds the whole prefill. Steps with a planned time, and those off a lagging or leaving worker, do not wait. The price is that bins lack a standby for longer:
-30 s after a drain began, as before, but over 30 s after the loss of 5%, where it was under 30.
+until 35 s after a drain began, where it was 30, and over 30 s after the loss of 5%, where it was under 30.
 
 ## A standby fetched its lane again
 
@@ -100,8 +100,8 @@ The standby's share of the thread went from 33 to 42 ms a second, since it runs 
 
 ## Four hundred
 
-With the ratios met in three runs of 52, we ran 400 once, at 727026f, with a broker for each of 100 lanes. **It missed: 119 ms against a floor of 50,** where the first
-release had 223 against a floor of 43 whose relays were beside the load. The drain's ratio held, at 1.10. The workers' threads were 15% busy, and the wait was in their appends.
+With the ratios met in three runs of 52, we ran 400 once, at 727026f, with a broker for each of 100 lanes, and every output was right. **It missed: 119 ms against a floor of 50,** where the first
+run had 223 against a floor of 43 whose relays were beside the load. The drain's ratio held, at 1.10. The workers' threads were 15% busy, and the wait was in their appends.
 
 | Brokers | How many | Appends a second | Of those, to the fleets' exchange | Batches of scores, for one lane each |
 |---|--:|--:|--:|--:|
@@ -109,7 +109,7 @@ release had 223 against a floor of 43 whose relays were beside the load. The dra
 | Losing over 5% of their time to the host | 11 | 487 | 0 | 318 |
 | Leading no exchange, and not so robbed | 75 | 620 | 0 | 387 |
 
-Fewer batches mean longer round trips. Kafka had given both exchanges' lanes mostly the same leaders. Of the 34 load machines, nine saw a p99 of 54 ms or less, and eleven 128 or more.
+Fewer batches mean longer round trips. Kafka had given both exchanges' lanes mostly the same leaders. Of the 34 load machines, nine saw a p99 of 54 ms or less, and twelve 128 or more.
 
 **Fifty workers had hidden this, since their exchanges have one lane.** A writer gathers late windows for each partition apart. With one lane that made 21 appends a second
 for each writer; with twelve it made 44, nearly one for each window, and 17,500 in all. Each writer also shares one `BurstWindow` between its sink and those slow brokers, which

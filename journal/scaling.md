@@ -1,9 +1,9 @@
 # Scaling: what broke next
 
-The order was the simulator, many processes on one machine, and then 10, 50 and 400 machines. The figures that stand, and
-the machines, are on [the scaling page](../docs/scaling.md). **Every row here is one run** of `experiments/many-machines`.
+The order was the simulator, many processes on one machine, and then 10, 50 and 400 machines. Later runs have
+[an entry of their own](fifty-workers.md). **Every row here is one run** of `experiments/many-machines`.
 The floor's p99 varied from 33 to 72 ms between runs on the same machines, so a difference under a half says little. Only
-the runs on the scaling page had their outputs checked; the others only counted their scores.
+the runs in [the last table](#the-figures-of-earlier-releases) had their outputs checked; the others only counted their scores.
 
 ## On one machine
 
@@ -140,3 +140,43 @@ and they give way to the event loop. That [was not the end of it](overload.md#a-
 - A rebalance plans by measured CPU, which is noisy on shared machines: giving a tenth back moved 13% of the bins with 400
   workers, and 22% with 1,000.
 - A worker that starts under a flood can be evicted while its code is still cold. One of five was.
+
+## Simulated
+
+`sim/scale 10 100 400 1000` runs the production coordinator and workers with 128 lanes, 131,072 bins and 5,000 events/s in
+all, and here with no standbys. The leader's CPU leaves out parsing and sockets.
+
+| Workers | Messages/s a worker | kB/s a worker | Ledger records/s a worker | Leader's cores, steady | In a drain and a death |
+|--:|--:|--:|--:|--:|--:|
+| 10 | 211 | 245 | 3.2 | 0.05 | 0.09 |
+| 100 | 152 | 40 | 0.51 | 0.06 | 0.09 |
+| 400 | 46 | 11 | 0.27 | 0.08 | 0.07 |
+| 1,000 | 26 | 5.5 | 0.24 | 0.19 | 0.13 |
+
+## The figures of earlier releases
+
+Workers had one core and no standbys, two or three sharing it in the run of 1,000. The floor's relays ran beside the load. The second run of 50 had busier hosts.
+
+| | 10 workers | 50 | 400 | 1,000 | Target |
+|---|--:|--:|--:|--:|--:|
+| Commit | df4e324 | a3c47f6 | 7cc5e44 | 7cc5e44 | |
+| Machines for workers; brokers; the store | 10; 3; 2 | 50; 8; 7 | 400; 64; 56 | 400; 64; 56 | |
+| Events/s | 50,000 | 250,000 | 2M | 2M | |
+| Vehicles | 100,000 | 500,000 | 4M | 4M | |
+| State | 2.6 GB | 15 GB | 107 GB | 107 GB | |
+| Lanes; bins | 4; 4,096 | 16; 16,384 | 128; 131,072 | 128; 131,072 | |
+| Floor p99, ms | 23 | 16; 23 | 43 | 40 | |
+| Scores p50, ms | 17 | 13; 21 | 33 | 54 | |
+| **Scores p99, steady, ms** | 565 | 41; 95 | **223** | 864 | 1.5x the floor |
+| **Scores p99, draining a tenth of the workers, ms** | 309 | 59; 173 | **211** | 602 | 1.25x steady |
+| The moved keys' p99, ms | 169 | 59; 89 | 250 | 352 | 2x steady |
+| The drain took, s | 15 | 10; 18 | 45 | Over 45 | 300 |
+| Alerts p99, steady, ms | 700 | 159; 262 | 983 | 3,129 | 50 |
+| Vehicle and fleet windows p99, s | 0.7; 0.9 | Up to 0.7; 0.9 | 1.9; 2.8 | 2.8; 12 | 0.05 |
+| Longest wait for a score: a worker paused in a move, s | 13 | 5.9; 12 | 12 | 6.5 | 3 |
+| One killed, s | 13 | 20; 13 | 5.7 | Over 115 | 3 |
+| 5% killed, s | 14 | 39; 32 | 35 | Over 115 | |
+| Control traffic, kB/s a worker | 45 | 56; 45 | 15 | 5.8 | Flat |
+| The leader's cores, steady; draining | 0.30; 0.41 | Up to 0.56; 0.66 | 0.96; 1.37 | 0.99; 1.46 | 1 |
+| Healthy workers evicted | 0 | 0 | 0 | 3, and 3 others ran out of heap | |
+| Inputs checked against the reference | 12M | 59M | 474M | 474M | |
