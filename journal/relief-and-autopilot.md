@@ -76,6 +76,7 @@ These are single runs of 26bbc90's engine, on a 32-core machine that other work 
 |---|---|
 | `M6 --scale 0.1` | Four plans moved 769 bins, and none back. Each plan was over in 2.5 to 4.8 s, and most steps in under a second. |
 | `M5 --scale 0.15` | The lag was gone in 4.7 s, at 1.48 times the worker's capacity. But 1,091 of 1,152 bins had no warm standby by then, so it shows nothing about standbys. |
+| `M5 --scale 0.2 --extra-warm-up 20`, at 976a4eb and a load average of 95 | The lag of 8 s was gone in 13.7 s, at 1.57 times its capacity. All bins had standbys at the start. |
 | `M4 --scale 0.2` | The others' move took 2.78 s, and 2.78 s without the faults. All bins had standbys at the start. |
 
 Standbys make the autopilot's moves short, and it moves as many bins as before. It still begins 25 to 31 s into a rush hour of 60, and still undoes what was placed by hand.

@@ -115,6 +115,9 @@ being checked. [A script](../experiments/takeovers) prints each second's p99 bes
 Samples of the thread's own CPU time found 60 to 80 ms for a whole takeover: 20 to 35 in reading the ledger, and the rest in scans and checks. It loads
 about 50 classes. On 32 cores the longest stretch was 15 ms, so the rehearsal was not built.
 
+**`F3-rack` misses the other keys' ratio, and that is traced only in part.** Their p99 was 54 ms in the second of the kill, back at 20 for three seconds, and then 45 and 53. Those two seconds
+are when the 848 bins that had lost a copy are due for their first frequent checkpoint and get new standbys, and a closing fell into them too. Which of those it was is not known, and no fix was tried.
+
 ## The rival
 
 [Files placed ahead](../experiments/files-ahead) follow each checkpoint and compute nothing. One run of F1 each, on one machine:
