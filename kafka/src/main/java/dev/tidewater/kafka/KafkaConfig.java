@@ -25,7 +25,8 @@ public record KafkaConfig(
 
     /// About the least time between two fetches of input, for a reader that has caught up. In place of 1 ms, 4 ms
     /// saves up to a quarter of all requests and wake-ups, but adds 2 to 3 ms to the median latency and as much or
-    /// more to p99. The default favours latency. Raise it where brokers are short of CPU. See `journal/requests.md`.
+    /// more to p99. The default favours latency. Raise it where brokers are short of CPU.
+    /// See `journal/requests.md`.
     public static final String FETCH_INTERVAL_US = "tidewater.fetch.interval.us";
 
     /// How many fetched bytes one log may hold before it stops fetching ahead.
