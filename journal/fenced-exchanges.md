@@ -28,6 +28,9 @@ while a sleeping coordinator held the frontier. When `ExchangesAreFenced` came t
 A writer that keeps sending pays one request every 2 s for each such lane and never waits. After four quiet seconds, or on a new connection, one record waits for one request. An idle
 writer pays nothing. Unlike a sink's, this confirmation does not first ask who leads the ledger, so a broker that slept beside the writer could still give it.
 
+We first asked every lane whose ledger the writer was reading. One that it had just joined then held up the others' records until that ledger was read, and seed 4195699 had a
+healthy writer evicted for it. Such a lane has no output, and is now left out.
+
 **Evidence.** `ExchangesAreFenced` asks the brokers at each `Fenced` record, and 2,500 new seeds passed with it. Seed 720453 came from a tree whose draws differ from
 main's, and passes even at the commit before the fence. Its fault is a suspension that outlasts the brokers' memory, so the fence alone would probably not have stopped it. The markers' cost was not timed by itself. With 32 lanes in each of two exchanges it is 64 more for each evicted writer and lane,
 so the loss of many workers at once has to be timed again.

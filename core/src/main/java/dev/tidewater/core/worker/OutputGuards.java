@@ -54,12 +54,13 @@ final class OutputGuards {
         return own;
     }
 
-    /// Each lease is renewed at half of its term, so a writer that keeps sending never waits.
+    /// Each lease is renewed at half of its term, so a writer that keeps sending never waits. A lane that
+    /// is paused, or has yet to catch up with its ledger, has no output and is not asked.
     private boolean allow(List<Feeder> own, long connectionAgeNs) {
         long connectedNs = context.clock().nowNs() - connectionAgeNs;
         boolean isAllowed = true;
         for (Feeder feeder : own) {
-            if (lanes.contains(feeder.lane()) && !isHalted.test(feeder.lane().id)) {
+            if (feeder.lane().isInformed() && !isHalted.test(feeder.lane().id)) {
                 feeder.lease().prepare(connectedNs);
                 isAllowed &= feeder.lease().allows(connectedNs);
             }

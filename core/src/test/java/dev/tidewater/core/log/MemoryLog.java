@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /// One producer's view of a log that acknowledges at once, unless that producer is cut off.
 public final class MemoryLog implements Log {
@@ -37,6 +38,9 @@ public final class MemoryLog implements Log {
     private final List<Runnable> held = new ArrayList<>();
     private final Map<Partition, Appender> appenders = new HashMap<>();
     private long cutOffMs = -1;
+    /// It only keeps them, for a test to ask.
+    public final Map<Partition, LongPredicate> gates = new HashMap<>();
+
     public boolean fencesHang;
     /// One for each reader that has been opened.
     public final List<Partition> reads = new ArrayList<>();
@@ -126,6 +130,11 @@ public final class MemoryLog implements Log {
                 if (cutOffMs < 0) {
                     heal();
                 }
+            }
+
+            @Override
+            public void gate(LongPredicate allows) {
+                gates.put(partition, allows);
             }
 
             @Override

@@ -303,6 +303,11 @@ public final class LaneWorker implements AutoCloseable {
         return ledger.format();
     }
 
+    /// Whether it has caught up with its ledger since it began or was last paused.
+    public boolean isInformed() {
+        return isInformed;
+    }
+
     public boolean isEvicted() {
         return ledger.isEvicted(context.writer().id());
     }
