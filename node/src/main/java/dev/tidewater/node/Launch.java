@@ -33,9 +33,6 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
             "-XX:Tier4MinInvocationThreshold=6000",
             "-XX:Tier4CompileThreshold=150000",
             "-XX:Tier4BackEdgeThreshold=400000");
-    /// The compiler leaves out branches that were never taken, and a closing or a move takes dozens of them at once.
-    /// The event's path would then be discarded and interpreted just when the thread has most to do.
-    private static final List<String> OPTIMISE_ONCE = List.of("-XX:PerMethodTrapLimit=0");
     /// Makes threads of the lowest priorities give way to event loops when cores are short, and raises no others.
     private static final List<String> PRIORITIES = List.of(
             "-XX:ThreadPriorityPolicy=1",
@@ -104,8 +101,6 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                 "-XX:CompileCommand=dontinline,dev.tidewater.core.worker.holding.Holding::accept",
                 // Timers come in rare crowds, and must be fast from the first.
                 "-XX:CompileCommand=CompileThresholdScaling,dev.tidewater.core.bin.*::*,0.1",
-                // Vector code is a thousand times slower until it is optimised, which a new worker would feel.
-                "-XX:CompileCommand=CompileThresholdScaling,dev.tidewater.fleet.VectorSearch::*,0.1",
                 "-XX:+UseCompactObjectHeaders",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
@@ -114,7 +109,9 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                 "-Dsun.net.httpserver.nodelay=true",
                 "-Dsun.net.httpserver.maxReqTime=30",
                 "-Dorg.slf4j.simpleLogger.log.dev.tidewater=info"));
-        command.addAll(Runtime.getRuntime().availableProcessors() <= NO_CORE_TO_SPARE ? OPTIMISE_LATE : OPTIMISE_ONCE);
+        if (Runtime.getRuntime().availableProcessors() <= NO_CORE_TO_SPARE) {
+            command.addAll(OPTIMISE_LATE);
+        }
         command.addAll(
                 List.of("-cp", classPath(), NodeMain.class.getName(), role.toString(), name, configFile.toString()));
         overrides.forEach((setting, value) -> command.add(setting + "=" + value));
@@ -138,10 +135,7 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
         }
         flags.addAll(
                 memory.usesZgc()
-                        ? List.of(
-                                "-XX:+UseZGC",
-                                // Otherwise a closing's garbage goes to fresh pages, with a fault for each.
-                                "-XX:+AlwaysPreTouch")
+                        ? List.of("-XX:+UseZGC")
                         : List.of(
                                 "-XX:+UseG1GC",
                                 "-XX:MaxGCPauseMillis=5",

@@ -8,7 +8,6 @@ import dev.tidewater.state.files.Run;
 import dev.tidewater.state.format.Shard;
 import dev.tidewater.state.io.Jobs;
 import dev.tidewater.state.memory.Memory;
-import dev.tidewater.state.memory.PagePreparer;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -18,7 +17,6 @@ public final class CellCache {
     private final WriteBack writeBack;
     private final PageCleaner cleaner;
     private final Warmer warmer;
-    private final PagePreparer preparer;
     private final ColdReads reads;
 
     /// @param closeFiles is given a closed bin's files, on the flusher's thread
@@ -27,7 +25,6 @@ public final class CellCache {
         writeBack = new WriteBack(jobs, flusher, table, closeFiles);
         cleaner = new PageCleaner(table, writeBack, jobs.clock);
         warmer = new Warmer(jobs, table, cleaner);
-        preparer = new PagePreparer(jobs, memory);
         reads = new ColdReads(jobs, disk, table);
     }
 
@@ -66,7 +63,6 @@ public final class CellCache {
 
     public boolean doWork() {
         reads.dispatch();
-        preparer.watch();
         boolean worked = writeBack.doWork();
         worked |= cleaner.doWork();
         worked |= warmer.doWork();
