@@ -205,6 +205,8 @@ The five seeds that were open above pass at be7413a with only their own fixes ap
 | 8,000 poisoned from 4130000, with that fix | 4135128 | A window's result always failed. Events of its key had passed it, and its successor took that to mean that it had run, since some version of the job had other timers. The bin waited for ever | Fixed: only a timer that can change what events read counts so |
 | 10,000 poisoned from 4150000, at 4b8ba3d | 4154012, 4154525, 4158402 | A timer had run for the very event that sent a bin's last output. It failed on the successor, which looked only at earlier milliseconds, and was rejected | Fixed where that event is its bin's first of the millisecond. Otherwise the cut cannot tell it from the event at which a timer that always fails stops its bin, which is far likelier |
 | 8,000 poisoned from 4180000, with that fix | None | | Six failures in the 21,500 poisoned seeds above came from four faults. Only one seed in thirteen is poisoned by itself, so such sweeps force it in `Scenario.draw` |
+| 6,000 poisoned from 4190000, with standbys by default | 4195699 | A writer that joined a lane [held up its exchanges](fenced-exchanges.md), and was evicted. Each search of the exchanges also takes about 25 s there, at three records a fetch | The first is fixed. **The seed still misses the limit of 90 s.** Given longer, it settles about 145 s after its last fault, with every output right |
+| 4,000 poisoned from 4230000, at 243924c | None | | |
 
 | Rule removed | Caught by |
 |---|---|
