@@ -50,6 +50,24 @@ in each shard, which a taker would have to fetch and search just when output wai
 
 Files average 29 GB over the five days, in which live state grows from 15 to 21 GB. That is unchanged: a shard is merged whole once its newer runs outweigh the oldest.
 
+### On real workers
+
+`bench C1 --state 2g --bins 88` has two workers with the full rate and vehicles, but 1 GB each. Every output was checked. The machine had three or four times as many busy threads as cores, so
+standbys gave way again and again, and their bins went back to 5 s. **The bytes follow the standbys, and so does C1.**
+
+| Commit, seconds | Seconds in which some bin had no standby | MB/s a worker | Writes/s a worker |
+|---|--:|--:|--:|
+| 60716a3, 900, with the wrong seed | About 280 | 0.43 | 0.25 |
+| 4b8ba3d, 900 | About 195 | 0.68 | 0.24 |
+| b631599, 600 | About 565 | 2.39 | 0.92 |
+
+In the second run's last 335 s all bins had standbys. Each worker then wrote one checkpoint, of 65 and 86 MB, in 9 and 10 files with its later stages'. A run at the full 15 GB was stopped after 90 s of load, when other work left the machine short of memory.
+
+**Open windows are written whole,** and that stays. They took 0.3 to 0.6 MB of a checkpoint, under 1% at 300 s. At 5 s most rows have changed anyway, since a vehicle sends every 2 s.
+
+**The leader writes too,** which none of these figures count: each lane's logbook page every 2 s, and ten pages a second at most, of about 1 kB. That is 0.025 writes/s for each of 400 workers, which brings
+the total to 0.08. With fewer than 200 workers it alone breaks the 0.1. The pages are what shows a log that has gone back, so they were left as they are.
+
 ### A bin with no standby
 
 | Interval; time simulated | Changed cells, MB/s | Written before | Written now | Writes/s now |
