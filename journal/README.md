@@ -42,7 +42,7 @@ row. *Correctness* marks a choice that was made for right results and not for sp
 | [The first work on latency](latency.md) | Fewer requests, and an index of due timers | Not measured alone. L1's p99 fell from about 20 ms to 11-14. |
 | [Events that meet a closing](timer-bursts.md) | They pass other keys' timers | The entry's runs were too noisy. [Later](mechanisms.md), p99 was 24 to 96 ms against 93 to 114. |
 | [Windows' latency](forecasts.md) | Running timers ahead of their time | Windows' p99 fell from 124 to 82 ms. **[Removed](true-state.md#forecasts-went-too)** as unsafe. |
-| [Closings that leave events alone](closings.md) | Eight changes to timers, pages and the compiler | Not measured alone. L1's p99 fell to 12-14 ms. [Three of them](mechanisms.md#decision) later showed no gain. |
+| [Closings that leave events alone](closings.md) | Eight changes to timers, pages and the compiler | Not measured alone. L1's p99 fell to 12-14 ms. [Three of them](mechanisms.md#decision) later showed no gain, and were deleted. |
 | [Scores through a closing in P1](one-scheduler.md) | Sealed windows, and one scheduler for bulk work | Sealed windows: p99 with the move was 20 to 21 ms against 29 to 281. The scheduler gained only in the worst second. |
 | [How open windows are held](window-tables.md) | As rows of tables, with no cell or timer | Windows' p99 on one worker was 261 to 352 ms, against 655 to 799. |
 | [A later stage's busiest key](combining.md) | Totals by nested blocks of bins, against dense batches | With 4 million vehicles, its thread spent 8 to 11 ms on a closing against 624 to 859. P1's fleet windows came no earlier. |
@@ -61,7 +61,7 @@ row. *Correctness* marks a choice that was made for right results and not for sp
 | [State beyond memory](beyond-memory.md) | A cache that follows the process's real size, batched direct reads, and spills of cold cells only | A read takes 3.7 to 4.9 µs of CPU against 20 to 24. Spills wrote 2,547 MiB against 6,783. |
 | [15 GB on a worker](full-density.md) | Rare checkpoints, wider tiers, pooled indexes and a parallel clean-up | Tiers: 0.57 MB/s written against 0.665, and at most 2.9 GB at once against 10.6. Deltas wrote less, but lost on takeovers. |
 | [Backlogs and the heap](backlogs.md) | Budgets that are shares of the heap | Not measured alone. On five cores output resumed after 71 s, where it had not in 120. |
-| [Which speed mechanisms stay](mechanisms.md) | Those that gain when each is turned off in turn | It has a figure for each. `Stride` gains most: 207,000 to 231,000 events per CPU-second, against 125,000 to 134,000. |
+| [Which speed mechanisms stay](mechanisms.md) | Those that gain when each is turned off in turn. Four were deleted, and P1 lost nothing. | Most gains were within the noise. `Stride`'s was the clearest in cost: 207,000 to 231,000 events per CPU-second, against 125,000 to 134,000. |
 
 ## Takeovers and scale
 
