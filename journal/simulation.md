@@ -215,3 +215,18 @@ The five seeds that were open above pass at be7413a with only their own fixes ap
 | Timers that feed another function are looked for | No seed. `OwnTimersTest` |
 | A timer before a release has fired | None of those seeds. `RejecterTest` |
 | Placement waits for writers to start again after an accepted loss | `Rewinding`, in 23 of 800 of its seeds |
+
+## Every mutation, for 0.3.0
+
+All 149 entries of `sim/mutations` were run with the first 1,500 seeds, 36 of them at af7a227 or just before and the rest at dcf4d93. Two no longer compiled, which had ended an earlier run a
+quarter of the way through. `EditsTest` does not notice that. Those that no seed caught were then run against the other tests of `core` and `sim`.
+
+| Caught by | Mutations |
+|---|--:|
+| A seed | 116 |
+| Only a test of `core` | 25 |
+| Only another test of `sim` | 4 |
+| Nothing, until a test was added: no checkpoint before a bin's files are copied; none made rare while one is damaged | 2 |
+| **Nothing:** a bridge's successor counts rejects from the current checkpoint; a timer's output has the offset of the record that made it due | 2 |
+
+The last two were once caught, by 300 runs of `RemovedRejectsTest` and by seed 287. A rule that only a rare seed catches loses its guard whenever the draws shift, so each needs a test of its own.

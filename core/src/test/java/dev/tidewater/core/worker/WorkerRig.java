@@ -178,10 +178,16 @@ public final class WorkerRig {
     public static final class HeapState implements StateBackend {
         public int checkpoints;
         public double stretch = 1;
+        public long missingBytes;
 
         @Override
         public BinState empty(LaneId lane, int bin) {
-            return new MapCells();
+            return new MapCells() {
+                @Override
+                public long missingBytes() {
+                    return missingBytes;
+                }
+            };
         }
 
         @Override

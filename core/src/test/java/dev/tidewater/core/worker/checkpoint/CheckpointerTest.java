@@ -43,6 +43,20 @@ class CheckpointerTest {
         assertThat(rig.state.checkpoints).isZero();
     }
 
+    /// A file that has not been copied may be corrupt, and two checkpoints that name it would bury the last good one.
+    @Test
+    void aBinIsNotCapturedBeforeItsFilesHaveBeenCopied() {
+        rig.state.missingBytes = 1;
+        rig.assign(1, WorkerRig.SELF, Tenure.AT_ONCE);
+        rig.append(1, 4);
+        workForAnInterval();
+        assertThat(rig.state.checkpoints).isZero();
+
+        rig.state.missingBytes = 0;
+        workForAnInterval();
+        assertThat(rig.state.checkpoints).isOne();
+    }
+
     @Test
     void aCheckpointIsPutOffOnlyWhileTheStoreIsOverloaded() {
         rig.state.stretch = 1_000_000;
