@@ -2,8 +2,8 @@
 
 ## The problem
 
-P2, P2-timers, L1, M1, M3, M5 and T3 had been run scaled down, or on an engine that has changed since. At full size P2 kept the promise, and
-T3 held a rate for the first time. M3 did not even end. This entry has every run, and the traces of the misses.
+P2, P2-timers, L1, M1, M3, M5 and T3 had been run scaled down, or on an engine that has changed since. At full size T3 held a rate for the first time.
+P2 kept the promise at 70% busy, but not reliably at 80%. M3 at first did not even end. This entry has every run, and the traces of the misses.
 
 Runs are `bench CASE --seconds 10 --extra-warm-up 10` with a new seed and files on tmpfs, on a 32-core AMD EPYC VM that ran nothing else. *Wait* is the
 seconds that its processors waited for the host's. Traces are from a shared machine at load averages of 30 to 190, where only counts and processor time
@@ -65,6 +65,28 @@ Three smaller stretches went too. None was timed by itself in a whole run.
 - A destination read all of a step's windows and timers in one go: 7 to 12 ms at a fifth of P2's size. That is now bulk work (9c34b84).
 - Writers decoded each summary of their ledgers, which is megabytes for 25,000 bins (from the code). They now pass over it (55c9d21). A writer that joins a lane still reads one.
 - Followers counted their missing bytes with a stream for each bin, and looked for cold bins from the first, fifty times a second. Now it is a loop, and the look goes on where it stopped.
+
+## The third round
+
+At 7dd544b, with one standby, which had become the default. A third to a half of the bins had none that was warm at the drain. The waits were 22 s for the first three
+runs together, and 7 s for the other two. Our script dropped the absolute p99 of the runs that ended, so they have only ratios.
+
+| Case | With the move, over steady | In the move alone | Moved keys | Worst second | Alerts; windows | Drain, s | Checked |
+|---|---|--:|--:|--:|---|--:|---|
+| P2 | 1.21 | 31 | 26 | 34 | 62; 2,982 and 4,014 | 2.8 | Yes |
+| P2 | 2.18 (25.7 → 56.1) | | | 178 | | | Stopped during the check |
+| M3 | 1.73 | 61 | 122 | 1,745 | 2,089; 5,571 and 7,864 | 42 | Yes |
+| P2 | 2.78 | 38 | 35 | 148 | 159; 1,745 and 2,163 | 2.6 | Yes |
+| P2-timers `--scale 0.85` | 3.69 | 75 | 44 | 401 | 422; 5,014 and 5,538 | 0.4 | Yes |
+
+**P2 breaks the promise in two runs of three.** The slow seconds have no closing, and no long stretch of upkeep. Events take 670 to 730 ms of them where they usually take
+540 to 660, which with the log fills the thread. In the third run that struck all three workers 16 s after the drain began, with slices of events of up to 17 ms. So the
+cause is shared: the host, or new standbys' copies, which compete for memory. That was not traced. The next runs should be pairs with `--set standbys=0`.
+
+**M3 now ends, but its worst second is far off.** The destination is 91% busy. Its own slowest seconds show 75 ms, so the 1.7 s is probably moved bins waiting for their tenures to start.
+
+The manual's earlier figures were these. L1 at 94cb35c had 13.8, 14.7 and 14.7 against floors of 7.6, and vehicle windows of 144 to 177. M1 at b9c87c5 had 13.5 → 13.8,
+12.0 → 13.1 and 11.7 → 12.5. At 350,000 events/s from 100,000 vehicles, M1 at 1e9a9e9 had 44 → 96, 24 → 62 and 26 → 70.
 
 ## P2-timers
 
