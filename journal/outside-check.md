@@ -54,16 +54,57 @@ and `chaos` its default of 4,000. Standbys became the default in `2962268`, and 
 | `dcf4d93` | `chaos` | 70771 | 60 | 1,213,905 | 54 s | Passed |
 | `dcf4d93` | `chaos`; standbys | 70772 | 40 | 986,433 | 100 s | Passed |
 | `1b546c5` | `chaos --job operators` | 70793 | 40 | 1,424,906 | 160 s | **Failed:** two workers stopped |
+| `1506197` | `chaos --job operators` | 70813 | 20 | 1,163,006 | 243 s | **Failed:** no output within 120 s |
 
 No run lost or doubled an input, or had a wrong output. `Doctor`'s 24 corruptions of seed 70722 were all noticed.
 
 - **The operators job has little to spare.** In the failed run of seed 70701 two workers were 108 and 132 s behind, and waited for cold cells two thirds of the time.
+  In seed 70813 three were as far behind, while the fourth had no bins and five steps were pending. Why it had none was not traced.
 - **The first rule for start times asked too much.** It excused only steps that fell back. In seed 70721 a rebalance had brought the same bins at the same cut, and both
   steps were shown as on time. The rule now allows that. The VMs' list of steps was not kept, so their 11 such steps could not be checked again. The log has a rebalance or
   drain shortly before each.
 - **Promise 4 was judged on a starved machine** in seed 70763, as the steady p99 shows.
 - **The two workers of seed 70793 got SIGTERM in one tenth of a second,** and left in good order. Another script on the machine signalled stale process ids just then.
   Output resumed after 30 and 99 s.
+
+### At `0547ca8`
+
+[The manual](../docs/guarantees.md#results) has the figures of seeds 70901 to 70909, 70921, 70922 and 70924. These are the other runs, which passed too.
+
+| Run | Seed | Faults | Inputs acknowledged | Longest wait for a score |
+|---|--:|--:|--:|--:|
+| `--at-commit`, no standbys, upgrades of `grace` | 70910 | 14 | 211,711 | 5 s |
+| `chaos --job operators`. Output resumed after 1 and 57 s | 70913 | 40 | 906,205 | 106 s |
+| Calm phases alone, on a VM of eight cores | 70923 | 0 | 212,991 | 1 s |
+
+So did `tricks.py` on a job of 0.1.0, `history.py`, `upgrades.py` and `totals.py`. Each run of the outside check found 4,466 to 26,472 totals in the exchange.
+On the VM, the operators job's output resumed after 13 and 66 s.
+
+The ten VMs had one core each, and the client two. Their scenes were `upgrade` of eight nodes, a cut, `owner-and-standby`, a cut and `bad-first 2 empty`, three partitions,
+a cut in the last of them, and `verify`. They were given at fixed times, and the cluster was well 40 to 90 s after each cut. When its two workers were lost, 353 of 1,152
+bins had no warm standby.
+
+### At `1a1ed36`
+
+Two changes of the engine came after `0547ca8`: a fix of the exchanges' lease, and the removal of three JVM flags. The first five of these runs were side by side on one machine.
+
+| Run | Seed | Faults | Inputs acknowledged | Longest wait for a score | Verdict |
+|---|--:|--:|--:|--:|---|
+| `chaos` | 71001 | 40 | 1,247,517 | 74 s | Passed |
+| `chaos --job operators` | 71013 | 20 | 1,351,179 | 294 s | **Failed:** no output within 120 s |
+| `--at-commit`, transactions | 71004 | 9 | 395,576 | 5 s | Passed |
+| From 0.1.0, rolling | 71006 | 27 | 484,863 | 42 s | Passed |
+| From 0.2.0, stopped | 71007 | 9 | 204,543 | 37 s | Passed |
+| `chaos watch` on the ten VMs: `workers`, two partitions and a cut | 71021 | | 198,742 | 36 s | Passed |
+
+In seed 71013 all four workers were 84 to 96% busy and 134 to 200 s behind, on a machine with about three times more work than processors. Its outputs were right. That job
+has missed the two minutes in three of six runs on this machine, and in neither run on a VM of its own. It was not run on such a VM at this commit, so the two changes are not cleared.
+
+### Not checked in 0.3.0
+
+The operators job on separate machines, where `chaos watch` has only the fleet job. There too: a damaged store, brokers that forget producers, and a log that goes back.
+Trimmed ledgers, racks, more than one standby, seeded state, state over 1 GB, and a schedule across midnight or a change of the clocks were not run at all.
+Bins moved all the time, so many faults found some standbys not yet warm.
 
 ## Release 0.2.0
 
