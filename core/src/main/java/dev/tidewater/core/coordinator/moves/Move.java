@@ -19,6 +19,7 @@ import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
 import dev.tidewater.core.wire.SourceTime;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// One pending step: follow, wait until the destination is ready, assign, and wait for the release.
@@ -195,13 +196,14 @@ public final class Move {
     ///
     /// @param mayEvict whether an owner that does not release is itself to blame
     /// @param mayAssign whether there is room for another handoff between its source and its destination
-    void advance(boolean mayEvict, boolean mayAssign) {
+    /// @param rivals the steps under way, whose earlier times for the same bins go first
+    void advance(boolean mayEvict, boolean mayAssign, List<Move> rivals) {
         advancedMs = clock.nowMs();
         StepProgress progress = progress();
         BinSet awaited = progress.awaited();
         BinSet remaining = progress.cause() == null ? remaining(awaited.union(progress.arrived())) : BinSet.EMPTY;
         if (!remaining.isEmpty()) {
-            prepare(remaining, mayAssign);
+            prepare(remaining, mayAssign, rivals);
         } else if (!awaited.isEmpty()) {
             await(awaited, mayEvict);
         } else if (!progress.arrived().isEmpty()) {
@@ -226,7 +228,7 @@ public final class Move {
                 .reduce(BinSet.EMPTY, BinSet::union);
     }
 
-    private void prepare(BinSet bins, boolean mayAssign) {
+    private void prepare(BinSet bins, boolean mayAssign, List<Move> rivals) {
         Member to = destination;
         if (to == null) {
             rollBack(step.to() + " is not running");
@@ -260,6 +262,8 @@ public final class Move {
             enter(Phase.READY, "its planned time, " + Instant.ofEpochMilli(plan.plannedMs()));
         } else if (bins.stream().anyMatch(this::isChangingHands)) {
             enter(Phase.READY, "an earlier handoff or takeover of its bins");
+        } else if (plan.plannedMs() != Tenure.AT_ONCE && rivals.stream().anyMatch(this::comesAfter)) {
+            enter(Phase.READY, "a move of its bins at an earlier time");
         } else if (!mayAssign && plan.plannedMs() == Tenure.AT_ONCE && sourceLagMs() == 0) {
             enter(Phase.READY, "earlier handoffs to the same worker");
         } else {
@@ -269,6 +273,15 @@ public final class Move {
             lane.assign(bins, to, plan.plannedMs(), new Transfer.Cause(planId, index, requireNonNull(startedMs)));
             enter(Phase.ASSIGNED, step.from().worker() + " to release the bins");
         }
+    }
+
+    /// A step whose time has passed, perhaps because it is stuck, holds up no other.
+    private boolean comesAfter(Move other) {
+        return other.plan.plannedMs() < plan.plannedMs()
+                && other.lane == lane
+                && (other.phase == Phase.COPYING || other.phase == Phase.READY)
+                && clock.wallMs() < other.plan.plannedMs()
+                && !other.step.bins().intersect(step.bins()).isEmpty();
     }
 
     /// An overloaded owner releases where it stands, so a follower that went on to the lane's end would compute output

@@ -255,7 +255,7 @@ public final class Mover {
             if (move.lane().isSettled() && !move.isResting()) {
                 Route route = new Route(move.step());
                 int others = handed.getOrDefault(route, 0) - handedBins(move);
-                move.advance(mayEvict, others < MOST_HANDED_BINS);
+                move.advance(mayEvict, others < MOST_HANDED_BINS, active);
                 handed.put(route, others + handedBins(move));
             }
             if (move.phase() == Move.Phase.ENDED) {

@@ -226,6 +226,22 @@ class MoveTest {
     }
 
     @Test
+    void twoMovesOfOneBinGoInTheOrderOfTheirTimes() {
+        Rig rig = Rig.running(3, 0);
+        long timeMs = rig.clock.wallMs() + 5_000;
+        rig.writer("w1").copies = false;
+        rig.await(rig.leader().move(0, BinSet.of(0), "w1", timeMs, Start.NOW));
+        rig.await(rig.leader().move(0, BinSet.of(0), "w2", timeMs + 50, Start.NOW));
+        rig.run(timeMs - 300 - rig.clock.wallMs());
+        rig.writer("w1").copies = true;
+        rig.run(3_000);
+
+        assertThat(rig.records(Assign.class))
+                .extracting(assign -> assign.tenure().plannedMs())
+                .containsSubsequence(timeMs, timeMs + 50);
+    }
+
+    @Test
     void aBridgedJobsBinsAreAssignedBeforeItsSourcesTimestampsCanReachTheirTime() {
         Rig rig = new Rig(Fixtures.bridged(), CoordinatorSettings.DEFAULT.withExpectedWorkers(2));
         rig.startCoordinator("c0");
