@@ -60,6 +60,10 @@ standbys gave way again and again, and their bins went back to 5 s. **The bytes 
 | 60716a3, 900, with the wrong seed | About 280 | 0.43 | 0.25 |
 | 4b8ba3d, 900 | About 195 | 0.68 | 0.24 |
 | b631599, 600 | About 565 | 2.39 | 0.92 |
+| b631599, 300 | About 220 | 1.76 | 0.80 |
+
+Only the last run's log was read. Five of its six sheddings were for *memory*, which `StandbyRoom` infers from events held at cells for 250 ms of a second. A starved machine causes that, but so might
+the ordinary cold reads of full density. A quiet machine has to tell which.
 
 In the second run's last 335 s all bins had standbys. Each worker then wrote one checkpoint, of 65 and 86 MB, in 9 and 10 files with its later stages'. A run at the full 15 GB was stopped after 90 s of load, when other work left the machine short of memory.
 
