@@ -109,7 +109,13 @@ being checked. [A script](../experiments/takeovers) prints each second's p99 bes
 | Case | Longest wait of the lost keys, ms | Under 50 ms again, s | Other keys' p99: steady → after, ms | Ratio |
 |---|--:|--:|---|--:|
 | `F1-peak` | 746 | 1 | 17.7 → 22.7 | 1.28 |
+| `F1-peak`, at 244242e | 971, 856 | 2, 1 | 18.9 → 28.2, 17.8 → 23.8 | 1.49, 1.34 |
+| `F1-peak-pause`, at 244242e | 1,196 | 2 | 14.0 → 23.8 | 1.71 |
 | `F3-rack` | 786 | 1 | 19.2 → 30.7 | 1.60 |
+| `F3-both`, at 244242e | 2,130 | 3 | 20.5 → 45.6 | 2.23 |
+
+Every bin had a warm standby before each fault. In the pause, other keys had one second of 47 ms and then 15 to 23, as after a kill. The ratio is missed because that run's
+steady p99 was the lowest, while three threads still end up with the work of four. No fix was tried.
 
 **The other keys' rise on eight cores was mostly that machine's.** We had blamed 150 to 200 ms of code that runs for the first time, and planned a rehearsal at start-up.
 Samples of the thread's own CPU time found 60 to 80 ms for a whole takeover: 20 to 35 in reading the ledger, and the rest in scans and checks. It loads
