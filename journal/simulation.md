@@ -230,3 +230,12 @@ quarter of the way through. `EditsTest` does not notice that. Those that no seed
 | **Nothing:** a bridge's successor counts rejects from the current checkpoint; a timer's output has the offset of the record that made it due | 2 |
 
 The last two were once caught, by 300 runs of `RemovedRejectsTest` and by seed 287. A rule that only a rare seed catches loses its guard whenever the draws shift, so each needs a test of its own.
+
+## 100,000 seeds, for 0.3.0
+
+Three seeds of 50000000 to 50099999 failed at 5b5f5c6. None lost, doubled or altered an output.
+
+| Seed | Broke | Outcome |
+|---|---|---|
+| 50003681 | `AgreedTimeHolds`: of two moves of one bin at named times, the later was committed first | Fixed in f643256 |
+| 50052216, 50070130 | `FirstStageWaitsForNobody`: a worker withheld an output while all others were paused | **Open.** Both runs have rejected inputs, so the probe's own input may be awaiting a decision. That was not traced |

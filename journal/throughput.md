@@ -174,3 +174,6 @@ prefetch (reasoning). Memory and the empty job already add up to 550 ns, so even
 At 9aa4c56, `bench T1 --peer flink` gave 141,000, 151,000 and 158,000 events for each CPU-second, and Flink 136,000, 164,000 and 181,000, in turn. Both are far below their figures on
 32 cores, and our lead is gone. The cause was not traced. Four JVMs are still compiling in so short a run, and a fresh page costs about 18 µs on these VMs, which Flink pays
 before it is timed. A slower engine is not ruled out. T2 did not fit the VM's disk.
+
+T1 was then run on 32 cores, in turn: 256,000, 391,000 and 249,000 at be7413a, and 351,000, 262,000 and 348,000 at c627163, with every output right. The slow
+runs were mostly those whose processors waited for the host. So 0.3.0 shows no loss against 0.2.0, but a loss of a tenth could hide in that spread.
