@@ -8,7 +8,8 @@ public final class Formats {
     public static final int FIRST = 1;
     public static final int SECOND = 2;
     public static final int THIRD = 3;
-    public static final int NEWEST = THIRD;
+    public static final int FOURTH = 4;
+    public static final int NEWEST = FOURTH;
 
     private Formats() {}
 
