@@ -9,6 +9,7 @@
   <description>A stream processor that moves live keyed state in small planned steps.</description>
 
   <modules>
+    <module>testing</module>
     <module>api</module>
     <module>core</module>
     <module>state</module>
@@ -52,6 +53,12 @@
         <version>2.23.0</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>dev.tidewater</groupId>
+        <artifactId>tidewater-testing</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>org.slf4j</groupId>

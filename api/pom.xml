@@ -27,5 +27,9 @@
       <artifactId>avro</artifactId>
       <version>1.12.2</version>
     </dependency>
+    <dependency>
+      <groupId>dev.tidewater</groupId>
+      <artifactId>tidewater-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -23,6 +23,10 @@
       <version>${slf4j.version}</version>
       <scope>provided</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.tidewater</groupId>
+      <artifactId>tidewater-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -38,6 +38,10 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.tidewater</groupId>
+      <artifactId>tidewater-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -46,5 +46,9 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.tidewater</groupId>
+      <artifactId>tidewater-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -50,6 +50,10 @@
       <version>${slf4j.version}</version>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.tidewater</groupId>
+      <artifactId>tidewater-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <build>
