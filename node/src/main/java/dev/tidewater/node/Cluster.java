@@ -37,11 +37,18 @@ public final class Cluster {
     private record Found(JobRecord job, JobCode code, Layout layout, KafkaConfig kafka) {}
 
     private final Config config;
+    private final @Nullable Path jars;
     private @Nullable Operator operator;
     private @Nullable Found found;
 
     public Cluster(Config config) {
+        this(config, null);
+    }
+
+    /// @param jars a folder of a node's own, for copies of the job's jars
+    Cluster(Config config, @Nullable Path jars) {
         this.config = config;
+        this.jars = jars;
     }
 
     /// The local cluster in a directory.
@@ -77,19 +84,9 @@ public final class Cluster {
         return CheckpointStore.attach(job().store(config));
     }
 
-    /// The job's later versions, for a command.
+    /// The job's later versions.
     public VersionStore versions() {
-        return versions(Path.of(System.getProperty("java.io.tmpdir")));
-    }
-
-    /// The same for a node, which keeps copies of jars in its own directory.
-    public VersionStore versionsIn(Path data) {
-        Path scratch = data.resolve("versions");
-        Directory.delete(scratch);
-        return versions(scratch);
-    }
-
-    private VersionStore versions(Path scratch) {
+        Path scratch = jars == null ? Path.of(System.getProperty("java.io.tmpdir")) : jars;
         return new VersionStore(job(), find().code, layout().graph(), job().store(config), scratch);
     }
 
@@ -100,11 +97,14 @@ public final class Cluster {
     private synchronized Found find() {
         if (found == null) {
             Config complete = withDescription();
-            JobCode code = JobCode.load(complete);
+            if (jars != null) {
+                Directory.delete(jars);
+            }
+            JobCode code = JobCode.load(complete, jars);
             try (Topics topics = Topics.open(complete.kafka())) {
                 String name = code.job().name();
                 JobRecord job = JobRecord.read(topics, name).orElseThrow(() -> new NoSuchJob(name, complete.kafka()));
-                JobCode hosted = code.hosted(Hosting.of(job.spec()), complete);
+                JobCode hosted = code.hosted(Hosting.of(job.spec()));
                 Layout layout = job.layout(hosted, complete);
                 found = new Found(job, hosted, layout, job.bind(complete.kafka(), layout));
             }

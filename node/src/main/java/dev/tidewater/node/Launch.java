@@ -101,6 +101,8 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                 "-XX:CompileCommand=dontinline,dev.tidewater.core.worker.holding.Holding::accept",
                 // Timers come in rare crowds, and must be fast from the first.
                 "-XX:CompileCommand=CompileThresholdScaling,dev.tidewater.core.bin.*::*,0.1",
+                // Compiled code would throw exceptions with no message, and job code can read that.
+                "-XX:-OmitStackTraceInFastThrow",
                 "-XX:+UseCompactObjectHeaders",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",

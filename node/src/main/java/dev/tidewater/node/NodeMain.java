@@ -43,7 +43,7 @@ public final class NodeMain {
             Files.deleteIfExists(data.resolve(READY_FILE));
             NativeCodecs.unpackUnder(data);
             Thread warmUp = Thread.ofPlatform().name("warm-up").start(WarmUp::run);
-            Cluster cluster = awaitJob(config);
+            Cluster cluster = awaitJob(new Cluster(config, data.resolve("jar-copies")));
             warmUp.join();
             Waits.until(Waits.FOREVER, POLL, start(launch, cluster, data, new Restart(NodeMain.class, List.of(args))));
             Files.writeString(data.resolve(READY_FILE), "");
@@ -56,7 +56,7 @@ public final class NodeMain {
             throws IOException {
         if (launch.role() == Role.COORDINATOR) {
             onSignal(() -> LOG.info("Stopping"));
-            return new CoordinatorNode(launch.name(), cluster, data)::isReady;
+            return new CoordinatorNode(launch.name(), cluster)::isReady;
         }
         checkBrokers(cluster);
         WorkerNode worker = new WorkerNode(launch.name(), cluster, data, restart);
@@ -83,8 +83,7 @@ public final class NodeMain {
         }));
     }
 
-    private static Cluster awaitJob(Config config) {
-        Cluster cluster = new Cluster(config);
+    private static Cluster awaitJob(Cluster cluster) {
         for (boolean told = false; ; told = true) {
             try {
                 Retries.untilKafkaAnswers(cluster::layout);

@@ -19,7 +19,6 @@ import dev.tidewater.node.link.LinkServer;
 import dev.tidewater.state.io.SystemClock;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -29,11 +28,11 @@ public final class CoordinatorNode {
     private final CoordinatorLoop loop = new CoordinatorLoop();
     private final AggregatorLoop aggregation = new AggregatorLoop();
 
-    public CoordinatorNode(String name, Cluster cluster, Path data) throws IOException {
+    public CoordinatorNode(String name, Cluster cluster) throws IOException {
         Config config = cluster.config();
         Token token = Token.of(config);
         CoordinatorSettings settings = settings(config);
-        VersionStore versions = cluster.versionsIn(data);
+        VersionStore versions = cluster.versions();
         Janitor janitor = new Janitor(cluster, loop);
         InetSocketAddress address = new InetSocketAddress(config.get(Setting.LISTEN), config.get(Setting.LINK_PORT));
         LinkServer link =

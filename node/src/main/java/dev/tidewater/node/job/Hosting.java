@@ -6,9 +6,6 @@ import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import java.io.IOException;
-import java.net.URL;
-import java.net.URLClassLoader;
-import java.nio.file.Path;
 
 /// What a job's code finds around it. A replay must give what was sent, so a job keeps the kind that it was created
 /// with.
@@ -38,9 +35,9 @@ public enum Hosting {
         }
     }
 
-    ClassLoader open(Path jar) throws IOException {
+    ClassLoader open(JobJar jar) throws IOException {
         if (this == EXPOSED) {
-            ClassLoader loader = new URLClassLoader(new URL[] {jar.toUri().toURL()}, ENGINE);
+            ClassLoader loader = new JarLoader(jar, ENGINE);
             Edition.FIRST.assignTo(loader);
             return loader;
         }

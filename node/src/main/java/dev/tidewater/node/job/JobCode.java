@@ -12,8 +12,9 @@ import dev.tidewater.node.config.UserError;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.DigestInputStream;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Comparator;
@@ -24,37 +25,66 @@ import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
 
 /// A loaded job.
 ///
 /// @param fingerprint the same for two jars exactly if they hold the same files, whenever they were built
 /// @param loader the context class loader for its code
-public record JobCode(Job job, String fingerprint, Hosting hosting, ClassLoader loader) {
+/// @param jar null for a job that comes with Tidewater
+public record JobCode(
+        Job job,
+        String fingerprint,
+        Hosting hosting,
+        ClassLoader loader,
+        @Nullable JobJar jar) {
     /// The fingerprint of a job that comes with Tidewater.
     public static final String BUILT_IN = "built-in";
 
     /// Loads the code far enough to tell its name, by which the record is found that says how it is hosted. Code of the
     /// first format may not even load as a new job's.
     public static JobCode load(Config config) {
+        return load(config, null);
+    }
+
+    /// The same from a copy of the jar in this folder, or with null from the jar in its place.
+    public static JobCode load(Config config, @Nullable Path copies) {
+        String job = config.get(Setting.JOB);
+        if (!isJar(job)) {
+            Hosting.ISOLATED.install();
+            return builtIn(job, Hosting.ISOLATED);
+        }
+        Path path = config.resolve(job);
+        JobJar jar;
+        try (InputStream in = Files.newInputStream(path)) {
+            jar = copies == null ? new JobJar(path) : JobJar.copyOf(in, copies);
+        } catch (IOException e) {
+            throw cannotLoad(path.toString(), e);
+        }
         try {
-            return load(config, Hosting.ISOLATED);
+            Hosting.ISOLATED.install();
+            return fromJar(jar, path.toString(), Hosting.ISOLATED);
         } catch (UserError _) {
-            return load(config, Hosting.EXPOSED);
+            Hosting.EXPOSED.install();
+            return fromJar(jar, path.toString(), Hosting.EXPOSED);
         }
     }
 
-    private static JobCode load(Config config, Hosting hosting) {
-        hosting.install();
-        String job = config.get(Setting.JOB);
-        return isJar(job)
-                ? fromJar(config.resolve(job), config.resolve(job).toString(), hosting)
-                : builtIn(job, hosting);
+    /// The code as a job runs it.
+    public JobCode hosted(Hosting wanted) {
+        wanted.check();
+        if (wanted == hosting) {
+            return this;
+        }
+        wanted.install();
+        return anew(wanted);
     }
 
-    /// The code as a job runs it.
-    public JobCode hosted(Hosting wanted, Config config) {
-        wanted.check();
-        return wanted == hosting ? this : load(config, wanted);
+    /// The same code with fields of its own, for another version of the job. A jar's static fields are new too.
+    JobCode anew(Hosting wanted) {
+        return jar == null
+                ? builtIn(job.name(), wanted)
+                : instantiate(jar, fingerprint, jar.path().toString(), wanted);
     }
 
     public static boolean isJar(String job) {
@@ -86,22 +116,33 @@ public record JobCode(Job job, String fingerprint, Hosting hosting, ClassLoader 
         return jobs.stream()
                 .filter(job -> job.name().equals(name))
                 .findFirst()
-                .map(job -> new JobCode(job, BUILT_IN, hosting, Job.class.getClassLoader()))
+                .map(job -> new JobCode(job, BUILT_IN, hosting, Job.class.getClassLoader(), null))
                 .orElseThrow(() -> new UserError("There is no job '%s'. Name a .jar file, or one of %s."
                         .formatted(name, jobs.stream().map(Job::name).toList())));
     }
 
     /// @param called what error messages call the jar
-    static JobCode fromJar(Path jar, String called, Hosting hosting) {
+    static JobCode fromJar(JobJar jar, String called, Hosting hosting) {
         try {
-            String fingerprint = fingerprint(jar);
+            return instantiate(jar, fingerprint(jar.path()), called, hosting);
+        } catch (IOException e) {
+            throw cannotLoad(called, e);
+        }
+    }
+
+    private static JobCode instantiate(JobJar jar, String fingerprint, String called, Hosting hosting) {
+        try {
             ClassLoader loader = hosting.open(jar);
             ClassLoader context = hosting.contextOf(loader);
-            return new JobCode(
-                    JobEnvironment.callWith(context, () -> onlyJob(loader, called)), fingerprint, hosting, context);
+            Job job = JobEnvironment.callWith(context, () -> onlyJob(loader, called));
+            return new JobCode(job, fingerprint, hosting, context, jar);
         } catch (IOException | ServiceConfigurationError | LinkageError e) {
-            throw new UserError("Cannot load a job from %s: %s".formatted(called, e), e);
+            throw cannotLoad(called, e);
         }
+    }
+
+    static UserError cannotLoad(String called, Throwable cause) {
+        return new UserError("Cannot load a job from %s: %s".formatted(called, cause), cause);
     }
 
     private static Job onlyJob(ClassLoader loader, String called) {
@@ -127,9 +168,7 @@ public record JobCode(Job job, String fingerprint, Hosting hosting, ClassLoader 
                         && !name.equals("META-INF/MANIFEST.MF")
                         && !name.startsWith("META-INF/maven/")) {
                     digest.update((name + "\0" + entry.getSize() + "\0").getBytes(UTF_8));
-                    try (InputStream in = new DigestInputStream(zip.getInputStream(entry), digest)) {
-                        in.transferTo(OutputStream.nullOutputStream());
-                    }
+                    JobJar.copyChecked(zip, entry, new DigestOutputStream(OutputStream.nullOutputStream(), digest));
                 }
             }
         }

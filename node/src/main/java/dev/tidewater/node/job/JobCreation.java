@@ -38,13 +38,13 @@ public final class JobCreation {
         JobCode code = JobCode.load(config);
         Map<String, String> params = config.under(Setting.PARAM_PREFIX);
         try {
-            code.hosted(Hosting.ISOLATED, config).graph(params);
+            code.hosted(Hosting.ISOLATED).graph(params);
         } catch (UserError e) {
             if (config.find(Setting.KAFKA).isEmpty()
                     || config.find(Setting.BROKER_QUORUM).isPresent()) {
                 throw e;
             }
-            code.hosted(Hosting.EXPOSED, config).graph(params);
+            code.hosted(Hosting.EXPOSED).graph(params);
         }
         spec(config, Map.of());
         config.store();
@@ -62,7 +62,7 @@ public final class JobCreation {
                             config.find(Setting.BROKER_QUORUM).map(List::size).orElse(1));
             Optional<JobRecord> existing = JobRecord.read(topics, name);
             if (existing.isEmpty()) {
-                JobCode hosted = code.hosted(Hosting.ISOLATED, config);
+                JobCode hosted = code.hosted(Hosting.ISOLATED);
                 job = draft(config, hosted, topics, progress).propose(topics);
                 job.layout(hosted, config);
                 StoreClaim.claim(job.store(config), job.id());
@@ -70,7 +70,7 @@ public final class JobCreation {
             }
             job = existing.get();
         }
-        Layout layout = job.layout(code.hosted(Hosting.of(job.spec()), config), config);
+        Layout layout = job.layout(code.hosted(Hosting.of(job.spec())), config);
         progress.accept("Checking the topics and the fence");
         KafkaConfig kafka = job.bind(config.kafka(), layout);
         try (Topics topics = Topics.open(kafka)) {

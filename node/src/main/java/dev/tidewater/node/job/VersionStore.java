@@ -8,8 +8,8 @@ import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.state.store.CheckpointStore;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -85,8 +85,9 @@ public final class VersionStore {
         });
     }
 
+    /// Never the instance of another version, whose `define` may have kept its parameters in fields.
     private JobCode codeOf(Recipe recipe) {
-        return recipe.jar() == null ? firstCode : load(get(recipe.jar()));
+        return recipe.jar() == null ? firstCode.anew(firstCode.hosting()) : load(get(recipe.jar()));
     }
 
     /// A version that has been found able to follow the others, and is not stored yet.
@@ -134,14 +135,12 @@ public final class VersionStore {
         BinRunner.check(new Layout(next, job.spec()));
     }
 
-    /// A class loader reads its jar for as long as it is in use, so it gets a copy that nobody changes.
     private JobCode load(byte[] jar) {
         try {
-            Path copy = Files.createTempFile(Files.createDirectories(scratch), "tidewater-", ".jar");
-            copy.toFile().deleteOnExit();
-            return JobCode.fromJar(Files.write(copy, jar), "the jar", Hosting.of(job.spec()));
+            return JobCode.fromJar(
+                    JobJar.copyOf(new ByteArrayInputStream(jar), scratch), "the jar", Hosting.of(job.spec()));
         } catch (IOException e) {
-            throw new UserError("Cannot copy the job's jar to %s: %s".formatted(scratch, e), e);
+            throw JobCode.cannotLoad("the jar", e);
         }
     }
 

@@ -36,7 +36,7 @@ public final class WorkerNode {
                 name,
                 site(config),
                 cluster.layout(),
-                new BackgroundVersions(cluster.versionsIn(data)),
+                new BackgroundVersions(cluster.versions()),
                 settings(config, memory),
                 kafka(cluster.kafka(), memory),
                 StateHost.open(

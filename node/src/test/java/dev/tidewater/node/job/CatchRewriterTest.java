@@ -52,7 +52,7 @@ class CatchRewriterTest {
             out.putNextEntry(new JarEntry(path));
             in.transferTo(out);
         }
-        try (JobLoader loader = new JobLoader(jar, engine)) {
+        try (JobLoader loader = new JobLoader(new JobJar(jar), engine)) {
             @SuppressWarnings("unchecked")
             var code = (BiConsumer<String, List<String>>)
                     loader.loadClass(Swallower.class.getName()).getConstructor().newInstance();

@@ -29,7 +29,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /// The job in `src/test/resources/curious-job` answers questions about what it finds around it.
 class HostingTest {
     private static Path jar;
-    private static Path jarWithJackson;
+    private static JobJar plain;
+    private static JobJar jarWithJackson;
 
     @BeforeAll
     static void build(@TempDir Path dir) throws IOException {
@@ -44,8 +45,10 @@ class HostingTest {
         Path manifest = Files.writeString(dir.resolve("manifest"), "Implementation-Version: 7.1\n", UTF_8);
         run("jar", "cfm", "" + jar, "" + manifest, "-C", dir + "/c", ".", "-C", "" + sources, "META-INF");
         run("javac", "-proc:none", "-cp", classPath, "-d", dir + "/j", sources + "/jackson/PackageVersion.java");
-        jarWithJackson = Files.copy(jar, dir.resolve("jackson.jar"));
-        run("jar", "uf", "" + jarWithJackson, "-C", dir + "/j", ".");
+        Path withJackson = Files.copy(jar, dir.resolve("jackson.jar"));
+        run("jar", "uf", "" + withJackson, "-C", dir + "/j", ".");
+        plain = new JobJar(jar);
+        jarWithJackson = new JobJar(withJackson);
     }
 
     private static void run(String tool, String... arguments) {
@@ -113,7 +116,7 @@ class HostingTest {
         System.setProperty("curious.needs-engines-library", "true");
         try {
             JobCode code = JobCode.load(config);
-            assertThat(ask(code.hosted(Hosting.EXPOSED, config), "library")).isEqualTo("the engine's");
+            assertThat(ask(code.hosted(Hosting.EXPOSED), "library")).isEqualTo("the engine's");
             assertThatThrownBy(() -> JobCreation.check(config)).hasMessageContaining("Cannot load a job");
             JobCreation.check(config.with(Map.of("kafka", "localhost:9092", "store", "/store")));
         } finally {
@@ -128,7 +131,7 @@ class HostingTest {
     }
 
     private static JobCode load(Hosting hosting) {
-        return JobCode.fromJar(jar, "the jar", hosting);
+        return JobCode.fromJar(plain, "the jar", hosting);
     }
 
     private static Object ask(JobCode code, String question) {

@@ -1,0 +1,48 @@
+package dev.tidewater.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LaunchTest {
+    /// Prints the messages that one division has had, from its first run until it is long compiled.
+    static final class Divider {
+        public static void main(String[] args) {
+            Set<String> messages = new HashSet<>();
+            for (int i = 0; i < 3_000_000; i++) {
+                messages.add(divide(i % 50));
+            }
+            System.out.println("messages: "
+                    + messages.stream().map(String::valueOf).sorted().toList());
+        }
+
+        private static String divide(int by) {
+            try {
+                return 100 / by > 0 ? "fine" : "negative";
+            } catch (ArithmeticException e) {
+                return e.getMessage();
+            }
+        }
+    }
+
+    @Test
+    void aWorkersExceptionsKeepTheirMessagesInCompiledCode(@TempDir Path dir) throws Exception {
+        Path file = Files.writeString(dir.resolve("tidewater.conf"), "worker-memory = 300m\n");
+        List<String> command = new Launch(Role.WORKER, "worker-0", file, Map.of())
+                .command(List.of("-Xbatch")).stream()
+                        .map(word -> word.equals(NodeMain.class.getName()) ? Divider.class.getName() : word)
+                        .toList();
+
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+
+        assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).contains("messages: [/ by zero, fine]");
+    }
+}

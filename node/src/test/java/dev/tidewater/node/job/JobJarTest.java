@@ -1,0 +1,134 @@
+package dev.tidewater.node.job;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.Node;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.kafka.Durability;
+import dev.tidewater.kafka.Fencing;
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.local.Directory;
+import dev.tidewater.state.store.CheckpointStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/// The job keeps its parameter in fields, and reads files of its jar when it is asked for them.
+class JobJarTest {
+    private static final String SOURCE = """
+            import dev.tidewater.api.*;
+            public class Prices implements Job {
+                static String shared;
+                String own;
+                public String name() { return "prices"; }
+                public void define(Flow flow, Params params) {
+                    own = shared = params.text("fee", "1");
+                    flow.source("in", Codecs.strings(), Codecs.strings())
+                            .map(file -> file.isEmpty() ? own + " " + shared : read(file))
+                            .sink("out", Codecs.strings());
+                }
+                static String read(String file) {
+                    try (var stream = Prices.class.getResourceAsStream(file);
+                            var byUrl = Prices.class.getResource(file).openStream()) {
+                        return new String(stream.readAllBytes()) + " " + new String(byUrl.readAllBytes());
+                    } catch (Throwable _) {
+                        return "none";
+                    }
+                }
+            }
+            """;
+    private static final String RATES = "rates of 100%+.txt";
+
+    @TempDir
+    Path dir;
+
+    private Path jar;
+    private Config config;
+
+    @BeforeEach
+    void build() throws IOException {
+        Path files = dir.resolve("files");
+        Path services = Files.createDirectories(files.resolve("META-INF/services"));
+        Files.writeString(services.resolve("dev.tidewater.api.Job"), "Prices");
+        Files.writeString(files.resolve(RATES), "GBP=5");
+        Path source = Files.writeString(files.resolve("Prices.java"), SOURCE);
+        jar = dir.resolve("prices.jar");
+        run("javac", "-proc:none", "-cp", System.getProperty("java.class.path"), source.toString());
+        run("jar", "cf0", jar.toString(), "-C", files.toString(), ".");
+        config = Config.empty().with(Map.of("job", jar.toString()));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void filesAreStillThereWhenTheJarIsWrittenOverAndItsCopyRemoved(Hosting hosting) throws IOException {
+        Graph graph = JobCode.load(config, dir.resolve("copies")).anew(hosting).graph(Map.of());
+
+        Files.writeString(jar, "something else");
+        Directory.delete(dir.resolve("copies"));
+
+        assertThat(ask(graph, RATES)).isEqualTo("GBP=5 GBP=5");
+        assertThat(ask(graph, "absent.txt")).isEqualTo("none");
+    }
+
+    @Test
+    void aDamagedFileEndsTheNodeWhateverTheJobCatches() throws Exception {
+        Graph graph = JobCode.load(config).graph(Map.of());
+        Files.writeString(jar, Files.readString(jar, ISO_8859_1).replace("GBP=5", "GBP=7"), ISO_8859_1);
+
+        List<Throwable> fatal = new ArrayList<>();
+        Thread.ofPlatform()
+                .uncaughtExceptionHandler((_, error) -> fatal.add(error))
+                .start(() -> ask(graph, RATES))
+                .join();
+
+        assertThat(fatal).singleElement().asString().contains("does not match its checksum");
+    }
+
+    @Test
+    void newParametersLeaveTheRunningVersionAsItIs() throws IOException {
+        JobCode code = JobCode.load(config);
+        Graph first = code.graph(Map.of());
+        String store = dir.resolve("store").toString();
+        CheckpointStore.open(store).close();
+        JobSpec spec = new JobSpec(1, 1, 1, 1, "secret", Map.of(), Formats.NEWEST);
+        JobRecord job = new JobRecord(
+                JobRecord.VERSION,
+                "id",
+                "prices",
+                code.fingerprint(),
+                Map.of(),
+                spec,
+                Durability.SYNCED,
+                Fencing.MARKER,
+                Map.of(),
+                store);
+        VersionStore versions = new VersionStore(job, code, first, store, dir.resolve("copies"));
+
+        Graph second = versions.graph(
+                versions.draft(List.of(), null, Map.of("fee", "50")).store());
+
+        assertThat(ask(first, "")).isEqualTo("1 1");
+        assertThat(ask(second, "")).isEqualTo("50 50");
+    }
+
+    private static Object ask(Graph graph, String file) {
+        return ((Node.Transform) graph.nodes().get(1)).function().apply("key", file);
+    }
+
+    private static void run(String tool, String... arguments) {
+        assertThat(ToolProvider.findFirst(tool).orElseThrow().run(System.out, System.err, arguments))
+                .isZero();
+    }
+}
