@@ -16,6 +16,7 @@ broker-quorum = $(addresses %s:9093 "${brokers[@]}")
 store = s3://tidewater/fleet?endpoint=http://${stores[0]}:5334
 store-route = s3://tidewater/fleet?endpoint=http://$gateway:5334
 listen = 0.0.0.0
+trusted-network = true
 coordinators = $(addresses %s:7030 "${coordinators[@]}")
 api = $(addresses http://%s:7001 "${coordinators[@]}")
 expected-workers = $workers

@@ -70,7 +70,7 @@ unmount() { rm -rf "$DIR/former"; mv "$DIR/node" "$DIR/former"; }
 former() { rm -rf "$DIR/node"; mv "$DIR/former" "$DIR/node"; }
 
 configure() {
-    printf '%s\n' "job = fleet" "param.window = 10s" "listen = 0.0.0.0" "expected-workers = $(wc -w <<<"$WORKERS")" \
+    printf '%s\n' "job = fleet" "param.window = 10s" "listen = 0.0.0.0" "trusted-network = true" "expected-workers = $(wc -w <<<"$WORKERS")" \
         "kafka = $kafka" "broker-quorum = $(addresses %s:9093 "$BROKERS")" \
         "coordinators = $(addresses %s:7030 "$COORDINATORS")" "api = $(addresses http://%s:7001 "$COORDINATORS")" \
         "store = s3://tidewater/fleet?endpoint=http://$STORE:5334" "${@/=/ = }" >"$DIR/fleet.conf"

@@ -22,7 +22,7 @@ build() {
         on "$host" sh -c "ip addr add $NET.$host/24 dev eth0 && ip link set eth0 up && ip link set lo up"
     done
     for host in "${SERVERS[@]}"; do new_disk "$host"; done
-    printf '%s\n' "job = fleet" "param.window = 10s" "listen = 0.0.0.0" "expected-workers = 4" \
+    printf '%s\n' "job = fleet" "param.window = 10s" "listen = 0.0.0.0" "trusted-network = true" "expected-workers = 4" \
         "kafka = $NET.11:9092,$NET.12:9092,$NET.13:9092" "broker-quorum = $NET.11:9093,$NET.12:9093,$NET.13:9093" \
         "coordinators = $NET.15:7030,$NET.16:7030" "api = http://$NET.15:7001,http://$NET.16:7001" \
         "store = s3://tidewater/fleet?endpoint=http://$NET.$STORE:8333" \

@@ -1,6 +1,7 @@
 package dev.tidewater.cli;
 
 import dev.tidewater.node.config.ConfigFile;
+import dev.tidewater.node.config.Secrets;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.job.JobCode;
@@ -81,6 +82,7 @@ final class JobOptions {
 
     /// Only those that were given.
     Map<String, String> settings() {
+        Secrets.refuseOnCommandLine(others.keySet());
         Map<String, String> all = new LinkedHashMap<>(file == null ? Map.of() : read(file));
         all.putAll(others);
         all.putAll(settings);

@@ -1,6 +1,7 @@
 package dev.tidewater.cli;
 
 import dev.tidewater.core.coordinator.view.RejectedView;
+import dev.tidewater.core.model.UsersText;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,12 +24,12 @@ final class RejectedText {
         List<String> shown = List.of();
         for (RejectedView.Input input : rejected.latest().stream().limit(INPUTS).toList()) {
             lines.add("  "
-                    + Table.plain("Key %s, %s, at %s: %s"
+                    + UsersText.line("Key %s, %s, at %s: %s"
                             .formatted(
                                     input.key(), input.input(), Instant.ofEpochMilli(input.timeMs()), input.reason())));
             if (!input.stack().equals(shown)) {
                 shown = input.stack();
-                shown.stream().limit(FRAMES).forEach(frame -> lines.add("      at " + Table.plain(frame)));
+                shown.stream().limit(FRAMES).forEach(frame -> lines.add("      at " + UsersText.line(frame)));
             }
         }
         return lines;

@@ -2,6 +2,7 @@ package dev.tidewater.cli;
 
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
+import dev.tidewater.core.model.UsersText;
 import dev.tidewater.node.Operator;
 import dev.tidewater.node.config.Values;
 import java.time.Instant;
@@ -42,7 +43,7 @@ final class StatusCommand extends ClusterAction {
                             store.damagedFiles()));
         }
         RejectedText.lines(status.rejected()).forEach(lines::add);
-        status.problems().forEach(problem -> lines.add("Problem: " + Table.plain(problem)));
+        status.problems().forEach(problem -> lines.add("Problem: " + UsersText.line(problem)));
         return lines.toString();
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.cli;
 
+import dev.tidewater.core.model.UsersText;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,15 +17,11 @@ final class Table {
     }
 
     void row(Object... cells) {
-        List<String> row =
-                Arrays.stream(cells).map(cell -> plain(cell.toString())).toList();
+        List<String> row = Arrays.stream(cells)
+                .map(cell -> UsersText.line(cell.toString()))
+                .toList();
         Arrays.setAll(widths, column -> Math.max(widths[column], row.get(column).length()));
         rows.add(row);
-    }
-
-    /// Text from keys and jobs must not reach the terminal as commands.
-    static String plain(String text) {
-        return text.replaceAll("\\p{Cc}", "?");
     }
 
     @Override

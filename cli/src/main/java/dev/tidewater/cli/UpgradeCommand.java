@@ -2,6 +2,7 @@ package dev.tidewater.cli;
 
 import dev.tidewater.core.coordinator.view.StatusView.UpgradesView;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.UsersText;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.ClusterOptions;
 import dev.tidewater.node.Operator;
@@ -73,7 +74,7 @@ final class UpgradeCommand extends Action {
                 .formatted(
                         number,
                         draft.recipe().fingerprint(),
-                        Table.plain(draft.recipe().params().toString())));
+                        UsersText.line(draft.recipe().params().toString())));
         if (!dryRun) {
             JobVersion version = operator.upgrade(number, draft.store(), atMs);
             say(wait ? inWords(await(operator)) : "It takes over at " + Times.text(version.fromMs()) + ".");

@@ -46,6 +46,8 @@ class CommandLineTest {
             up --dir D --worker-memory lots     | a size such as 300m
             up --dir D --param window=soon      | positive duration
             worker --config D --name a --set kafka.ssl.key.password=x | every user of the machine
+            up --dir D --set kafka.ssl.key.password=x | every user of the machine
+            status --dir D --set kafka.sasl.jaas.config=x | every user of the machine
             load --rate 0                       | See `tidewater load --help`
             load report absent.hlog             | There is no file absent.hlog
             plan                                | Commands:

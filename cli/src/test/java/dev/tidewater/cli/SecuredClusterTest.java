@@ -190,7 +190,13 @@ class SecuredClusterTest {
         for (String view : List.of("job", "status", "plans", "moves")) {
             assertThat(call("GET", "/api/" + view, token()).statusCode()).isEqualTo(200);
         }
-        Run refused = run("verify", "--set", "kafka.sasl.jaas.config=" + Secured.login("nobody", Secured.PASSWORD));
+        Path strangers = local.dir().resolve("stranger.conf");
+        Files.writeString(
+                strangers,
+                Files.readString(local.dir().resolve("tidewater.conf"))
+                        .replaceAll("username=\"\\w+\"", "username=\"nobody\""));
+        Run refused = Run.of("verify", "--config", strangers.toString());
+        shown.append(refused);
         assertThat(refused.err()).contains("Authentication failed");
         for (Directory.Node node : local.nodes()) {
             if (local.isRunning(node.name())) {

@@ -2,6 +2,7 @@ package dev.tidewater.node;
 
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.ConfigFile;
+import dev.tidewater.node.config.Secrets;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
 import java.nio.file.Path;
@@ -37,6 +38,7 @@ public final class ClusterOptions {
     private final Map<String, String> overrides = new LinkedHashMap<>();
 
     public Cluster open() {
+        Secrets.refuseOnCommandLine(overrides.keySet());
         Map<String, String> given = new LinkedHashMap<>(overrides);
         if (api != null) {
             given.put(Setting.API.name(), api);

@@ -42,12 +42,7 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
             "-XX:JavaPriority10_To_OSPriority=0");
 
     public Launch {
-        for (String setting : overrides.keySet()) {
-            if (Secrets.isSecret(setting)) {
-                throw new UserError("Put %s in %s: every user of the machine can read a node's command line."
-                        .formatted(setting, configFile));
-            }
-        }
+        Secrets.refuseOnCommandLine(overrides.keySet());
     }
 
     static Launch parse(String[] args) {

@@ -2,6 +2,9 @@ package dev.tidewater.core.ledger;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.api.guard.InputId;
+import dev.tidewater.core.model.UsersText;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The decision that an input is rejected, whatever the job's code would make of it on another replay.
@@ -22,6 +25,15 @@ public record Rejection(
         @Nullable String stack) {
     public static final long NO_OFFSET = -1;
     public static final long NO_KEY_ID = 0;
+
+    /// One line, with the stack indented beneath it. The reason may quote the input.
+    public String forLog() {
+        return Stream.concat(
+                        Stream.of(what + " with the key " + key + ": " + reason),
+                        stack == null ? Stream.empty() : stack.lines())
+                .map(UsersText::line)
+                .collect(Collectors.joining("\n\t"));
+    }
 
     Rejection withoutStack() {
         return new Rejection(bin, input, offset, what, key, keyId, reason, null);

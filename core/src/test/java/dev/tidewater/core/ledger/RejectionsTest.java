@@ -38,6 +38,14 @@ class RejectionsTest {
     }
 
     @Test
+    void anEventsTextWritesNoLineAndNoEscapeCodeIntoTheLog() {
+        Rejection rejection = new Rejection(
+                0, InputId.of(1, new byte[1]), 1, "an event", "k", 7, "bad: x\nERROR \033[31mforged", "a.B.c\na.B.d");
+
+        assertThat(rejection.forLog()).isEqualTo("an event with the key k: bad: x?ERROR ?[31mforged\n\ta.B.c\n\ta.B.d");
+    }
+
+    @Test
     void onlyAnOwnerThatKnowsWhatWasSentDecides() {
         ledger.apply(Script.assign(2, B));
         assertThat(reject(2, 1)).as("a successor in waiting").isFalse();

@@ -1,26 +1,34 @@
 package dev.tidewater.node.config;
 
+import java.util.Collection;
 import java.util.regex.Pattern;
 
 /// Recognises secrets in settings, to keep them out of messages and off command lines.
 public final class Secrets {
-    private static final String NAME = "(?i)[\\w.-]*(password|secret[\\w.]*|jaas\\.config|keystore\\.key|sessiontoken)";
+    private static final String NAME =
+            "(?i)[\\w.-]*(password|passphrase|secret[\\w.]*|jaas\\.config|keystore\\.key|sessiontoken)";
     private static final Pattern FLAG = Pattern.compile("-D" + NAME + "=");
-    private static final Pattern LOGIN = Pattern.compile("://.*@");
+    private static final Pattern LOGIN = Pattern.compile("^(.*?://)?.*@", Pattern.DOTALL);
     private static final Pattern S3_URL =
             Pattern.compile("s3://[^@?]+(\\?(endpoint|region)=[^@&?]+(&(endpoint|region)=[^@&?]+)?)?");
     private static final Pattern TOKEN = Pattern.compile("\\p{XDigit}{32,}$");
 
     private Secrets() {}
 
-    /// Whether the setting of this name holds one.
-    public static boolean isSecret(String setting) {
-        return setting.matches(NAME);
+    /// Refuses settings that were typed as options, if one of them holds a secret.
+    public static void refuseOnCommandLine(Collection<String> settings) {
+        for (String setting : settings) {
+            if (setting.matches(NAME)) {
+                throw new UserError(
+                        "Put %s in a configuration file, and give that with --config: every user of the machine can read a command line."
+                                .formatted(setting));
+            }
+        }
     }
 
     /// Text that an operator typed, without what looks like the login of a URL, or a token given in place of its file.
     static String hidden(String text) {
-        return TOKEN.matcher(LOGIN.matcher(text).replaceAll("://(hidden)@")).replaceAll("(hidden)");
+        return TOKEN.matcher(LOGIN.matcher(text).replaceAll("$1(hidden)@")).replaceAll("(hidden)");
     }
 
     /// A store's URL goes into the job's record and into messages, so it must hold nothing else.

@@ -71,6 +71,8 @@ public final class Setting<T> {
     public static final Setting<String> TLS_KEY = text("tls-key", null, "its private key, in PEM");
     public static final Setting<String> TLS_CA =
             text("tls-ca", null, "the certificates that vouch for the coordinators, in PEM");
+    public static final Setting<Boolean> TRUSTED_NETWORK =
+            of("trusted-network", Values::flag, "false", "whether traffic may leave the machine with no TLS");
     public static final Setting<String> DATA = text("data", null, "the node's own directory");
     public static final Setting<String> JAVA_OPTIONS =
             of("java-options", Secrets::plainFlags, null, "further JVM flags");

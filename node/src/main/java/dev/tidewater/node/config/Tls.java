@@ -19,9 +19,10 @@ public final class Tls {
 
     private Tls() {}
 
-    /// A coordinator's side, if TLS is on.
+    /// A coordinator's side, if TLS is on. Without it, [PlainTraffic] must allow its address.
     public static Optional<JdkSslContext> server(Config config) {
         if (!isOn(config)) {
+            PlainTraffic.check(config, config.get(Setting.LISTEN), Setting.LISTEN);
             return Optional.empty();
         }
         File certificate = file(config, Setting.TLS_CERTIFICATE);

@@ -5,6 +5,7 @@ import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.PlainTraffic;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.Tls;
 import dev.tidewater.node.config.Token;
@@ -60,9 +61,13 @@ public final class ApiClient {
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(PROBE_TIME);
         Tls.client(config).ifPresent(tls -> builder.sslContext(tls.context()));
         this.addresses = config.get(Setting.API);
-        if (Tls.isOn(config)
-                && addresses.stream().anyMatch(address -> address.getScheme().equals("http"))) {
-            throw new UserError("TLS is on, so every address in 'api' must start with https://.");
+        for (URI address : addresses) {
+            if (address.getScheme().equals("http")) {
+                if (Tls.isOn(config)) {
+                    throw new UserError("TLS is on, so every address in 'api' must start with https://.");
+                }
+                PlainTraffic.check(config, address.getHost(), Setting.API);
+            }
         }
         this.http = builder.build();
         this.token = token;

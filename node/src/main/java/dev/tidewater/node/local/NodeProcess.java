@@ -16,12 +16,13 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /// A node's process. A pid is recycled once its process ends, so it counts only while its command line carries the
-/// node's folder: nothing else is ever signalled.
+/// node's folder, or it is a node that works in that folder under an earlier name. Nothing else is ever signalled.
 final class NodeProcess {
     private static final Duration POLL = Duration.ofMillis(20);
     private static final Duration EXEC_TIME = Duration.ofSeconds(30);
     /// Giving back a large heap takes a while.
     private static final Duration BLANK_TIME = Duration.ofSeconds(10);
+    private static final String MARKER = "-Dtidewater.node=";
     private static final int LOG_TAIL_LINES = 6;
 
     private final Path data;
@@ -58,7 +59,7 @@ final class NodeProcess {
     }
 
     private static String marker(Path data) {
-        return "-Dtidewater.node=" + data;
+        return MARKER + data;
     }
 
     long pid() {
@@ -77,7 +78,19 @@ final class NodeProcess {
     }
 
     private Optional<ProcessHandle> handle() {
-        return ProcessHandle.of(pid).filter(handle -> commandLine(handle).contains(marker(data) + " "));
+        return ProcessHandle.of(pid).filter(handle -> {
+            String words = commandLine(handle);
+            return words.contains(marker(data) + " ") || (words.contains(MARKER) && worksInItsFolder());
+        });
+    }
+
+    /// That holds after the cluster's folder has been renamed, but not for a copy of it.
+    private boolean worksInItsFolder() {
+        try {
+            return Files.isSameFile(Path.of("/proc", Long.toString(pid), "cwd"), data);
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     /// Linux shows none while a process replaces itself, as a worker does after a hang, so this waits for that.

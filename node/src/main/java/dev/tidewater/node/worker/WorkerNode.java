@@ -7,6 +7,7 @@ import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Restart;
 import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.PlainTraffic;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.Tls;
 import dev.tidewater.node.config.Token;
@@ -31,7 +32,11 @@ public final class WorkerNode {
         this.cluster = cluster;
         Config config = cluster.config();
         MemoryPlan memory = MemoryPlan.of(config);
-        config.get(Setting.API);
+        var _ = cluster.operator();
+        if (!Tls.isOn(config)) {
+            config.get(Setting.COORDINATORS)
+                    .forEach(address -> PlainTraffic.check(config, address.getHostString(), Setting.COORDINATORS));
+        }
         EventLoop.Shared shared = new EventLoop.Shared(
                 name,
                 site(config),

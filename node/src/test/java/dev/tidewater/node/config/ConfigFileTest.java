@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.config.ConfigDef;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +82,7 @@ class ConfigFileTest {
                 "store = s3://bucket/prefix?secretKey=hunter2",
                 "store-route = s3://bucket?endpoint=http://key:hunter2@host",
                 "api = https://me:hunter2@host:7001",
+                "kafka = me:hunter2@host:9092",
                 "java-options = -Xss1m -Daws.secretAccessKey=hunter2",
                 "kafka.sasl.jaas.config = Module required password=my hunter2;",
                 "kafka.ssl.key.password = my #hunter2",
@@ -91,6 +94,16 @@ class ConfigFileTest {
         assertThat(error).hasMessageContaining("line 1");
         assertThat(Stream.iterate(error, Objects::nonNull, Throwable::getCause))
                 .noneMatch(cause -> cause.toString().contains("hunter2"));
+    }
+
+    /// Certificates are public, though Kafka hides them too.
+    @Test
+    void noneOfKafkasPasswordsMayGoOnACommandLine() {
+        assertThat(AdminClientConfig.configDef().configKeys().values())
+                .filteredOn(key -> key.type == ConfigDef.Type.PASSWORD && !key.name.contains("certificate"))
+                .isNotEmpty()
+                .allSatisfy(key -> assertThatThrownBy(() -> Secrets.refuseOnCommandLine(List.of("kafka." + key.name)))
+                        .hasMessageContaining(key.name));
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.node.Certificates;
 import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.Tls;
 import dev.tidewater.node.config.Token;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.local.Ports;
@@ -118,6 +119,18 @@ class ApiTest {
                 .isExactlyInstanceOf(UserError.class)
                 .hasMessageContainingAll(reason, "Set tls-ca")
                 .hasMessageNotContaining("tidewater up"));
+    }
+
+    /// Nothing here opens a socket.
+    @Test
+    void theTokenLeavesTheMachineInTheClearOnlyOnATrustedNetwork() {
+        Config remote = Config.empty().with(Map.of("api", "http://192.0.2.1:7001", "listen", "0.0.0.0"));
+        assertThatThrownBy(() -> new ApiClient(remote, TOKEN)).hasMessageContainingAll("'api'", "trusted-network");
+        assertThatThrownBy(() -> Tls.server(remote)).hasMessageContainingAll("'listen'", "trusted-network");
+
+        Config trusted = remote.with(Map.of("trusted-network", "true"));
+        assertThat(new ApiClient(trusted, TOKEN)).isNotNull();
+        assertThat(Tls.server(trusted)).isEmpty();
     }
 
     private Config config(String scheme) {

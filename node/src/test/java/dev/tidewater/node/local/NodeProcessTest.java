@@ -25,4 +25,22 @@ class NodeProcessTest {
         }
         assertThat(node.isAlive()).isFalse();
     }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aNodeBelongsToItsRenamedFolderAndNotToACopy(@TempDir Path dir) throws IOException {
+        Path data = Files.createDirectory(dir.resolve("before"));
+        Process process = new ProcessBuilder("/bin/sh", "-c", "read line", "-Dtidewater.node=" + data, "more")
+                .directory(data.toFile())
+                .start();
+        try {
+            Path renamed = Files.move(data, dir.resolve("after"));
+            Path copy = Files.createDirectory(dir.resolve("copy"));
+
+            assertThat(new NodeProcess(renamed, process.pid()).isAlive()).isTrue();
+            assertThat(new NodeProcess(copy, process.pid()).isAlive()).isFalse();
+        } finally {
+            process.destroyForcibly().onExit().join();
+        }
+    }
 }

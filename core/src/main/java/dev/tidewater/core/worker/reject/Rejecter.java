@@ -300,12 +300,7 @@ public final class Rejecter implements AutoCloseable {
         proposedMs = nowMs;
         if (nowMs - loggedMs >= LOG_INTERVAL_MS) {
             loggedMs = nowMs;
-            LOG.warn(
-                    "Rejecting {} with the key {}: {}\n{}",
-                    rejection.what(),
-                    rejection.key(),
-                    rejection.reason(),
-                    rejection.stack());
+            LOG.warn("Rejecting {}", rejection.forLog());
         }
     }
 

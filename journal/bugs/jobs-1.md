@@ -1,0 +1,8 @@
+# jobs-1: `upgrade --param` changed the running version
+
+- **Found by** the outside test of users' jobs.
+- **How it showed.** A fee that was to begin in an hour applied at once, and replays then stopped as not deterministic.
+- **Cause.** A version with no jar of its own ran `define` on the first version's instance.
+- **Fix.** Each version gets a class loader and an instance of its own (`JobCode.anew`).
+- **Cost.** Each such version loads and compiles the job's classes again.
+- **Test.** `JobJarTest.newParametersLeaveTheRunningVersionAsItIs`
