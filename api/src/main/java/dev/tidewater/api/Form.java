@@ -28,6 +28,8 @@ public record Form(
         NOWHERE,
         /// The part changes the bytes of every value, so keys would no longer match.
         IN_STATE,
+        /// The old version cannot read a value with the part, and between stages it may have to.
+        WITHIN_A_STAGE,
         ANYWHERE
     }
 
@@ -68,7 +70,7 @@ public record Form(
     /// An enum that is stored by these names.
     public static Form ofConstants(List<String> names) {
         Map<String, Part> parts = new TreeMap<>();
-        names.forEach(name -> parts.put(name, new Part(name, of(""), Addition.ANYWHERE)));
+        names.forEach(name -> parts.put(name, new Part(name, of(""), Addition.WITHIN_A_STAGE)));
         return new Form("enum", parts, null, List.of());
     }
 

@@ -30,7 +30,9 @@ final class ProtobufForms {
     private Map<String, Form.Part> partsOf(List<FieldDescriptor> fields) {
         Map<String, Form.Part> parts = new TreeMap<>();
         for (FieldDescriptor field : fields) {
-            Form.Addition addition = field.isRequired() ? Form.Addition.NOWHERE : Form.Addition.ANYWHERE;
+            Form.Addition addition = field.isRequired()
+                    ? Form.Addition.NOWHERE
+                    : field.getRealContainingOneof() == null ? Form.Addition.ANYWHERE : Form.Addition.WITHIN_A_STAGE;
             parts.put("field " + field.getNumber(), new Form.Part(field.getName(), formOf(field), addition));
         }
         return parts;
@@ -70,7 +72,7 @@ final class ProtobufForms {
         for (EnumValueDescriptor constant : type.getValues()) {
             parts.putIfAbsent(
                     "number " + constant.getNumber(),
-                    new Form.Part(constant.getName(), Form.of(""), Form.Addition.ANYWHERE));
+                    new Form.Part(constant.getName(), Form.of(""), Form.Addition.WITHIN_A_STAGE));
         }
         return new Form("enum from " + type.getValues().getFirst().getNumber(), parts, null, List.of());
     }

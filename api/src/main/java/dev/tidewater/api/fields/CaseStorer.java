@@ -92,7 +92,8 @@ final class CaseStorer implements Storer {
             return Form.repeat(id);
         }
         Map<String, Form.Part> parts = new TreeMap<>();
-        cases.forEach((name, one) -> parts.put(name, new Form.Part(name, one.form(seen), Form.Addition.ANYWHERE)));
+        cases.forEach(
+                (name, one) -> parts.put(name, new Form.Part(name, one.form(seen), Form.Addition.WITHIN_A_STAGE)));
         Form.Part only = parts.size() == 1 ? parts.get("") : null;
         return only == null
                 ? Form.named(id, "one of", parts)

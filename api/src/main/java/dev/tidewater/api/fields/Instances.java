@@ -96,7 +96,8 @@ public final class Instances {
         return arguments;
     }
 
-    /// Whether `owner` can do without this field. A record cannot if its constructor is seen to refuse null for it.
+    /// Whether `owner` can do without this field. A record can if its constructor is seen to take null for it, or if
+    /// it is an `Optional` that the constructor is not seen to need.
     public static boolean mayLack(Class<?> owner, String field, Class<?> fieldType) {
         Constructor<?> constructor = owner.isRecord() ? constructorOf(owner) : null;
         if (fieldType.isPrimitive() || constructor == null) {
@@ -110,7 +111,8 @@ public final class Instances {
                 without[i] = absent(fieldType);
             }
         }
-        return attempt(constructor, without) != null || attempt(constructor, with) == null;
+        return attempt(constructor, without) != null
+                || (absent(fieldType) != null && attempt(constructor, with) == null);
     }
 
     private static @Nullable Object[] sampleArguments(Constructor<?> constructor, int depth) {

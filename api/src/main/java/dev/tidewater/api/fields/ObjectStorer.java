@@ -146,12 +146,13 @@ final class ObjectStorer implements Storer {
     @Override
     public Form form(Set<String> seen) {
         Map<String, Form.Part> parts = new TreeMap<>();
+        boolean runsInitializers = Instances.constructorOf(type) != null;
         members.forEach((name, member) -> parts.put(
                 name,
                 new Form.Part(
                         name,
                         member.slot.form(seen),
-                        Instances.mayLack(type, member.field.getName(), member.field.getType())
+                        runsInitializers && Instances.mayLack(type, member.field.getName(), member.field.getType())
                                 ? Form.Addition.IN_STATE
                                 : Form.Addition.NOWHERE)));
         return new Form("object", parts, null, flawsOfDefaults(parts));

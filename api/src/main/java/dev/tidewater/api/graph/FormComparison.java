@@ -10,26 +10,32 @@ import java.util.Set;
 
 /// Finds where bytes that were written in one [Form] would read differently in another.
 final class FormComparison {
+    /// Where the bytes lie.
+    enum Place {
+        STATE,
+        SOURCE_KEY,
+        /// A stage begins a version only once its last sender has, so its old version may read what the new one sent.
+        EXCHANGE
+    }
+
     private final String what;
-    private final boolean isState;
+    private final Place place;
     private final Map<String, Form> oldTypes = new HashMap<>();
     private final Map<String, Form> nextTypes = new HashMap<>();
     private final Set<List<String>> compared = new HashSet<>();
     private final List<String> obstacles = new ArrayList<>();
 
-    private FormComparison(String what, boolean isState) {
+    private FormComparison(String what, Place place) {
         this.what = what;
-        this.isState = isState;
+        this.place = place;
     }
 
     /// A sentence for each difference.
-    ///
-    /// @param isState false for keys, and for values between stages, which the old version may have to read too
-    static List<String> obstacles(String what, Form old, Form next, boolean isState) {
-        FormComparison comparison = new FormComparison(what, isState);
+    static List<String> obstacles(String what, Form old, Form next, Place place) {
+        FormComparison comparison = new FormComparison(what, place);
         index(old, comparison.oldTypes);
         index(next, comparison.nextTypes);
-        comparison.compare("", old, next, isState);
+        comparison.compare("", old, next, place == Place.STATE);
         return comparison.obstacles;
     }
 
@@ -73,12 +79,20 @@ final class FormComparison {
     }
 
     private void checkAddition(String at, Form.Addition addition, boolean mayGrow) {
-        if (addition != Form.Addition.ANYWHERE && !mayGrow) {
+        if (addition == Form.Addition.WITHIN_A_STAGE) {
+            if (place == Place.EXCHANGE) {
+                obstacles.add(
+                        ("%s has gained %s, which the old version could not read if one lane hears of the upgrade late:"
+                                        + " send it as a constant or case that is there already")
+                                .formatted(what, at));
+            }
+        } else if (addition != Form.Addition.ANYWHERE && !mayGrow) {
             obstacles.add("%s has gained %s, but %s must keep their fields"
-                    .formatted(what, at, isState ? "a map's keys" : "keys and values between stages"));
+                    .formatted(what, at, place == Place.STATE ? "a map's keys" : "keys and values between stages"));
         } else if (addition == Form.Addition.NOWHERE) {
             obstacles.add(
-                    "%s has gained %s, which stored values lack: let it be absent, as a Long can and a long cannot"
+                    ("%s has gained %s, which stored values lack: let it be absent, as a Long can and a long cannot."
+                                    + " For that a class needs a constructor with no arguments, and a record that checks its values may need an Optional")
                             .formatted(what, at));
         }
     }

@@ -1,6 +1,8 @@
 package dev.tidewater.api.graph;
 
 import dev.tidewater.api.Form;
+import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.graph.FormComparison.Place;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +29,21 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
     /// @param node its place in the graph, which its timers are stored and ordered by
     /// @param states the type of each state, by name
     /// @param settings see [Settled]
-    public record Operator(String name, int node, Map<String, Form> states, Map<String, String> settings) {}
+    public record Operator(
+            String name, int node, Map<String, Form> states, Map<String, String> settings, Timers timers) {}
+
+    /// Who gives the tags of an operator's timers their meaning.
+    public enum Timers {
+        NOBODY,
+        /// The job's function, which may use any tag.
+        FUNCTION,
+        /// A built-in operator or a time to live, for some tags or all. Those have states, which must stay.
+        ENGINE;
+
+        static Timers of(KeyedFunction<?, ?, ?> function) {
+            return function instanceof OwnTimers ? ENGINE : OwnTimers.hasOnTimer(function) ? FUNCTION : NOBODY;
+        }
+    }
 
     public GraphShape {
         if (version != VERSION) {
@@ -67,7 +83,8 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
                 keyed.function().states().forEach(state -> states.put(state.name(), state.storedForm()));
                 Map<String, String> settings =
                         keyed.function() instanceof Settled settled ? settled.settings() : Map.of();
-                operators.add(new Operator(keyed.name(), keyed.id(), states, new TreeMap<>(settings)));
+                operators.add(new Operator(
+                        keyed.name(), keyed.id(), states, new TreeMap<>(settings), Timers.of(keyed.function())));
             }
         }
         String start = nameOf(root);
@@ -110,10 +127,11 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
     }
 
     private static void compareStages(Stage old, Stage next, List<String> obstacles) {
-        obstacles.addAll(FormComparison.obstacles("the key type of " + old.start, old.keyType, next.keyType, false));
+        Place place = old.valueType == null ? Place.SOURCE_KEY : Place.EXCHANGE;
+        obstacles.addAll(FormComparison.obstacles("the key type of " + old.start, old.keyType, next.keyType, place));
         if (old.valueType != null && next.valueType != null) {
             obstacles.addAll(
-                    FormComparison.obstacles("the value type of " + old.start, old.valueType, next.valueType, false));
+                    FormComparison.obstacles("the value type of " + old.start, old.valueType, next.valueType, place));
         }
         compare("the sinks of " + old.start, old.sinks, next.sinks, obstacles);
         for (Operator operator : old.operators) {
@@ -132,6 +150,12 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
             obstacles.add(
                     "operator '%s' moved from place %d to %d, so its timers would be lost: declare new operators last"
                             .formatted(old.name, old.node, next.node));
+        }
+        if (old.timers == Timers.FUNCTION && next.timers == Timers.ENGINE) {
+            obstacles.add(
+                    ("the timers of operator '%s' may have any tag, and a time to live or a built-in operator would take"
+                                    + " some for its own: put that in a new operator, or remove the values with the function's timers")
+                            .formatted(old.name));
         }
         if (!old.settings.equals(next.settings) && old.settings.keySet().equals(next.settings.keySet())) {
             old.settings.forEach((name, value) -> {
@@ -154,7 +178,7 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
                                         : " has gained a time to live, which could not reach what it holds, since that has no times or"
                                                 + " timers: add a new state that expires, and move each value over when you read it"));
             } else if (successor != null) {
-                obstacles.addAll(FormComparison.obstacles("the type of " + state, type, successor, true));
+                obstacles.addAll(FormComparison.obstacles("the type of " + state, type, successor, Place.STATE));
             } else {
                 obstacles.add(state + " is gone, so what it holds would be lost");
             }

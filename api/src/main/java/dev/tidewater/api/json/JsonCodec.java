@@ -65,7 +65,7 @@ public final class JsonCodec<T> implements Codec<T> {
         // What Jackson caches while it is asked about odd types changes how it treats them later.
         ObjectMapper asked = mapper.copy();
         JsonFlaws flaws = new JsonFlaws(asked, edition);
-        form = JsonForms.of(valueClass, asked, flaws).with(flaws.in(use));
+        form = JsonForms.of(valueClass, asked, flaws, use).with(flaws.in(use));
         losses = use == null && edition == Edition.CURRENT ? flaws.losses() : List.of();
         reader = mapper.readerFor(valueClass);
         writer = mapper.writerFor(valueClass);

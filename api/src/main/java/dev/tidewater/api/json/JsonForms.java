@@ -1,12 +1,8 @@
 package dev.tidewater.api.json;
 
-import static java.util.stream.Collectors.joining;
-
 import com.fasterxml.jackson.annotation.JsonFormat;
-import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JavaType;
@@ -18,8 +14,8 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import dev.tidewater.api.Form;
+import dev.tidewater.api.Use;
 import dev.tidewater.api.fields.Instances;
-import java.lang.annotation.Annotation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -33,26 +29,22 @@ import org.jspecify.annotations.Nullable;
 
 /// Describes the JSON of a class, and has [JsonFlaws] look at each type in it.
 final class JsonForms {
-    /// The annotations that change how a value is spelled, other than by a name.
-    private static final List<Class<? extends Annotation>> SPELLING = List.of(
-            JsonFormat.class,
-            JsonTypeInfo.class,
-            JsonUnwrapped.class,
-            JsonIdentityInfo.class,
-            JsonSerialize.class,
-            JsonDeserialize.class);
-
     private final ObjectMapper mapper;
     private final JsonFlaws flaws;
+    private final Spelling spelling;
     private final Set<String> seen = new HashSet<>();
 
-    private JsonForms(ObjectMapper mapper, JsonFlaws flaws) {
+    private JsonForms(ObjectMapper mapper, JsonFlaws flaws, Spelling spelling) {
+        this.spelling = spelling;
         this.mapper = mapper;
         this.flaws = flaws;
     }
 
-    static Form of(Class<?> type, ObjectMapper mapper, JsonFlaws flaws) {
-        return Form.around("json", new JsonForms(mapper, flaws).formOf(mapper.constructType(type), null, true));
+    /// @param use null if it is unknown, so that the bytes may be a key's
+    static Form of(Class<?> type, ObjectMapper mapper, JsonFlaws flaws, @Nullable Use use) {
+        Spelling spelling = use == null || use == Use.KEY ? Spelling.OF_KEYS : Spelling.OF_VALUES;
+        return Form.around(
+                "json", new JsonForms(mapper, flaws, spelling).formOf(mapper.constructType(type), null, true));
     }
 
     /// @param member the property that holds it, if any
@@ -67,9 +59,7 @@ final class JsonForms {
             flaws.inspect(type);
         }
         if (type.isEnumType()) {
-            return Form.ofConstants(Arrays.stream(raw.getEnumConstants())
-                    .map(this::spellingOfConstant)
-                    .toList());
+            return constantsOf(raw, member);
         }
         if (JsonFlaws.isLibrary(raw) && !hasCases) {
             return contentsOf(type, member, inspect);
@@ -81,7 +71,27 @@ final class JsonForms {
         Form form = hasCases
                 ? casesOf(description, member, inspect)
                 : type.isContainerType() ? contentsOf(type, member, inspect) : objectOf(description, inspect);
-        return Form.named(id, form.kind() + spellingOf(description.getClassInfo()), form.parts());
+        return Form.named(id, form.kind() + spelling.of(description.getClassInfo()), form.parts());
+    }
+
+    /// A property's format may write a constant's place, and a key's maps and sorted sets are written in that order.
+    private Form constantsOf(Class<?> type, @Nullable AnnotatedMember member) {
+        boolean showsPlace = member != null
+                && (member.hasAnnotation(JsonFormat.class)
+                        || (spelling == Spelling.OF_KEYS && !member.getType().isEnumType()));
+        Map<String, Form.Part> parts = new TreeMap<>();
+        Object[] constants = type.getEnumConstants();
+        for (int place = 0; place < constants.length; place++) {
+            Form form = Form.of(showsPlace ? "place " + place : "");
+            parts.put(
+                    spellingOfConstant(constants[place]),
+                    new Form.Part(((Enum<?>) constants[place]).name(), form, Form.Addition.WITHIN_A_STAGE));
+        }
+        return new Form("enum", parts, null, List.of());
+    }
+
+    private static Form spelled(String annotations, Form form) {
+        return annotations.isEmpty() ? form : Form.around(annotations.strip(), form);
     }
 
     /// A constant that cannot be written is in no stored value, so its name will do.
@@ -96,7 +106,7 @@ final class JsonForms {
     private Form contentsOf(JavaType type, @Nullable AnnotatedMember member, boolean inspect) {
         String kind = type.isArrayType() ? "array" : type.getRawClass().getSimpleName();
         if (type.isMapLikeType()) {
-            Form key = formOf(type.getKeyType(), null, false);
+            Form key = formOf(type.getKeyType(), type.getKeyType().isEnumType() ? member : null, false);
             return Form.of(kind, Map.of("key", key, "value", formOf(type.getContentType(), member, inspect)));
         }
         return type.getContentType() == null
@@ -134,8 +144,10 @@ final class JsonForms {
                         : each.hasName() ? each.getName() : raw.getName().replaceAll(".*\\.", "");
                 Form form = type.isEnumType() || JsonFlaws.isLibrary(raw)
                         ? Form.of(raw.getSimpleName())
-                        : objectOf(config.introspect(type), inspect);
-                parts.put(name, new Form.Part(name, form, Form.Addition.ANYWHERE));
+                        : spelled(
+                                spelling.of(config.introspect(type).getClassInfo()),
+                                objectOf(config.introspect(type), inspect));
+                parts.put(name, new Form.Part(name, form, Form.Addition.WITHIN_A_STAGE));
                 if (inspect) {
                     flaws.inspect(type);
                 }
@@ -173,7 +185,7 @@ final class JsonForms {
         properties.forEach((name, property) -> {
             AnnotatedMember member = property.getPrimaryMember();
             Form form = formOf(property.getPrimaryType(), member, inspect && !hasOwnCode(member));
-            String spelling = spellingOf(member);
+            boolean isUnwritten = spelling == Spelling.OF_KEYS && !property.couldSerialize();
             boolean mayLack = !property.isRequired()
                     && Instances.mayLack(
                             written.getBeanClass(), property.getInternalName(), property.getRawPrimaryType());
@@ -181,7 +193,7 @@ final class JsonForms {
                     name,
                     new Form.Part(
                             name,
-                            spelling.isEmpty() ? form : Form.around(spelling.strip(), form),
+                            spelled(spelling.of(member) + (isUnwritten ? " unwritten" : ""), form),
                             mayLack ? Form.Addition.IN_STATE : Form.Addition.NOWHERE));
         });
         AnnotatedMember others = written.findAnyGetter();
@@ -193,30 +205,5 @@ final class JsonForms {
 
     private static boolean hasOwnCode(Annotated annotated) {
         return annotated.hasAnnotation(JsonSerialize.class) || annotated.hasAnnotation(JsonDeserialize.class);
-    }
-
-    private static String spellingOf(Annotated annotated) {
-        return SPELLING.stream()
-                .map(annotated::getAnnotation)
-                .filter(Objects::nonNull)
-                .map(annotation -> " " + inWords(annotation))
-                .collect(joining());
-    }
-
-    /// With only what is not a default.
-    private static String inWords(Annotation annotation) {
-        Map<String, String> given = new TreeMap<>();
-        for (var element : annotation.annotationType().getDeclaredMethods()) {
-            try {
-                Object value = element.invoke(annotation);
-                if (!Objects.deepEquals(value, element.getDefaultValue())) {
-                    given.put(
-                            element.getName(), value instanceof Object[] all ? Arrays.toString(all) : value.toString());
-                }
-            } catch (ReflectiveOperationException e) {
-                throw new IllegalStateException(e);
-            }
-        }
-        return "@" + annotation.annotationType().getSimpleName() + given;
     }
 }

@@ -1,0 +1,292 @@
+package dev.tidewater.api;
+
+import static dev.tidewater.api.Jobs.TEXT;
+import static dev.tidewater.api.Jobs.graph;
+import static dev.tidewater.api.Jobs.holding;
+import static dev.tidewater.api.Jobs.in;
+import static dev.tidewater.api.Jobs.obstacles;
+import static java.time.Duration.ofDays;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import com.fasterxml.jackson.annotation.JsonRawValue;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.Descriptors.DescriptorValidationException;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.DynamicMessage;
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.testing.KnownBug;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/// An upgrade is refused if keys, state, timers or values on their way would come to mean something else.
+class UpgradeMeaningTest {
+    enum Kind {
+        SALE,
+        OTHER
+    }
+
+    enum MoreKinds {
+        SALE,
+        OTHER,
+        REFUND
+    }
+
+    enum TurnedKind {
+        OTHER,
+        SALE
+    }
+
+    sealed interface Entry {
+        record Sale(long cents) implements Entry {}
+    }
+
+    sealed interface MoreEntries {
+        @JsonTypeName("Sale")
+        record Sold(long cents) implements MoreEntries {}
+
+        record Refund(long cents) implements MoreEntries {}
+    }
+
+    @Test
+    void whatTheOldVersionMayHaveToReadGainsNoConstantOrCase() throws DescriptorValidationException {
+        Map.<Codec<?>, Codec<?>>of(
+                        Codecs.json(Kind.class), Codecs.json(MoreKinds.class),
+                        Codecs.json(Entry.class), Codecs.json(MoreEntries.class),
+                        message(1, 1), message(2, 1),
+                        message(3, 1), message(3, 2))
+                .forEach((old, next) -> {
+                    assertThat(obstacles(sending(TEXT, old), sending(TEXT, next)))
+                            .singleElement()
+                            .asString()
+                            .contains("the old version could not read");
+                    assertThat(obstacles(holding(old), holding(next))).isEmpty();
+                });
+        Codec<?> kind = Codecs.json(Kind.class);
+        Codec<?> more = Codecs.json(MoreKinds.class);
+        assertThat(obstacles(sending(kind, TEXT), sending(more, TEXT))).hasSize(1);
+        assertThat(obstacles(keyedBy(Kind.class), keyedBy(MoreKinds.class))).isEmpty();
+        assertThat(obstacles(
+                        graph(flow -> flow.source("in", kind, TEXT)), graph(flow -> flow.source("in", more, TEXT))))
+                .isEmpty();
+    }
+
+    record Route(String from, String to) {}
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Sparse(String from, String to) {}
+
+    @JsonPropertyOrder({"to", "from"})
+    record Turned(String from, String to) {}
+
+    record Indexed(String from, @JsonProperty(index = 0) String to) {}
+
+    record Raw(@JsonRawValue String from, String to) {}
+
+    @JacksonAnnotationsInside
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    @Retention(RetentionPolicy.RUNTIME)
+    @interface Bundle {}
+
+    @Bundle
+    interface Bundled {}
+
+    record Heir(String from, String to) implements Bundled {}
+
+    record Renamed(
+            @JsonProperty("from") String start,
+            @JsonAlias("end") String to) {}
+
+    @Test
+    void aKeysClassMayChangeExactlyIfItsBytesStay() {
+        for (Object next : List.of(
+                new Sparse("1", null),
+                new Turned("1", null),
+                new Indexed("1", null),
+                new Raw("1", null),
+                new Heir("1", null),
+                new Renamed("1", null))) {
+            sameBytesOrRefused(new Route("1", null), next);
+        }
+    }
+
+    record Numbered(
+            @JsonFormat(shape = JsonFormat.Shape.NUMBER) Kind kind) {}
+
+    record TurnedNumbers(
+            @JsonFormat(shape = JsonFormat.Shape.NUMBER) TurnedKind kind) {}
+
+    record Counted(Map<Kind, Long> counts) {}
+
+    record TurnedCounts(Map<TurnedKind, Long> counts) {}
+
+    @JsonFormat(shape = JsonFormat.Shape.NUMBER)
+    enum Digit {
+        ONE,
+        TWO
+    }
+
+    @JsonFormat(shape = JsonFormat.Shape.NUMBER)
+    enum TurnedDigit {
+        TWO,
+        ONE
+    }
+
+    @Test
+    void aKeysConstantsKeepTheirPlacesWhereTheBytesShowThem() {
+        sameBytesOrRefused(new Numbered(Kind.SALE), new TurnedNumbers(TurnedKind.SALE));
+        sameBytesOrRefused(Digit.ONE, TurnedDigit.ONE);
+        sameBytesOrRefused(
+                new Counted(Map.of(Kind.SALE, 1L, Kind.OTHER, 2L)),
+                new TurnedCounts(Map.of(TurnedKind.SALE, 1L, TurnedKind.OTHER, 2L)));
+        sameBytesOrRefused(Kind.SALE, TurnedKind.SALE);
+    }
+
+    record Account(String id) {}
+
+    @SuppressWarnings("UnusedVariable")
+    static class WithDeposits {
+        final String id;
+        final List<Long> deposits = new ArrayList<>();
+
+        WithDeposits(String id) {
+            this.id = id;
+        }
+    }
+
+    static final class Initialized extends WithDeposits {
+        Initialized() {
+            super("");
+        }
+    }
+
+    record Checked(String id, List<Long> deposits) {
+        Checked {
+            checkId(id);
+            deposits = List.copyOf(deposits);
+        }
+    }
+
+    record CheckedWithNote(String id, Optional<String> note) {
+        CheckedWithNote {
+            checkId(id);
+        }
+    }
+
+    private static void checkId(String id) {
+        if (id.length() != 4) {
+            throw new IllegalArgumentException("an id has four letters");
+        }
+    }
+
+    @Test
+    void stateGainsAFieldOnlyIfStoredValuesAreKnownToGetItsStart() {
+        Graph old = holding(Codecs.json(Account.class));
+        for (Class<?> next : List.of(WithDeposits.class, Checked.class)) {
+            assertThat(obstacles(old, holding(Codecs.json(next))))
+                    .singleElement()
+                    .asString()
+                    .contains("has gained deposits");
+        }
+        for (Class<?> next : List.of(Initialized.class, CheckedWithNote.class)) {
+            assertThat(obstacles(old, holding(Codecs.json(next)))).isEmpty();
+        }
+        byte[] stored = Codecs.encode(Codecs.json(Account.class).forUse(Use.STORED), new Account("abcd"));
+        assertThat(Codecs.decode(Codecs.json(Initialized.class).forUse(Use.STORED), stored).deposits)
+                .isEmpty();
+        assertThat(Codecs.decode(Codecs.json(CheckedWithNote.class).forUse(Use.STORED), stored).note)
+                .isEmpty();
+    }
+
+    private record Reminding(List<State> states) implements KeyedFunction<String, String, String> {
+        @Override
+        public void onEvent(String value, Context<String, String> context) {}
+
+        @Override
+        public void onTimer(long tag, Context<String, String> context) {}
+    }
+
+    @Test
+    void aFunctionsTimersStayItsOwn() {
+        State last = new ValueState<>("last", TEXT);
+        Graph old = graph(flow -> in(flow).process("p", new Reminding(List.of())));
+        Graph expiring =
+                graph(flow -> in(flow).process("p", new Reminding(List.of(last)), last.expiresAfter(ofDays(1))));
+        Graph builtIn = graph(flow -> in(flow).dropRepeats("p", id -> id, TEXT, ofDays(1)));
+        for (Graph next : List.of(expiring, builtIn)) {
+            assertThat(obstacles(old, next)).singleElement().asString().contains("the timers of operator 'p'");
+        }
+        assertThat(obstacles(old, graph(flow -> in(flow).process("p", new Reminding(List.of(last))))))
+                .isEmpty();
+        assertThat(obstacles(holding(last), graph(flow -> in(flow).process("p", new Reminding(List.of(last))))))
+                .isEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "K1-13", failsWith = "reads 450 cents as 45000")
+    void functionsThatReadStoredBytesDifferentlyAreRefused() {
+        Codec<Long> old = Codecs.mapped(Codecs.longs(), cents -> cents, cents -> cents);
+        Codec<Long> next = Codecs.mapped(Codecs.longs(), euros -> euros * 100, cents -> cents / 100);
+        assertThat(obstacles(holding(old), holding(next)))
+                .as("obstacles to a version that reads 450 cents as %d", Codecs.decode(next, Codecs.encode(old, 450L)))
+                .isNotEmpty();
+    }
+
+    private static void sameBytesOrRefused(Object old, Object next) {
+        assertThat(obstacles(keyedBy(old.getClass()), keyedBy(next.getClass())).isEmpty())
+                .as("%s is accepted after %s", next.getClass().getSimpleName(), old)
+                .isEqualTo(keyOf(old).equals(keyOf(next)));
+    }
+
+    private static String keyOf(Object value) {
+        Codec<Object> codec = Erasure.erase(Codecs.json(value.getClass()).forUse(Use.KEY));
+        return Codecs.decode(TEXT, Codecs.encode(codec, value));
+    }
+
+    private static Graph keyedBy(Class<?> type) {
+        return holding(new MapState<>("s", Codecs.json(type), TEXT));
+    }
+
+    private static Graph sending(Codec<?> keys, Codec<?> values) {
+        return graph(flow -> in(flow).keyBy("x", v -> v, Erasure.<Codec<String>>erase(keys), Erasure.erase(values)));
+    }
+
+    /// A message with an enum of some constants, and a `oneof` of some fields.
+    private static Codec<?> message(int constants, int choices) throws DescriptorValidationException {
+        EnumDescriptorProto.Builder kind = EnumDescriptorProto.newBuilder().setName("Kind");
+        for (int i = 0; i < constants; i++) {
+            kind.addValueBuilder().setName("K" + i).setNumber(i);
+        }
+        DescriptorProto.Builder entry = DescriptorProto.newBuilder().setName("Entry");
+        entry.addFieldBuilder().setName("kind").setNumber(1).setTypeName("Kind");
+        entry.addOneofDeclBuilder().setName("choice");
+        for (int i = 0; i < choices; i++) {
+            entry.addFieldBuilder()
+                    .setName("c" + i)
+                    .setNumber(2 + i)
+                    .setType(FieldDescriptorProto.Type.TYPE_INT64)
+                    .setOneofIndex(0);
+        }
+        FileDescriptorProto file = FileDescriptorProto.newBuilder()
+                .addMessageType(entry)
+                .addEnumType(kind)
+                .build();
+        return Codecs.protobuf(DynamicMessage.getDefaultInstance(FileDescriptor.buildFrom(file, new FileDescriptor[0])
+                .getMessageTypes()
+                .getFirst()));
+    }
+}
