@@ -2,23 +2,15 @@ package dev.tidewater.broker;
 
 import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_void;
-import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeTransform;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
-import java.lang.invoke.MethodHandles;
 import java.util.Collections;
 import java.util.Set;
 import java.util.WeakHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.kafka.storage.internals.log.LogConfig;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
@@ -40,28 +32,14 @@ public final class AppendSync {
 
     /// Redirects the one call. It comes before any use of Kafka's logs in this process.
     static void install() throws IOException, IllegalAccessException {
-        AtomicInteger calls = new AtomicInteger();
-        CodeTransform redirect = (code, element) -> {
-            if (isFlush(element)) {
-                calls.incrementAndGet();
-                code.invokestatic(ClassDesc.of(AppendSync.class.getName()), "sync", FLUSH.insertParameterTypes(0, LOG));
-            } else {
-                code.with(element);
-            }
-        };
-        byte[] changed;
-        try (InputStream in = requireNonNull(LogConfig.class.getResourceAsStream(LOG.displayName() + ".class"))) {
-            changed = ClassFile.of()
-                    .transformClass(
-                            ClassFile.of().parse(in.readAllBytes()),
-                            ClassTransform.transformingMethodBodies(
-                                    method -> method.methodName().stringValue().startsWith("lambda$append$"),
-                                    redirect));
-        }
-        if (calls.get() != 1) {
-            throw new IllegalStateException("This version of Kafka syncs in " + calls + " places of an append.");
-        }
-        MethodHandles.privateLookupIn(LogConfig.class, MethodHandles.lookup()).defineClass(changed);
+        new KafkaPatch(
+                        LOG.displayName(),
+                        "lambda$append$",
+                        AppendSync::isFlush,
+                        1,
+                        code -> code.invokestatic(
+                                ClassDesc.of(AppendSync.class.getName()), "sync", FLUSH.insertParameterTypes(0, LOG)))
+                .install();
     }
 
     private static boolean isFlush(CodeElement element) {

@@ -24,6 +24,7 @@ public final class BrokerMain {
         Parent.watch();
         Locale.setDefault(Locale.US); // Kafka changes the case of its own names, which Turkish rules break.
         AppendSync.install();
+        SequenceGaps.install();
         Path file = Path.of(args[0]);
         Properties settings = Utils.loadProps(args[0]);
         Members members = Members.of(settings);

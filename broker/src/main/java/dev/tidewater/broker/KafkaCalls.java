@@ -3,6 +3,7 @@ package dev.tidewater.broker;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -88,8 +89,13 @@ final class KafkaCalls {
     }
 
     private static AbstractResponse call(InetSocketAddress address, AbstractRequest request) throws IOException {
+        return call(address, request, Wire.PROMPTLY);
+    }
+
+    static AbstractResponse call(InetSocketAddress address, AbstractRequest request, Duration patience)
+            throws IOException {
         RequestHeader header = new RequestHeader(request.apiKey(), request.version(), "tidewater-broker", 0);
-        try (Wire wire = Wire.to(address, Wire.PROMPTLY)) {
+        try (Wire wire = Wire.to(address, patience)) {
             wire.send(Utils.toArray(request.serializeWithHeader(header)));
             return AbstractResponse.parseResponse(ByteBuffer.wrap(wire.receive()), header);
         }

@@ -115,6 +115,9 @@ public record LocalBroker(int id, List<Endpoint> cluster, Path dir, int cores, M
     private void addReplication(Map<String, Object> settings) {
         int replicas = Math.min(3, cluster.size());
         settings.put("auto.create.topics.enable", false);
+        // Also Kafka's own topics. A transaction whose records outlast a power cut, and whose state does not, never
+        // ends.
+        settings.put("log.flush.interval.messages", 1);
         settings.put("default.replication.factor", replicas);
         settings.put("min.insync.replicas", replicas / 2 + 1);
         settings.put("offsets.topic.replication.factor", replicas);

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,8 +40,14 @@ public final class LocalBrokers implements AutoCloseable {
         int base = reservation.getLocalPort() + 1;
         List<LocalBroker.Endpoint> cluster = LocalBroker.endpoints("127.0.0.1", count, base + count, base);
         brokers = IntStream.range(0, count)
-                .mapToObj(id -> new LocalBroker(id, cluster, dir.resolve("broker-" + id), 2, overrides))
+                .mapToObj(id -> new LocalBroker(id, cluster, dir.resolve("broker-" + id), 2, inOwnRack(id, overrides)))
                 .toList();
+    }
+
+    private static Map<String, String> inOwnRack(int id, Map<String, String> overrides) {
+        Map<String, String> all = new HashMap<>(overrides);
+        all.putIfAbsent("broker.rack", "rack-" + id);
+        return all;
     }
 
     /// Returns when every broker accepts connections.

@@ -68,8 +68,7 @@ final class JobOptions {
     @Option(
             names = "--durability",
             paramLabel = "synced|replicated",
-            description =
-                    "Whether Kafka syncs a record to disk before it acknowledges it. Default: synced, unless the brokers are in three racks.")
+            description = "Whether Kafka syncs a record to disk before it acknowledges it. Default: synced.")
     void durability(String mode) {
         put(Setting.DURABILITY, mode);
     }

@@ -13,6 +13,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -58,6 +59,15 @@ record Api<R>(ApiKeys key, Class<R> answer, int oldest, int newest) {
     /// Whether the same request may yet succeed, perhaps at another broker.
     static boolean isTransient(Errors error) {
         return error.exception() instanceof RetriableException || error == Errors.BROKER_NOT_AVAILABLE;
+    }
+
+    /// Tidewater's own brokers give a gap in the sequence another code, for other clients' sake, and name it in the
+    /// message.
+    static Errors errorOf(PartitionProduceResponse answer) {
+        Errors gap = Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+        return answer.errorMessage() != null && answer.errorMessage().startsWith(gap.name())
+                ? gap
+                : Errors.forCode(answer.errorCode());
     }
 
     static String describe(Errors error) {

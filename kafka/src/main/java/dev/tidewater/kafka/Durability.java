@@ -5,8 +5,7 @@ public enum Durability {
     /// The record is on the disks of the in-sync replicas. It survives a power cut to all of them.
     SYNCED,
     /// The in-sync replicas have the record, perhaps only in memory. That spares an event the syncs of its two
-    /// trips through the log, which are most of its latency. It is the default only for brokers in three racks,
-    /// since a power cut to all replicas loses acknowledged records. Choose it wherever they cannot lose power
-    /// together. See `journal/synced-log.md` and `journal/power-cut.md`.
+    /// trips through the log, which are most of its latency. It is never the default, since a power
+    /// cut can lose acknowledged records. See `journal/synced-log.md` and `journal/power-cut.md`.
     REPLICATED
 }

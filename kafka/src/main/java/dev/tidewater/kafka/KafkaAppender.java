@@ -271,7 +271,7 @@ final class KafkaAppender implements Appender {
     }
 
     void onAnswer(PartitionProduceResponse answer) {
-        Errors error = Errors.forCode(answer.errorCode());
+        Errors error = Api.errorOf(answer);
         onReturned();
         if (stopped) {
             return;

@@ -44,6 +44,9 @@ public record KafkaConfig(
     /// Other addresses at which a log reaches brokers, such as proxies: `HOST:PORT=HOST:PORT`, separated by commas.
     public static final String ROUTES = "tidewater.routes";
 
+    /// How many replicas a new topic gets, where a cluster has fewer than three brokers.
+    public static final String REPLICAS = "tidewater.replicas";
+
     /// Starts a property that only a plug-in knows, such as a login handler. The plug-in gets the rest of the name.
     public static final String PLUGIN_PREFIX = "plugin.";
 
@@ -54,7 +57,8 @@ public record KafkaConfig(
             PRODUCE_CONNECTIONS,
             TRANSACTIONAL_ID_PREFIX,
             TRANSACTIONAL_ID_RENEWAL_MS,
-            ROUTES);
+            ROUTES,
+            REPLICAS);
 
     public KafkaConfig {
         properties = Map.copyOf(properties);
@@ -137,6 +141,10 @@ public record KafkaConfig(
 
     long renewalNs() {
         return TimeUnit.MILLISECONDS.toNanos(number(TRANSACTIONAL_ID_RENEWAL_MS, 3_600_000, 1));
+    }
+
+    int replicas() {
+        return Math.min(ReplicaCount.USUAL, number(REPLICAS, ReplicaCount.USUAL, 1));
     }
 
     private int number(String name, int usual, int least) {

@@ -39,6 +39,8 @@ final class TopicSettings {
         settings.put(TopicConfig.SEGMENT_INDEX_BYTES_CONFIG, Integer.toString(INDEX_BYTES));
         settings.put(TopicConfig.COMPRESSION_TYPE_CONFIG, "producer");
         settings.putIfAbsent(TopicConfig.RETENTION_BYTES_CONFIG, Long.toString(UNLIMITED));
+        // The brokers' default may be to sync, as that of Tidewater's own is.
+        settings.putIfAbsent(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, Long.toString(Long.MAX_VALUE));
         if (durability == Durability.SYNCED) {
             settings.put(TopicConfig.INDEX_INTERVAL_BYTES_CONFIG, Integer.toString(SYNCED_INDEX_INTERVAL_BYTES));
         }

@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
 /// Creates topics, and checks that their settings keep the promises. It blocks and throws as [Topics] does.
 public final class TopicSetup {
     private static final Logger LOG = LoggerFactory.getLogger(TopicSetup.class);
-    private static final int REPLICAS = 3;
+    private static final int REPLICAS = ReplicaCount.USUAL;
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private final Topics kafka;
@@ -70,12 +70,9 @@ public final class TopicSetup {
         });
     }
 
-    /// Syncing may be left out only where no power cut can reach all replicas of a partition.
+    /// A rack's name says nothing of its power, and two replicas may be all that has a record.
     public Durability defaultDurability() {
-        Collection<Node> brokers = brokers();
-        boolean spread = brokers.stream().allMatch(Node::hasRack)
-                && brokers.stream().map(Node::rack).distinct().count() >= REPLICAS;
-        return spread ? Durability.REPLICATED : Durability.SYNCED;
+        return Durability.SYNCED;
     }
 
     /// Creates those of the job's topics that do not exist, waits for their leaders, and then does as [#check].
@@ -92,7 +89,8 @@ public final class TopicSetup {
     /// The same, for topics that will do with less than `wanted` where the cluster allows no more.
     void create(List<Topic> topics, Durability wanted, Durability least) {
         try {
-            retrying(patience, () -> createMissing(topics, wanted, REPLICAS));
+            retrying(
+                    patience, () -> createMissing(topics, wanted, kafka.config().replicas()));
             retrying(TIMEOUT, () -> checkSettings(topics, least));
         } catch (TopicAuthorizationException e) {
             throw (TopicAuthorizationException)
@@ -141,7 +139,7 @@ public final class TopicSetup {
     }
 
     /// A count of live brokers would be low during an outage, and the topic would lack a replica for good. So it asks
-    /// for fewer only if the controller refuses, and nothing shows that the cluster has more.
+    /// for fewer only if the controller refuses, the brokers are on loopback, and nothing shows more of them.
     private List<Topic> createMissing(List<Topic> topics, Durability durability, int replicas) {
         List<NewTopic> requests = topics.stream()
                 .map(topic -> new NewTopic(topic.name(), topic.partitions(), (short) replicas)
@@ -151,7 +149,7 @@ public final class TopicSetup {
         for (NewTopic topic : requests) {
             try {
                 awaitCreation(topic, requireNonNull(results.get(topic.name())));
-                if (replicas < REPLICAS) {
+                if (replicas < kafka.config().replicas()) {
                     LOG.warn(
                             "Topic {} has {} of the usual {} replicas: the cluster has no more brokers",
                             topic.name(),
@@ -165,6 +163,7 @@ public final class TopicSetup {
                     throw e;
                 }
                 checkFewerBrokersThan(replicas);
+                ReplicaCount.demandLoopback(brokers(), replicas);
                 return createMissing(topics, durability, replicas - 1);
             }
         }

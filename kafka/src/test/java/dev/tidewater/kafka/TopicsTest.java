@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +23,6 @@ class TopicsTest extends OnSharedBrokers {
 
     @Test
     void lanesAreSyncedStampedAndKeptUntilTrimmed() throws Exception {
-        assertThat(brokers.setup.defaultDurability()).isEqualTo(Durability.SYNCED);
         List<Topic> lanes = List.of(new Topic(name, 3, Topic.Use.SOURCE));
         brokers.setup.create(lanes, Durability.SYNCED);
         TopicIdentity identity = brokers.topics.identify(name);
@@ -44,6 +44,22 @@ class TopicsTest extends OnSharedBrokers {
                 .forEach((setting, value) ->
                         assertThat(config.get(setting).value()).isEqualTo(value));
         assertThat(brokers.topics.endOffsets(name)).containsExactly(0L, 0L, 0L);
+    }
+
+    @Test
+    void brokersThatOtherMachinesReachAreNotTakenForTheWholeCluster() {
+        ReplicaCount.demandLoopback(List.of(new Node(0, "127.0.0.1", 9092)), 3);
+        assertThatThrownBy(() -> ReplicaCount.demandLoopback(
+                        List.of(new Node(0, "127.0.0.1", 9092), new Node(1, "192.0.2.1", 9092)), 3))
+                .hasMessageContaining("kafka.tidewater.replicas = 2");
+    }
+
+    @Test
+    void theOperatorMayAskForFewerReplicas() {
+        try (Topics topics = Topics.open(brokers.config.withProperty(KafkaConfig.REPLICAS, "2"))) {
+            new TopicSetup(topics).create(List.of(new Topic(name, 1, Topic.Use.SOURCE)), Durability.SYNCED);
+            assertThat(topics.describe(name).partitions().getFirst().replicas()).hasSize(2);
+        }
     }
 
     @Test

@@ -53,7 +53,11 @@ public final class Config {
     }
 
     public KafkaConfig kafka() {
-        return new KafkaConfig(text(Setting.KAFKA), under(Setting.KAFKA_PREFIX));
+        Map<String, String> properties = under(Setting.KAFKA_PREFIX);
+        // It lists every one of Tidewater's own brokers.
+        find(Setting.BROKER_QUORUM)
+                .ifPresent(all -> properties.putIfAbsent(KafkaConfig.REPLICAS, Integer.toString(all.size())));
+        return new KafkaConfig(text(Setting.KAFKA), properties);
     }
 
     /// The settings whose names start with a prefix, without it.
