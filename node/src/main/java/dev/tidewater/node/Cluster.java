@@ -9,7 +9,6 @@ import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.Token;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.http.ApiClient;
-import dev.tidewater.node.job.Hosting;
 import dev.tidewater.node.job.JobCode;
 import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.VersionStore;
@@ -104,7 +103,7 @@ public final class Cluster {
             try (Topics topics = Topics.open(complete.kafka())) {
                 String name = code.job().name();
                 JobRecord job = JobRecord.read(topics, name).orElseThrow(() -> new NoSuchJob(name, complete.kafka()));
-                JobCode hosted = code.hosted(Hosting.of(job.spec()));
+                JobCode hosted = code.hosted(job.spec());
                 Layout layout = job.layout(hosted, complete);
                 found = new Found(job, hosted, layout, job.bind(complete.kafka(), layout));
             }

@@ -5,13 +5,19 @@ import java.util.List;
 /// A job's operators, in the order that they were declared.
 ///
 /// @param loader the context class loader of any thread while it runs their code
-public record Graph(String name, List<Node> nodes, ClassLoader loader) {
+/// @param rules the number of the [Rules] by which they run
+public record Graph(String name, List<Node> nodes, ClassLoader loader, int rules) {
     /// The largest key and value, together, of an output or a piece of state. A larger one rejects its input.
     public static final int MAX_RECORD_BYTES = 4 << 20;
 
-    /// Operators run with the context class loader that they were declared with.
+    /// Operators run with the context class loader and the rules that they were declared with.
     public Graph(String name, List<Node> nodes) {
-        this(name, nodes, Thread.currentThread().getContextClassLoader());
+        this(name, nodes, Thread.currentThread().getContextClassLoader(), Rules.ofCaller());
+    }
+
+    /// The same operators, for the engine to run by other rules.
+    public Graph under(int otherRules) {
+        return new Graph(name, nodes, loader, otherRules);
     }
 
     public String rejectsTopic() {

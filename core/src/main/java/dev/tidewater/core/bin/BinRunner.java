@@ -86,6 +86,11 @@ public final class BinRunner {
         return programs.at(timeMs).version;
     }
 
+    /// The number of the [dev.tidewater.api.graph.Rules] for an input of this time.
+    public int rulesAt(long timeMs) {
+        return layoutAt(timeMs).graph().rules();
+    }
+
     public Layout layoutAt(long timeMs) {
         return programs.at(timeMs).layout;
     }

@@ -310,6 +310,7 @@ public final class Leader {
             detector.sweep();
             autoPlanner.review();
             formatRaiser.review();
+            upgrader.reviewRules();
             toPlace.addAll(lanes.keySet());
             toFollow.addAll(toFollowLater);
             toFollowLater.clear();

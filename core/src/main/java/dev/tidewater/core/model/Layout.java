@@ -22,8 +22,14 @@ public final class Layout {
     private final List<Integer> roots;
     private final List<Stage> stages = new ArrayList<>();
 
+    /// That of the job's first version.
     public Layout(Graph graph, JobSpec spec) {
-        this.graph = graph;
+        this(graph, spec, spec.format());
+    }
+
+    /// That of a version with these [dev.tidewater.api.graph.Rules].
+    public Layout(Graph graph, JobSpec spec, int rules) {
+        this.graph = graph.under(rules);
         this.spec = spec;
         this.roots = graph.nodes().stream()
                 .map(Node::id)

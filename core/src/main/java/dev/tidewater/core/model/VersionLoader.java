@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Gives a worker the code of a job's later versions.
 public interface VersionLoader {
-    /// A version's operators, or null while they are being fetched. It never blocks, and keeps trying.
+    /// A version's operators, as defined under its rules, or null while they are being fetched. It never blocks, and
+    /// keeps trying.
     @Nullable
-    Graph find(String id);
+    Graph find(JobVersion version);
 }

@@ -36,6 +36,7 @@ public sealed interface Control {
     /// [JobVersion#notBefore] the lane's first untouched time there. So every replay of the lane switches alike.
     record Upgrade(JobVersion version) implements Control {
         private static final int KIND = 3;
+        private static final int KIND_WITH_RULES = 4;
     }
 
     /// Whether a lane's record is one of these, and not input.
@@ -58,10 +59,13 @@ public sealed interface Control {
                 ByteReader.putSized(out, Slice.of(bins.toString().getBytes(UTF_8)));
             }
             case Upgrade(JobVersion version) -> {
-                out.putByte(Upgrade.KIND);
+                out.putByte(version.rules() == 0 ? Upgrade.KIND : Upgrade.KIND_WITH_RULES);
                 out.putVarint(version.fromMs());
                 out.putVarint(version.number());
                 ByteReader.putSized(out, Slice.of(version.id().getBytes(UTF_8)));
+                if (version.rules() != 0) {
+                    out.putVarint(version.rules());
+                }
             }
         }
         Slice none = new Slice();
@@ -87,10 +91,10 @@ public sealed interface Control {
                 int generation = (int) in.getVarint();
                 yield new Handoff(BinSet.parse(new String(in.getSized(none).toArray(), UTF_8)), generation, timeMs);
             }
-            case Upgrade.KIND -> {
+            case Upgrade.KIND, Upgrade.KIND_WITH_RULES -> {
                 int number = (int) in.getVarint();
-                yield new Upgrade(
-                        new JobVersion(number, new String(in.getSized(none).toArray(), UTF_8), timeMs));
+                String id = new String(in.getSized(none).toArray(), UTF_8);
+                yield new Upgrade(new JobVersion(number, id, timeMs, kind == Upgrade.KIND ? 0 : (int) in.getVarint()));
             }
             default -> throw new IllegalStateException("a control record in lane " + lane + " needs a newer Tidewater");
         };

@@ -148,7 +148,7 @@ final class Endpoints {
             throw new UserError("There is no version " + (number - 1) + " for this one to follow.");
         }
         VersionStore store = versions.get();
-        store.check(before, store.graph(id));
+        store.check(before, store.graphAfter(before, id));
         return loop.command(leader -> leader.upgrade(number, id, atMs));
     }
 

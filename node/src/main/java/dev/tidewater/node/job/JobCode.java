@@ -6,6 +6,9 @@ import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.JobEnvironment;
+import dev.tidewater.api.graph.Rules;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
@@ -32,12 +35,14 @@ import org.jspecify.annotations.Nullable;
 /// @param fingerprint the same for two jars exactly if they hold the same files, whenever they were built
 /// @param loader the context class loader for its code
 /// @param jar null for a job that comes with Tidewater
+/// @param rules the number of the [Rules] that its operators and codecs are made for
 public record JobCode(
         Job job,
         String fingerprint,
         Hosting hosting,
         ClassLoader loader,
-        @Nullable JobJar jar) {
+        @Nullable JobJar jar,
+        int rules) {
     /// The fingerprint of a job that comes with Tidewater.
     public static final String BUILT_IN = "built-in";
 
@@ -52,7 +57,7 @@ public record JobCode(
         String job = config.get(Setting.JOB);
         if (!isJar(job)) {
             Hosting.ISOLATED.install();
-            return builtIn(job, Hosting.ISOLATED);
+            return builtIn(job, Hosting.ISOLATED, Rules.NEWEST);
         }
         Path path = config.resolve(job);
         JobJar jar;
@@ -66,25 +71,34 @@ public record JobCode(
             return fromJar(jar, path.toString(), Hosting.ISOLATED);
         } catch (UserError _) {
             Hosting.EXPOSED.install();
-            return fromJar(jar, path.toString(), Hosting.EXPOSED);
+            return fromJar(jar, path.toString(), Hosting.EXPOSED, Formats.FIRST);
         }
     }
 
-    /// The code as a job runs it.
+    /// The code as a job's first version runs it.
+    public JobCode hosted(JobSpec spec) {
+        return hosted(Hosting.of(spec), spec.format());
+    }
+
+    /// The same for a new job, or for one of the first format.
     public JobCode hosted(Hosting wanted) {
+        return hosted(wanted, wanted == Hosting.EXPOSED ? Formats.FIRST : Rules.NEWEST);
+    }
+
+    private JobCode hosted(Hosting wanted, int wantedRules) {
         wanted.check();
-        if (wanted == hosting) {
+        if (wanted == hosting && wantedRules == rules) {
             return this;
         }
         wanted.install();
-        return anew(wanted);
+        return anew(wanted, wantedRules);
     }
 
     /// The same code with fields of its own, for another version of the job. A jar's static fields are new too.
-    JobCode anew(Hosting wanted) {
+    JobCode anew(Hosting wanted, int wantedRules) {
         return jar == null
-                ? builtIn(job.name(), wanted)
-                : instantiate(jar, fingerprint, jar.path().toString(), wanted);
+                ? builtIn(job.name(), wanted, wantedRules)
+                : instantiate(jar, fingerprint, jar.path().toString(), wanted, wantedRules);
     }
 
     public static boolean isJar(String job) {
@@ -98,7 +112,7 @@ public record JobCode(
 
     public Graph graph(Map<String, String> params) {
         try {
-            return JobEnvironment.callWith(loader, () -> Flow.graphOf(job, params));
+            return JobEnvironment.callWith(loader, () -> Rules.during(rules, () -> Flow.graphOf(job, params)));
         } catch (IllegalArgumentException e) {
             throw new UserError("The job '%s' cannot be set up: %s".formatted(job.name(), e.getMessage()), e);
         } catch (LinkageError e) {
@@ -109,33 +123,38 @@ public record JobCode(
         }
     }
 
-    private static JobCode builtIn(String name, Hosting hosting) {
+    private static JobCode builtIn(String name, Hosting hosting, int rules) {
         List<Job> jobs = ServiceLoader.load(Job.class).stream()
                 .map(ServiceLoader.Provider::get)
                 .toList();
         return jobs.stream()
                 .filter(job -> job.name().equals(name))
                 .findFirst()
-                .map(job -> new JobCode(job, BUILT_IN, hosting, Job.class.getClassLoader(), null))
+                .map(job -> new JobCode(job, BUILT_IN, hosting, Job.class.getClassLoader(), null, rules))
                 .orElseThrow(() -> new UserError("There is no job '%s'. Name a .jar file, or one of %s."
                         .formatted(name, jobs.stream().map(Job::name).toList())));
     }
 
     /// @param called what error messages call the jar
     static JobCode fromJar(JobJar jar, String called, Hosting hosting) {
+        return fromJar(jar, called, hosting, Rules.NEWEST);
+    }
+
+    static JobCode fromJar(JobJar jar, String called, Hosting hosting, int rules) {
         try {
-            return instantiate(jar, fingerprint(jar.path()), called, hosting);
+            return instantiate(jar, fingerprint(jar.path()), called, hosting, rules);
         } catch (IOException e) {
             throw cannotLoad(called, e);
         }
     }
 
-    private static JobCode instantiate(JobJar jar, String fingerprint, String called, Hosting hosting) {
+    private static JobCode instantiate(JobJar jar, String fingerprint, String called, Hosting hosting, int rules) {
         try {
             ClassLoader loader = hosting.open(jar);
+            Rules.assign(rules, loader);
             ClassLoader context = hosting.contextOf(loader);
             Job job = JobEnvironment.callWith(context, () -> onlyJob(loader, called));
-            return new JobCode(job, fingerprint, hosting, context, jar);
+            return new JobCode(job, fingerprint, hosting, context, jar, rules);
         } catch (IOException | ServiceConfigurationError | LinkageError e) {
             throw cannotLoad(called, e);
         }

@@ -70,7 +70,7 @@ public final class JobCreation {
             }
             job = existing.get();
         }
-        Layout layout = job.layout(code.hosted(Hosting.of(job.spec())), config);
+        Layout layout = job.layout(code.hosted(job.spec()), config);
         progress.accept("Checking the topics and the fence");
         KafkaConfig kafka = job.bind(config.kafka(), layout);
         try (Topics topics = Topics.open(kafka)) {

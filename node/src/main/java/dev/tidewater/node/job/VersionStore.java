@@ -37,12 +37,14 @@ public final class VersionStore {
     /// @param fromMs 0 for the first
     public record Listed(int number, long fromMs, String code, Map<String, String> params) {}
 
+    private record Definition(String id, int rules) {}
+
     private final JobRecord job;
     private final JobCode firstCode;
     private final Graph first;
     private final String url;
     private final Path scratch;
-    private final Map<String, Graph> graphs = new ConcurrentHashMap<>();
+    private final Map<Definition, Graph> graphs = new ConcurrentHashMap<>();
 
     /// @param scratch a folder for copies of jars
     public VersionStore(JobRecord job, JobCode firstCode, Graph first, String url, Path scratch) {
@@ -64,6 +66,9 @@ public final class VersionStore {
     }
 
     private Recipe recipe(String id) {
+        if (id.equals(JobVersion.FIRST_ID)) {
+            return new Recipe(FORMAT, job.fingerprint(), null, job.params());
+        }
         Recipe recipe = Json.read(get(id), Recipe.class);
         if (recipe.format() != FORMAT) {
             throw new UserError("A version of the job has format " + recipe.format() + ". Use a newer Tidewater.");
@@ -73,21 +78,32 @@ public final class VersionStore {
 
     /// The recipe of the last of these upgrades, or with none that of the first version.
     public Recipe newest(List<JobVersion> upgrades) {
-        return upgrades.isEmpty()
-                ? new Recipe(FORMAT, job.fingerprint(), null, job.params())
-                : recipe(upgrades.getLast().id());
+        return recipe(JobVersion.newestOf(upgrades).id());
     }
 
-    public Graph graph(String id) {
-        return graphs.computeIfAbsent(id, _ -> {
+    public Graph graph(JobVersion version) {
+        return graph(version.id(), version.rulesIn(job.spec()));
+    }
+
+    /// The operators of a stored version, if it were to follow these upgrades.
+    public Graph graphAfter(List<JobVersion> upgrades, String id) {
+        return graph(id, rulesAfter(upgrades));
+    }
+
+    private int rulesAfter(List<JobVersion> upgrades) {
+        return JobVersion.newestOf(upgrades).rulesIn(job.spec());
+    }
+
+    private Graph graph(String id, int rules) {
+        return graphs.computeIfAbsent(new Definition(id, rules), _ -> {
             Recipe recipe = recipe(id);
-            return codeOf(recipe).graph(recipe.params());
+            return codeOf(recipe, rules).graph(recipe.params());
         });
     }
 
     /// Never the instance of another version, whose `define` may have kept its parameters in fields.
-    private JobCode codeOf(Recipe recipe) {
-        return recipe.jar() == null ? firstCode.anew(firstCode.hosting()) : load(get(recipe.jar()));
+    private JobCode codeOf(Recipe recipe, int rules) {
+        return recipe.jar() == null ? firstCode.anew(firstCode.hosting(), rules) : load(get(recipe.jar()), rules);
     }
 
     /// A version that has been found able to follow the others, and is not stored yet.
@@ -118,7 +134,7 @@ public final class VersionStore {
     /// @param jar null to keep the newest version's code
     public Draft draft(List<JobVersion> upgrades, byte @Nullable [] jar, Map<String, String> params) {
         Recipe before = newest(upgrades);
-        JobCode code = jar == null ? codeOf(before) : load(jar);
+        JobCode code = jar == null ? codeOf(before, rulesAfter(upgrades)) : load(jar, rulesAfter(upgrades));
         check(upgrades, code.graph(params));
         String name = jar == null ? before.jar() : nameOf(jar);
         return new Draft(new Recipe(FORMAT, code.fingerprint(), name, new TreeMap<>(params)), jar);
@@ -126,19 +142,19 @@ public final class VersionStore {
 
     /// Refuses a graph that cannot take over the state of the last of these upgrades.
     public void check(List<JobVersion> upgrades, Graph next) {
-        Graph before = upgrades.isEmpty() ? first : graph(upgrades.getLast().id());
+        Graph before = upgrades.isEmpty() ? first : graph(upgrades.getLast());
         List<String> obstacles = GraphShape.of(before).obstaclesTo(GraphShape.of(next));
         if (!obstacles.isEmpty()) {
             throw new UserError("This version cannot take over the job's state, so nothing has changed:\n- "
                     + String.join("\n- ", obstacles) + "\nChange it, or run it as a new job under another name.");
         }
-        BinRunner.check(new Layout(next, job.spec()));
+        BinRunner.check(new Layout(next, job.spec(), next.rules()));
     }
 
-    private JobCode load(byte[] jar) {
+    private JobCode load(byte[] jar, int rules) {
         try {
             return JobCode.fromJar(
-                    JobJar.copyOf(new ByteArrayInputStream(jar), scratch), "the jar", Hosting.of(job.spec()));
+                    JobJar.copyOf(new ByteArrayInputStream(jar), scratch), "the jar", Hosting.of(job.spec()), rules);
         } catch (IOException e) {
             throw JobCode.cannotLoad("the jar", e);
         }

@@ -1,6 +1,7 @@
 package dev.tidewater.node.worker;
 
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.VersionLoader;
 import dev.tidewater.node.Retries;
 import dev.tidewater.node.job.VersionStore;
@@ -16,36 +17,38 @@ final class BackgroundVersions implements VersionLoader {
     private static final Logger LOG = LoggerFactory.getLogger(BackgroundVersions.class);
 
     private final VersionStore store;
-    private final Map<String, CompletableFuture<Graph>> graphs = new ConcurrentHashMap<>();
+    private final Map<JobVersion, CompletableFuture<Graph>> graphs = new ConcurrentHashMap<>();
 
     BackgroundVersions(VersionStore store) {
         this.store = store;
     }
 
     @Override
-    public @Nullable Graph find(String id) {
-        return graphs.computeIfAbsent(id, this::start).getNow(null);
+    public @Nullable Graph find(JobVersion version) {
+        // Lanes differ in its time, which does not concern its code.
+        return graphs.computeIfAbsent(version.notBefore(Long.MAX_VALUE), this::start)
+                .getNow(null);
     }
 
-    private CompletableFuture<Graph> start(String id) {
+    private CompletableFuture<Graph> start(JobVersion version) {
         CompletableFuture<Graph> graph = new CompletableFuture<>();
         // The calling thread may have a job's context class loader.
         Thread.ofPlatform()
                 .inheritInheritableThreadLocals(false)
                 .name("version-loader")
                 .daemon()
-                .start(() -> graph.complete(load(id)));
+                .start(() -> graph.complete(load(version)));
         return graph;
     }
 
-    private Graph load(String id) {
+    private Graph load(JobVersion version) {
         for (String told = ""; ; Retries.pause()) {
             try {
-                return store.graph(id);
+                return store.graph(version);
             } catch (RuntimeException | LinkageError e) {
                 if (!told.equals(e.toString())) {
                     told = e.toString();
-                    LOG.warn("Still trying to load the job's version {}: {}", id, told);
+                    LOG.warn("Still trying to load the job's version {}: {}", version.number(), told);
                 }
             }
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.kafka.Durability;
@@ -73,7 +74,9 @@ class JobJarTest {
     @ParameterizedTest
     @EnumSource
     void filesAreStillThereWhenTheJarIsWrittenOverAndItsCopyRemoved(Hosting hosting) throws IOException {
-        Graph graph = JobCode.load(config, dir.resolve("copies")).anew(hosting).graph(Map.of());
+        Graph graph = JobCode.load(config, dir.resolve("copies"))
+                .anew(hosting, Rules.NEWEST)
+                .graph(Map.of());
 
         Files.writeString(jar, "something else");
         Directory.delete(dir.resolve("copies"));
@@ -116,8 +119,8 @@ class JobJarTest {
                 store);
         VersionStore versions = new VersionStore(job, code, first, store, dir.resolve("copies"));
 
-        Graph second = versions.graph(
-                versions.draft(List.of(), null, Map.of("fee", "50")).store());
+        Graph second = versions.graphAfter(
+                List.of(), versions.draft(List.of(), null, Map.of("fee", "50")).store());
 
         assertThat(ask(first, "")).isEqualTo("1 1");
         assertThat(ask(second, "")).isEqualTo("50 50");

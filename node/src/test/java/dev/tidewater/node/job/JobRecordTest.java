@@ -76,7 +76,7 @@ class JobRecordTest {
         VersionStore versions =
                 new VersionStore(record(code, Map.of()), code, code.graph(Map.of()), dir.toString(), dir);
 
-        assertThatThrownBy(() -> versions.graph("0".repeat(64))).hasMessageContaining("Cannot read");
+        assertThatThrownBy(() -> versions.graphAfter(List.of(), "0".repeat(64))).hasMessageContaining("Cannot read");
         assertThatThrownBy(() -> versions.draft(List.of(), null, Map.of()).store())
                 .hasMessageContaining("Cannot write");
         assertThat(dir).isEmptyDirectory();

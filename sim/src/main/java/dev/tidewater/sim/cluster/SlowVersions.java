@@ -4,6 +4,7 @@ import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.VersionLoader;
 import dev.tidewater.sim.workload.Editions;
 import dev.tidewater.sim.world.Dice;
@@ -23,10 +24,10 @@ final class SlowVersions implements VersionLoader {
     }
 
     @Override
-    public @Nullable Graph find(String id) {
+    public @Nullable Graph find(JobVersion version) {
         long nowNs = world.scheduler().nowNs();
-        return readyNs.computeIfAbsent(id, _ -> nowNs + dice.scale(MS, 2 * SECOND)) <= nowNs
-                ? Editions.of(world.layout().graph(), id)
+        return readyNs.computeIfAbsent(version.id(), _ -> nowNs + dice.scale(MS, 2 * SECOND)) <= nowNs
+                ? Editions.of(world.layout(), version)
                 : null;
     }
 }

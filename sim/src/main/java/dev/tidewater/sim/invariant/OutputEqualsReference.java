@@ -106,7 +106,7 @@ public final class OutputEqualsReference implements Invariant {
                             OutputEqualsReference::home,
                             version.number(),
                             fromMs,
-                            Editions.of(layout.graph(), version.id())));
+                            Editions.of(layout, version)));
             restart();
         }
     }
@@ -168,7 +168,7 @@ public final class OutputEqualsReference implements Invariant {
         }
         feed(run -> run.accept(laneOf(lane), input));
         if (payload.control(signer, lane) instanceof Control.Upgrade(JobVersion version)) {
-            Graph graph = Editions.of(layout.graph(), version.id());
+            Graph graph = Editions.of(layout, version);
             feed(run -> run.source(laneOf(lane)).upgrade(version.number(), version.fromMs(), graph));
             total = -1;
         }

@@ -12,6 +12,8 @@ import dev.tidewater.api.graph.Combination;
 import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.Layout;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -21,8 +23,13 @@ import java.util.stream.Stream;
 public final class Editions {
     private Editions() {}
 
-    /// The version whose id is a number, as text.
-    public static Graph of(Graph first, String id) {
+    /// A version of the job that has this layout. Its id is a number, as text, unless it is the first code again.
+    public static Graph of(Layout layout, JobVersion version) {
+        Graph graph = version.id().equals(JobVersion.FIRST_ID) ? layout.graph() : of(layout.graph(), version.id());
+        return graph.under(version.rulesIn(layout.spec()));
+    }
+
+    private static Graph of(Graph first, String id) {
         int mark = Integer.parseInt(id);
         return new Graph(
                 first.name(),

@@ -151,8 +151,7 @@ final class InputLaneCheck {
                                     origin.offset(),
                                     Homes.bin(scope.layout().stage(lane.stage()), lane.index(), key))));
             if (control instanceof Control.Upgrade(JobVersion version)) {
-                reference.upgrade(
-                        version.number(), version.fromMs(), scope.versions().apply(version.id()));
+                reference.upgrade(version.number(), version.fromMs(), scope.graphOf(version));
             }
             boolean rejectedHere = lastReject != null && Arrays.equals(lastReject.key(), key);
             if (keyed && !rejectedHere && homeOf(record) != lane.index()) {

@@ -130,7 +130,7 @@ final class LaterStagesCheck {
                         Homes::lane,
                         version.number(),
                         Math.max(version.fromMs(), placed.frontierMs()),
-                        scope.versions().apply(version.id()));
+                        scope.graphOf(version));
             }
         }
     }

@@ -2,6 +2,7 @@ package dev.tidewater.tools.verify;
 
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import java.time.Duration;
@@ -11,12 +12,12 @@ import java.util.function.Function;
 
 /// What the parts of one check share.
 ///
-/// @param versions gives the job's later versions by their ids
+/// @param versions gives the job's later versions' operators
 /// @param starts for the source lanes that do not start empty
 /// @param ends not yet known while the check follows a running job
 record Scope(
         Layout layout,
-        Function<String, Graph> versions,
+        Function<JobVersion, Graph> versions,
         Logs logs,
         Notes notes,
         Spool spool,
@@ -24,6 +25,10 @@ record Scope(
         Map<LaneId, LaneStart> starts,
         CompletableFuture<Ends> ends,
         Verdict.Builder verdict) {
+    Graph graphOf(JobVersion version) {
+        return versions.apply(version).under(version.rulesIn(layout.spec()));
+    }
+
     /// Where the check starts in an input lane.
     long start(LaneId lane) {
         LaneStart start = starts.get(lane);

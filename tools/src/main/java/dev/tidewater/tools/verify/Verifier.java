@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.ledger.Footing;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
@@ -28,19 +29,28 @@ public final class Verifier {
     private final Scope scope;
     private final Shard shard;
 
-    /// For a job that is never upgraded.
+    /// For a job whose code and parameters never change.
     public Verifier(Layout layout, Logs logs, Spool spool, Shard shard, Duration patience) {
-        this(layout, Verifier::noVersion, logs, spool, shard, patience);
+        this(layout, version -> firstCode(layout, version), logs, spool, shard, patience);
     }
 
-    private static Graph noVersion(String id) {
-        throw new IllegalStateException("the job has been upgraded, and this check lacks its version " + id);
+    private static Graph firstCode(Layout layout, JobVersion version) {
+        if (version.id().equals(JobVersion.FIRST_ID)) {
+            return layout.graph();
+        }
+        throw new IllegalStateException(
+                "the job has been upgraded, and this check lacks its version " + version.number());
     }
 
-    /// @param versions gives the job's later versions by their ids
+    /// @param versions gives the job's later versions' operators
     /// @param patience how long to wait for a further output while some are due
     public Verifier(
-            Layout layout, Function<String, Graph> versions, Logs logs, Spool spool, Shard shard, Duration patience) {
+            Layout layout,
+            Function<JobVersion, Graph> versions,
+            Logs logs,
+            Spool spool,
+            Shard shard,
+            Duration patience) {
         this.shard = shard;
         scope = new Scope(
                 layout,

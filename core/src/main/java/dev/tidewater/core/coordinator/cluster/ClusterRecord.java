@@ -22,6 +22,7 @@ public sealed interface ClusterRecord {
             return switch (decision) {
                 case FormatRaised(int raised) -> raised;
                 case Scheduled _, Unscheduled _ -> Formats.THIRD;
+                case Upgraded(JobVersion version) -> Formats.of(version.rules());
                 default -> Formats.FIRST;
             };
         }

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.lanes;
 
+import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
@@ -73,8 +74,28 @@ public final class Upgrader {
             throw new RefusedException(
                     RefusedException.Kind.INVALID, "that time has passed, and old input keeps its version");
         }
-        JobVersion version = new JobVersion(number, id, atMs == 0 ? clock.wallMs() + NOTICE_MS : atMs);
+        int rules = JobVersion.newestOf(ledger.state().upgrades()).rules();
+        JobVersion version = new JobVersion(number, id, atMs == 0 ? clock.wallMs() + NOTICE_MS : atMs, rules);
         return ledger.decide(new ClusterRecord.Upgraded(version), () -> version);
+    }
+
+    /// Gives a job of an earlier release the newest [Rules], once no older node can read any of its lanes. That is one
+    /// more version of the newest code. It begins after that code does, which it would otherwise start early.
+    public void reviewRules() {
+        JobVersion newest = JobVersion.newestOf(ledger.state().upgrades());
+        if (newest.rulesIn(layout.spec()) < Rules.NEWEST
+                && ledger.state().format() >= Rules.NEWEST
+                && !ledger.hasUnread(ClusterRecord.Upgraded.class)
+                && lanes.stream().allMatch(lane -> mayFollow(newest, lane))) {
+            long fromMs = Math.max(clock.wallMs() + NOTICE_MS, newest.fromMs() + 1);
+            ledger.decide(
+                    new ClusterRecord.Upgraded(new JobVersion(newest.number() + 1, newest.id(), fromMs, Rules.NEWEST)));
+        }
+    }
+
+    /// A lane knows more versions than the cluster's ledger if that has lost records.
+    private boolean mayFollow(JobVersion newest, Lane lane) {
+        return lane.ledger().format() >= Rules.NEWEST && versions.newestIn(lane).number() <= newest.number();
     }
 
     /// For when lanes may have lost what was announced.

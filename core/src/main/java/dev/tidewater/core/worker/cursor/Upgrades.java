@@ -2,6 +2,7 @@ package dev.tidewater.core.worker.cursor;
 
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.worker.context.WriterContext;
@@ -56,10 +57,10 @@ final class Upgrades {
         isWaiting = false;
         for (JobVersion version : versions) {
             if (!runner.hasVersion(version.number())) {
-                Graph graph = context.versions().find(version.id());
+                Graph graph = context.versions().find(version);
                 if (graph != null) {
-                    runner.addVersion(
-                            version, new Layout(graph, context.layout().spec()));
+                    JobSpec spec = context.layout().spec();
+                    runner.addVersion(version, new Layout(graph, spec, version.rulesIn(spec)));
                 } else if (missing == null) {
                     missing = version;
                 }

@@ -3,6 +3,7 @@ package dev.tidewater.core.coordinator.lanes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.coordinator.Fixtures;
 import dev.tidewater.core.coordinator.Rig;
 import dev.tidewater.core.coordinator.StubWriter;
@@ -11,8 +12,11 @@ import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.Signer;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +63,25 @@ class FormatRaiserTest {
         rig.startWriter("w1");
         rig.run(AMPLE_MS);
         assertRaised(true);
+    }
+
+    @Test
+    void theNewestRulesFollowInOneVersionAfterAPendingUpgradeAndLaterOnesKeepThem() {
+        rig.writer("w1").format = 0;
+        rig.run(AMPLE_MS);
+        long pendingMs = rig.clock.wallMs() + 3_600_000;
+        JobVersion pending = rig.await(rig.leader().upgrade(2, "second", pendingMs));
+        rig.run(AMPLE_MS);
+        assertThat(rig.leader().status().upgrades().versions()).containsExactly(new JobVersion(2, "second", pendingMs));
+
+        rig.writer("w1").format = Formats.NEWEST;
+        rig.run(AMPLE_MS);
+        JobVersion raised = new JobVersion(3, "second", pendingMs + 1, Rules.NEWEST);
+        assertThat(rig.leader().status().upgrades().versions()).containsExactly(pending, raised);
+        assertThat(rig.topics.of(rig.layout.stage(0).partition(1)).stream()
+                        .map(record -> Control.read(record.value(), new Signer(rig.layout.spec()), new LaneId(0, 1))))
+                .containsSubsequence(new Control.Upgrade(pending), new Control.Upgrade(raised));
+        assertThat(rig.await(rig.leader().upgrade(4, "third", 0)).rules()).isEqualTo(Rules.NEWEST);
     }
 
     @Test
