@@ -3,6 +3,7 @@ package dev.tidewater.core.ledger;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /// Where one bin's output passes from a tenure to the next.
 ///
@@ -38,6 +39,14 @@ public record Cut(
     /// The same cut, at a time no earlier than `leastMs`.
     public Cut notBefore(long leastMs) {
         return new Cut(Math.max(timeMs, leastMs), ordinals, digests, witnesses, sinkOffsets, parked, rejectsFrom);
+    }
+
+    /// The same cut, with no later output to be looked for before these offsets.
+    public Cut scannedFrom(List<Long> offsets) {
+        List<Long> later = IntStream.range(0, offsets.size())
+                .mapToObj(sink -> Math.max(offsets.get(sink), sinkOffsets.isEmpty() ? 0 : sinkOffsets.get(sink)))
+                .toList();
+        return new Cut(timeMs, ordinals, digests, witnesses, later, parked, rejectsFrom);
     }
 
     /// The cut of a bin that was parked, once its writer has been fenced at these offsets.

@@ -58,6 +58,7 @@ public final class LaneLedger {
     /// @param bridged null unless a bridge has recorded any progress
     /// @param marks null in a summary that was stored without them
     /// @param hung null unless a call has hung
+    /// @param stopped null unless a writer has stopped and is not yet fenced
     public record Snapshot(
             int format,
             long term,
@@ -76,7 +77,8 @@ public final class LaneLedger {
             @Nullable Rewinds rewinds,
             @Nullable Progress bridged,
             @Nullable List<Mark> marks,
-            @Nullable List<HungCall> hung) {}
+            @Nullable List<HungCall> hung,
+            @Nullable List<Long> stopped) {}
 
     private final Checkpoint origin;
     private final Statuses statuses;
@@ -87,6 +89,8 @@ public final class LaneLedger {
 
     /// Where the output of head tenures ends that are parked, and have yet to end.
     private final Map<Integer, Cut> parked = new TreeMap<>();
+    /// See [LedgerRecord.Stopped]. A writer is kept here until it is fenced.
+    private final Set<Long> stopped = new TreeSet<>();
 
     private final Marks marks;
     private final Transfers transfers;
@@ -156,6 +160,7 @@ public final class LaneLedger {
             case Released released -> onReleased(released);
             case Scanned scanned -> onScanned(scanned);
             case LedgerRecord.Parked parking -> onParked(parking);
+            case LedgerRecord.Stopped(long writer) -> onStopped(writer);
             case LedgerRecord.Marked marked -> onMarked(marked);
             case Evicted eviction -> onEvicted(eviction);
             case Fenced fenced -> onFenced(fenced);
@@ -220,6 +225,15 @@ public final class LaneLedger {
         return Verdict.NOTED;
     }
 
+    private Verdict onStopped(long writer) {
+        if (statuses.where(status -> status.hasTenure(writer) || status.pins().containsKey(writer))
+                .isEmpty()) {
+            return Verdict.IGNORED;
+        }
+        stopped.add(writer);
+        return Verdict.NOTED;
+    }
+
     private Verdict onMarked(LedgerRecord.Marked marked) {
         if (isEvicted(marked.writer())) {
             return Verdict.IGNORED;
@@ -266,13 +280,14 @@ public final class LaneLedger {
                 .mapToObj(sink -> Math.max(before.get(sink), fenced.offsets().get(sink)))
                 .toList();
         BinSet headed = statuses.where(status -> status.isHeadedBy(writer));
-        unscanned = unscanned.union(headed);
+        boolean hasStopped = stopped.remove(writer);
         for (int bin : headed.toArray()) {
-            Cut last = parked.remove(bin);
-            if (last != null) {
+            Cut last = Objects.requireNonNullElse(parked.get(bin), lastCut(bin));
+            if (parked.remove(bin) != null || (hasStopped && hasCut(bin))) {
                 cuts.set(bin, last.parkedBefore(fenceOffsets));
             }
         }
+        unscanned = unscanned.union(headed);
         Predicate<Tenure> its = tenure -> tenure.writer().id() == writer;
         return new Verdict(
                 true, statuses.update(statuses.where(status -> status.hasTenure(writer)), status -> status.ended(its)));
@@ -307,7 +322,7 @@ public final class LaneLedger {
         return Verdict.NOTED;
     }
 
-    /// No cut holds any longer, so the next owners find their starts in the sinks.
+    /// The next owners find their starts in the sinks. No cut or mark holds once one of the lane's logs has gone back.
     private Verdict onResumed(LedgerRecord.Resumed resumed) {
         Footing footing = resumed.footing();
         generation = Math.max(generation, footing.generation());
@@ -316,8 +331,14 @@ public final class LaneLedger {
                         start.bins(),
                         new BinStatus(List.of(), generation, Map.of(), start.current(), start.previous()))));
         unscanned = all();
-        all().stream().forEach(bin -> cuts.set(bin, firstCut));
-        marks.load(List.of());
+        List<Long> unexpiredFrom = resumed.unexpiredFrom();
+        if (unexpiredFrom == null) {
+            all().stream().forEach(bin -> cuts.set(bin, firstCut));
+            marks.load(List.of());
+        } else {
+            all().stream().forEach(bin -> cuts.set(bin, lastCut(bin).scannedFrom(unexpiredFrom)));
+        }
+        stopped.clear();
         evicted.addAll(footing.writers());
         fenceOffsets = resumed.fenceOffsets();
         rewinds = footing.rewinds();
@@ -348,6 +369,19 @@ public final class LaneLedger {
     /// Whether the bin's head tenure has a [#cut].
     public boolean hasCut(int bin) {
         return !unscanned.contains(bin);
+    }
+
+    /// The bins that a writer has to scan now, or once an owner that was evicted while sending has been fenced.
+    public BinSet toBeScannedBy(long writer) {
+        BinSet inherited = statuses.where(status -> {
+            Tenure head = status.head();
+            return head != null
+                    && status.hasTenure(writer)
+                    && isEvicted(head.writer().id())
+                    && !stopped.contains(head.writer().id());
+        });
+        BinSet headed = statuses.where(status -> status.isHeadedBy(writer));
+        return inherited.union(BinSet.of(headed.stream().filter(unscanned::contains)));
     }
 
     /// Whether the bin's tenure of this generation has begun, and has not ended.
@@ -488,7 +522,8 @@ public final class LaneLedger {
                 rewinds.equals(Rewinds.NONE) ? null : rewinds,
                 bridged.equals(Progress.NONE) ? null : bridged,
                 marks.store(),
-                hung.store());
+                hung.store(),
+                stopped.isEmpty() ? null : List.copyOf(stopped));
     }
 
     /// Jumps from any earlier state to a summary's.
@@ -502,6 +537,8 @@ public final class LaneLedger {
         cuts.load(snapshot.cuts(), snapshot.firedMs());
         parked.clear();
         parked.putAll(Objects.requireNonNullElse(snapshot.parked(), Map.of()));
+        stopped.clear();
+        stopped.addAll(Objects.requireNonNullElse(snapshot.stopped(), List.of()));
         evicted.addAll(snapshot.evicted());
         unfenced.clear();
         unfenced.addAll(snapshot.unfenced());

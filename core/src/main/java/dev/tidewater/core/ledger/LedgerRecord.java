@@ -1,5 +1,6 @@
 package dev.tidewater.core.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.log.Sighting;
@@ -52,6 +53,17 @@ public sealed interface LedgerRecord {
     ///
     /// @param cuts one for each bin, in ascending order
     record Parked(int generation, BinSet bins, List<Cut> cuts) implements LedgerRecord {}
+
+    /// A writer sends no more in this lane. It has sent nothing in any tenure that it has not [Parked] or [Released],
+    /// even in one that begins after this record.
+    record Stopped(long writer) implements LedgerRecord, Versioned {
+        public static final int FORMAT = Formats.FOURTH;
+
+        @Override
+        public int format() {
+            return FORMAT;
+        }
+    }
 
     /// All output that a mark counts is acknowledged. It counts for the bins of which the writer is the owner.
     ///
@@ -110,13 +122,20 @@ public sealed interface LedgerRecord {
     ///
     /// @param fenceOffsets for each sink, an offset beyond all that has been sent
     /// @param losses those of the lane's own partitions, for the record
-    record Resumed(long term, Footing footing, List<Long> fenceOffsets, List<Sighting> losses)
-            implements LedgerRecord, Versioned {
-        public static final int FORMAT = 2;
+    /// @param unexpiredFrom null if one of those has gone back. Otherwise the lane's cuts and marks still hold,
+    ///     and this gives for each sink the offset before which no scan reads. That needs format 4.
+    record Resumed(
+            long term,
+            Footing footing,
+            List<Long> fenceOffsets,
+            List<Sighting> losses,
 
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            List<Long> unexpiredFrom)
+            implements LedgerRecord, Versioned {
         @Override
         public int format() {
-            return FORMAT;
+            return unexpiredFrom == null ? Formats.SECOND : Formats.FOURTH;
         }
     }
 

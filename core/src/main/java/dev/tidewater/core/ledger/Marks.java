@@ -34,6 +34,15 @@ public final class Marks {
         return places[bin];
     }
 
+    /// Whether the bin's latest mark is no older than a checkpoint. Its counts and digests then cover all that the
+    /// checkpoint does.
+    public boolean covers(int bin, Checkpoint checkpoint) {
+        Mark.Place place = places[bin];
+        return place != null
+                && (place.offset() > checkpoint.offset()
+                        || (place.offset() == checkpoint.offset() && place.takenMs() >= checkpoint.takenMs()));
+    }
+
     /// See [Mark.Progress#timeMs].
     public long timeMs(int bin) {
         return timesMs[bin];

@@ -90,6 +90,25 @@ class LaneLedgerTest {
     }
 
     @Test
+    void aBinThatIsReleasedToAStoppedWriterIsParkedToo() {
+        counts(assign(2, B), new LedgerRecord.Stopped(B.id()));
+        LaneLedger summarised = new LaneLedger(Script.LAYOUT, Script.LANE);
+        summarised.load(Json.read(Json.write(ledger.snapshot()), LaneLedger.Snapshot.class));
+
+        List.of(released(1, 5, 5), evicted(B), fenced(B)).forEach(summarised::apply);
+
+        assertThat(summarised.lastCut(0))
+                .isEqualTo(cut(5).parkedBefore(fenced(B).offsets()));
+    }
+
+    @Test
+    void aStoppedWriterParksNoBinThatItHasNotScanned() {
+        counts(evicted(A), assign(2, B), fenced(A), new LedgerRecord.Stopped(B.id()), evicted(B), fenced(B));
+
+        assertThat(ledger.lastCut(0).parked()).isFalse();
+    }
+
+    @Test
     void summarySurvivesItsStoredForm() {
         counts(published(A, 1, 1, CheckpointId.ORIGIN), assign(2, B), evicted(A));
         LaneLedger copy = new LaneLedger(Script.LAYOUT, Script.LANE);

@@ -84,6 +84,10 @@ public final class WriterThread implements Link {
         return node;
     }
 
+    public boolean holdsBins() {
+        return worker.holdsBins();
+    }
+
     public Writer writer() {
         return writer;
     }

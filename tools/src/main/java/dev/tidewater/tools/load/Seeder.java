@@ -177,7 +177,8 @@ public final class Seeder {
                         LedgerRecord.NO_TERM,
                         footings.get(index),
                         new LaneLedger(layout, lane).fenceOffsets(),
-                        List.of());
+                        List.of(),
+                        null);
                 Partition ledger = layout.ledger(lane);
                 byte[] key = Integer.toString(record.format()).getBytes(UTF_8);
                 send(producer, new ProducerRecord<>(ledger.topic(), ledger.index(), key, Json.write(record)));

@@ -252,8 +252,9 @@ public final class Lane {
         decide(new LedgerRecord.FormatRaised(format));
     }
 
-    public void resume(Footing footing, List<Long> fenceOffsets, List<Sighting> losses) {
-        decide(new LedgerRecord.Resumed(term, footing, fenceOffsets, losses));
+    public void resume(
+            Footing footing, List<Long> fenceOffsets, List<Sighting> losses, @Nullable List<Long> unexpiredFrom) {
+        decide(new LedgerRecord.Resumed(term, footing, fenceOffsets, losses, unexpiredFrom));
     }
 
     private void decide(LedgerRecord record) {

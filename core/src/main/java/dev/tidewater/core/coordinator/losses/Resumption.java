@@ -9,6 +9,7 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneLogs;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
@@ -160,7 +161,13 @@ final class Resumption {
                 footing = footing.rewound(lost.getKey().index(), lost.getValue().offset(), survivedMs(lost.getValue()));
             }
         }
-        lane.resume(footing, ends, losses);
+        boolean holdsCounts =
+                losses.stream().allMatch(Sighting::expired) && lane.ledger().format() >= Formats.FOURTH;
+        lane.resume(
+                footing,
+                ends,
+                losses,
+                holdsCounts ? sinks.stream().map(this::unexpiredFrom).toList() : null);
     }
 
     /// Only in a source whose time is the brokers' does a stamp tell which outputs the surviving records gave.

@@ -96,6 +96,18 @@ public final class BinLoader implements AutoCloseable {
         wanted.add(holding);
     }
 
+    /// The same, unless the copy that it has or awaits builds on this checkpoint.
+    public void loadUnlessFrom(Holding holding, CheckpointId checkpoint) {
+        Holding.Copy copy = holding.copy();
+        Load load = awaited.get(holding);
+        boolean isFromIt = copy != null
+                ? copy.base.equals(checkpoint)
+                : load != null && load.source().checkpoint().id().equals(checkpoint);
+        if (!isFromIt) {
+            load(holding);
+        }
+    }
+
     public void forget(Holding holding) {
         holding.unload();
         awaited.remove(holding);

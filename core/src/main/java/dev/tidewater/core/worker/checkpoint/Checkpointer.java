@@ -78,6 +78,7 @@ public final class Checkpointer {
     private final LaneLedger ledger;
     private final Cursors cursors;
     private final Outlet outlet;
+    private final Marker marker;
     private Phase phase;
     private long sequence;
 
@@ -88,12 +89,14 @@ public final class Checkpointer {
     /// The bins that have a warm standby.
     private BinSet covered = BinSet.EMPTY;
 
-    public Checkpointer(WriterContext context, LaneId lane, LaneLedger ledger, Cursors cursors, Outlet outlet) {
+    public Checkpointer(
+            WriterContext context, LaneId lane, LaneLedger ledger, Cursors cursors, Outlet outlet, Marker marker) {
         this.context = context;
         this.lane = lane;
         this.ledger = ledger;
         this.cursors = cursors;
         this.outlet = outlet;
+        this.marker = marker;
         // Writers and lanes start at different points of the interval, so that the store sees an even load.
         long stagger = new SplittableRandom(context.writer().id() * 1_000_003 + lane.hashCode())
                 .nextLong(context.settings().checkpointMs());
@@ -286,6 +289,7 @@ public final class Checkpointer {
             lineages.computeIfAbsent(lineage, _ -> IntStream.builder()).add(holding.number);
             captures.add(new StateBackend.Capture(holding.number, copy.bin.cells(), copy.bin.capture()));
         }
+        marker.onCaptured(holdings);
         List<LedgerRecord.Part> parts = lineages.entrySet().stream()
                 .map(part -> new LedgerRecord.Part(
                         BinSet.of(part.getValue().build()),

@@ -3,6 +3,7 @@ package dev.tidewater.core.worker.checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.bin.Bin;
+import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Mark;
@@ -26,6 +27,9 @@ import java.util.stream.Stream;
 
 /// Records [Mark]s of a writer's bins in one lane, so that a takeover has only their last second or so to find in the
 /// sinks, to send again and to compare, however old their checkpoint is. See `journal/marks.md`.
+///
+/// Idle bins are marked too when others have appended to their sinks, since those records will expire. So are bins with
+/// a follower at each checkpoint, since the follower may take over only if there is a mark to compare it with.
 public final class Marker {
     /// A mark holds the thread and has to fit in a record, so a cursor with more bins marks them in turns.
     private static final int MOST_BINS = 1024;
@@ -55,6 +59,10 @@ public final class Marker {
     private final ControlAppender controls;
     private Phase phase = new Resting(Long.MIN_VALUE);
     private long markedMs;
+    /// When it last asked for the sinks' ends.
+    private long lookedMs;
+    /// Whether bins with a follower have been captured since it last counted.
+    private boolean followsCapture;
     /// Where the next turn begins.
     private int nextBin;
 
@@ -73,6 +81,7 @@ public final class Marker {
         this.outlet = outlet;
         this.controls = controls;
         this.markedMs = context.clock().nowMs();
+        this.lookedMs = markedMs;
     }
 
     /// Whether the lane has marks. A bridge's counts say nothing about what has been sent.
@@ -82,16 +91,23 @@ public final class Marker {
                 && (long) stage.binsPerLane() * stage.channels().size() <= MOST_COUNTS;
     }
 
+    /// Has a mark follow a checkpoint's capture, so that it is usually in the ledger first.
+    void onCaptured(List<Holding> holdings) {
+        followsCapture |= isMarked(stage, ledger) && holdings.stream().anyMatch(this::isFollowed);
+    }
+
     public void advance(long nowMs) {
         switch (phase) {
             case Resting(long untilMs)
-            when nowMs >= untilMs ->
-                phase = isMarked(stage, ledger) && isWorthwhile(nowMs)
-                        ? new Locating(context.log().endOffsets(stage.sinks(lane.index())))
+            when nowMs >= untilMs || followsCapture ->
+                phase = isMarked(stage, ledger) && (followsCapture || isWorthwhile(nowMs))
+                        ? locate(nowMs)
                         : rest(nowMs);
             case Locating(var sinkEnds)
-            when sinkEnds.isDone() ->
-                phase = sinkEnds.isCompletedExceptionally() ? rest(nowMs) : count(sinkEnds.resultNow());
+            when sinkEnds.isDone() -> {
+                phase = sinkEnds.isCompletedExceptionally() ? rest(nowMs) : count(sinkEnds.resultNow(), nowMs);
+                followsCapture = false;
+            }
             case Sending(var records, AckBarrier sent)
             when sent.hasPassed() -> {
                 records.forEach(controls::record);
@@ -106,26 +122,61 @@ public final class Marker {
         return new Resting(nowMs + context.settings().markMs());
     }
 
+    private Phase locate(long nowMs) {
+        lookedMs = nowMs;
+        return new Locating(context.log().endOffsets(stage.sinks(lane.index())));
+    }
+
     private boolean isWorthwhile(long nowMs) {
         long bins = 0;
         long records = 0;
+        boolean hasAny = false;
         boolean hasMoved = false;
         for (Cursor cursor : cursors.all()) {
             for (Holding holding : turnOf(cursor)) {
+                if (lacksCover(holding)) {
+                    return true;
+                }
                 long more = unmarkedRecords(holding);
                 bins += Long.signum(more);
                 records += more;
-                Mark.Place last = ledger.marks().place(holding.number);
-                hasMoved |= cursor.position() > Math.max(holding.checkpointOffset(), last == null ? 0 : last.offset());
+                hasAny = true;
+                hasMoved |= hasMoved(cursor, holding);
             }
         }
-        if (bins == 0 && !hasMoved) {
+        if (!hasAny) {
             endTurn();
             return false;
         }
         return records > RECORDS_PER_BIN * bins
-                || nowMs - markedMs >= MOST_STRETCH * context.settings().markMs()
+                || nowMs - (bins > 0 || hasMoved ? markedMs : lookedMs)
+                        >= MOST_STRETCH * context.settings().markMs()
                 || cursors.sendingCount() > MOST_BINS;
+    }
+
+    private boolean hasMoved(Cursor cursor, Holding holding) {
+        Mark.Place last = ledger.marks().place(holding.number);
+        return cursor.position() > Math.max(holding.checkpointOffset(), last == null ? 0 : last.offset());
+    }
+
+    private boolean isFollowed(Holding holding) {
+        return ledger.status(holding.number).pins().size() > 1;
+    }
+
+    private boolean lacksCover(Holding holding) {
+        Checkpoint current = ledger.status(holding.number).current();
+        return current.takenMs() != 0 && isFollowed(holding) && !ledger.marks().covers(holding.number, current);
+    }
+
+    private boolean hasNews(Cursor cursor, Holding holding, List<Long> sinkEnds) {
+        Checkpoint current = ledger.status(holding.number).current();
+        List<Long> known = ledger.marks().covers(holding.number, current)
+                ? requireNonNull(ledger.marks().place(holding.number)).sinkOffsets()
+                : current.sinkOffsets();
+        return unmarkedRecords(holding) > 0
+                || hasMoved(cursor, holding)
+                || lacksCover(holding)
+                || IntStream.range(0, known.size()).anyMatch(sink -> sinkEnds.get(sink) > known.get(sink));
     }
 
     private long unmarkedRecords(Holding holding) {
@@ -136,11 +187,11 @@ public final class Marker {
         return records;
     }
 
-    private Phase count(List<Long> sinkEnds) {
+    private Phase count(List<Long> sinkEnds, long nowMs) {
         List<LedgerRecord.Marked> records = new ArrayList<>();
         for (Cursor cursor : cursors.all()) {
             List<Holding> holdings = turnOf(cursor);
-            if (!holdings.isEmpty()) {
+            if (holdings.stream().anyMatch(holding -> followsCapture || hasNews(cursor, holding, sinkEnds))) {
                 holdings.forEach(holding -> ownershipOf(holding).onMarked(binOf(holding)));
                 Mark mark = Mark.of(
                         BinSet.of(holdings.stream().mapToInt(holding -> holding.number)),
@@ -150,7 +201,7 @@ public final class Marker {
             }
         }
         endTurn();
-        return new Sending(records, outlet.barrier());
+        return records.isEmpty() ? rest(nowMs) : new Sending(records, outlet.barrier());
     }
 
     /// It says only what the ledger does not know yet. A mark that is still on its way there just makes it say more.

@@ -90,8 +90,8 @@ public final class LaneWorker implements AutoCloseable {
         this.holdings = new LaneHoldings(context, id, outlet, loader);
         this.tenures = new Tenures(context, id, ledger, outlet, controls, loader, holdings);
         this.rejecter = new Rejecter(context, id, ledger, runner, holdings, cursors, loader, controls);
-        this.checkpointer = new Checkpointer(context, id, ledger, cursors, outlet);
         this.marker = new Marker(context, id, ledger, cursors, outlet, controls);
+        this.checkpointer = new Checkpointer(context, id, ledger, cursors, outlet, marker);
         this.combiner = new Combiner(context, id, ledger, runner, cursors, holdings.all(), outlet);
         outlet.intercept(combiner);
         this.followerReport = new FollowerReport(context, id, ledger, cursors);
@@ -343,8 +343,16 @@ public final class LaneWorker implements AutoCloseable {
             return true;
         }
         confirmation.onRead(ledgerReader.position());
-        parking = parking == null ? new Parking(holdings(), outlet, controls) : parking;
-        return parking.advance();
+        if (parking == null) {
+            boolean mayStop = ledger.format() >= LedgerRecord.Stopped.FORMAT;
+            parking = new Parking(
+                    holdings(),
+                    outlet,
+                    controls,
+                    mayStop ? new LedgerRecord.Stopped(context.writer().id()) : null);
+        }
+        boolean isParked = parking.advance();
+        return tenures.finishScans() && isParked;
     }
 
     /// Records this writer's own eviction, and returns a barrier behind the record.

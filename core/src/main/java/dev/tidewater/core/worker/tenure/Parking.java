@@ -22,11 +22,19 @@ public final class Parking {
     /// By generation and bin.
     private final Map<Integer, SortedMap<Integer, Cut>> cuts = new TreeMap<>();
 
+    private final LedgerRecord.@Nullable Stopped stopped;
     private final AckBarrier sent;
     private @Nullable AckBarrier recorded;
 
     /// Stops the holdings' tenures from sending.
-    public Parking(Collection<Holding> holdings, Outlet outlet, ControlAppender controls) {
+    ///
+    /// @param stopped covers the tenures that have not started, unless the lane's format is too old for it
+    public Parking(
+            Collection<Holding> holdings,
+            Outlet outlet,
+            ControlAppender controls,
+            LedgerRecord.@Nullable Stopped stopped) {
+        this.stopped = stopped;
         this.controls = controls;
         for (Holding holding : holdings) {
             Ownership ownership = holding.ownership();
@@ -44,6 +52,7 @@ public final class Parking {
                     generation,
                     BinSet.of(byBin.keySet().stream().mapToInt(Integer::intValue)),
                     List.copyOf(byBin.values()))));
+            controls.record(stopped);
             recorded = controls.ledgerBarrier();
         }
         return recorded != null && recorded.hasPassed();

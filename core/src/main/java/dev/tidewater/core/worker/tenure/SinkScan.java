@@ -29,12 +29,12 @@ import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.holding.Holding;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -44,7 +44,8 @@ import org.jspecify.annotations.Nullable;
 /// Finds where fenced writers' output ends for some bins, by reading the lane's sinks up to the fences.
 ///
 /// It reads from the bin's mark on, which counts all records before it. If the checkpoint is newer, it reads from
-/// there, and only the bin's copy knows how many records came before. The result then waits for that.
+/// there, and only the bin's copy knows how many records came before. The result then waits for that. It reads nothing
+/// that the ledger accounts for, since that may have expired: for a parked bin, no sink at all.
 ///
 /// Exchanges and forwards are sent again from the last cut, mark or checkpoint. The exchanges' ends are read all the
 /// same, so that a [ReplayCheck] can tell if that would send something else.
@@ -69,11 +70,13 @@ final class SinkScan implements AutoCloseable {
         final int generation;
 
         final Checkpoint current;
-        /// That of its mark or of its checkpoint, whichever is newer.
-        Mark.Place from;
+        /// Its last cut, with the offsets at which its later output may begin.
+        Cut last;
+        /// When its mark or its checkpoint was taken, whichever is newer.
+        long sinceMs;
+
         final List<Long> ordinals;
         final List<Integer> digests;
-        final List<Long> sinkOffsets;
         final Map<Integer, Cut.Witness> witnesses = new TreeMap<>();
         long timeMs;
         long rejectsFrom;
@@ -84,32 +87,33 @@ final class SinkScan implements AutoCloseable {
             this.generation = status.tenures().getFirst().generation();
             this.current = status.current();
             ordinals = new ArrayList<>(last.ordinals());
-            // A checkpoint may have passed any other cut. What came after that is found again.
-            digests = new ArrayList<>(last.parked() ? last.digests() : Collections.nCopies(ordinals.size(), 0));
-            sinkOffsets = last.sinkOffsets();
+            digests = new ArrayList<>(last.digests());
+            this.last = last;
             timeMs = Math.max(last.timeMs(), current.timeMs());
-            long takenMs = current.takenMs() == 0 ? current.timeMs() : current.takenMs();
-            from = new Mark.Place(current.offset(), takenMs, current.sinkOffsets());
+            sinceMs = current.takenMs() == 0 ? current.timeMs() : current.takenMs();
             rejectsFrom = last.rejectsFrom() >= current.offset() ? last.rejectsFrom() : 0;
         }
 
-        /// A mark's counts always hold, but a copy can be compared with it only if no checkpoint has passed it.
+        /// A mark's counts and digests always hold, but lack what a later checkpoint covers.
         void noteMark(Marks marks) {
             int bin = holding.number;
             Mark.Place place = marks.place(bin);
-            boolean isNewer = place != null && place.offset() > current.offset();
             for (int channel = 0; channel < ordinals.size(); channel++) {
-                note(channel, marks.records(bin, channel), marks.timeMs(bin), isNewer ? marks.digest(bin, channel) : 0);
+                note(channel, marks.records(bin, channel), marks.timeMs(bin), marks.digest(bin, channel));
             }
-            if (isNewer) {
-                from = requireNonNull(place);
+            if (place != null) {
+                last = last.scannedFrom(place.sinkOffsets());
+            }
+            if (marks.covers(bin, current)) {
+                sinceMs = requireNonNull(place).takenMs();
                 count = Count.EXACT;
+            } else {
+                last = last.scannedFrom(current.sinkOffsets());
             }
         }
 
-        /// Where its output after that place and the last cut may begin.
-        long firstOffset(int sink) {
-            return Math.max(from.sinkOffsets().get(sink), sinkOffsets.isEmpty() ? 0 : sinkOffsets.get(sink));
+        long firstOffset(int sink, long fence) {
+            return last.parked() ? fence : last.sinkOffsets().get(sink);
         }
 
         void note(int sink, OutputPosition at, LogRecord record) {
@@ -141,7 +145,7 @@ final class SinkScan implements AutoCloseable {
             }
         }
 
-        Cut cut() {
+        Cut cut(List<Long> sinkOffsets) {
             return new Cut(timeMs, ordinals, digests, List.copyOf(witnesses.values()), sinkOffsets, false, rejectsFrom);
         }
 
@@ -177,6 +181,9 @@ final class SinkScan implements AutoCloseable {
     private final List<Found> unreported = new ArrayList<>();
 
     private final List<Long> fences;
+    /// The new tenures send nothing before these, so a later scan need not read an old fence.
+    private final CompletableFuture<List<Long>> sinkEnds;
+
     private final List<Partition> sinks = new ArrayList<>();
     /// One for each sink that no longer holds all that the scan has to read.
     private final Map<Partition, Sighting> expired = new LinkedHashMap<>();
@@ -202,10 +209,11 @@ final class SinkScan implements AutoCloseable {
             unreported.getLast().noteMark(ledger.marks());
         }
         this.fences = ledger.fenceOffsets();
+        this.sinkEnds = context.log().endOffsets(stage.sinks(lane.index()));
         for (Partition partition : stage.sinks(lane.index())) {
             int sink = readers.size();
             long from = unreported.stream()
-                    .mapToLong(bin -> bin.firstOffset(sink))
+                    .mapToLong(bin -> bin.firstOffset(sink, fences.get(sink)))
                     .min()
                     .orElseThrow();
             sinks.add(partition);
@@ -215,8 +223,7 @@ final class SinkScan implements AutoCloseable {
     }
 
     private void openTails(List<Channel> channels) {
-        long sinceMs =
-                unreported.stream().mapToLong(bin -> bin.from.takenMs()).min().orElseThrow() - Log.SKEW_MS;
+        long sinceMs = unreported.stream().mapToLong(bin -> bin.sinceMs).min().orElseThrow() - Log.SKEW_MS;
         for (int channel = 0; channel < channels.size(); channel++) {
             int own = channel;
             if (channels.get(channel) instanceof Channel.Exchange(int to)) {
@@ -264,6 +271,11 @@ final class SinkScan implements AutoCloseable {
         }
     }
 
+    /// Has it wait for no copy, because the writer is stopping.
+    void giveUpCounting() {
+        unreported.stream().filter(bin -> bin.count == Count.AWAITED).forEach(bin -> bin.count = Count.GIVEN_UP);
+    }
+
     /// Reads on in the sinks and the exchanges, and returns whether there was anything to read.
     boolean read(int items) {
         boolean worked = false;
@@ -304,6 +316,7 @@ final class SinkScan implements AutoCloseable {
     /// What was found for some more of the bins, or null. There is nothing until every sink has been read to its fence.
     LedgerRecord.@Nullable Scanned result() {
         if (problem != null
+                || !sinkEnds.isDone()
                 || !tails.stream().allMatch(ExchangeTail::isDone)
                 || IntStream.range(0, readers.size())
                         .anyMatch(sink -> readers.get(sink).position() < fences.get(sink))) {
@@ -324,10 +337,11 @@ final class SinkScan implements AutoCloseable {
         Predicate<Found> isReady = bin -> bin.count == count && bin.generation == first.generation;
         List<Found> ready = unreported.stream().filter(isReady).toList();
         unreported.removeIf(isReady);
+        List<Long> ends = sinkEnds.isCompletedExceptionally() ? fences : sinkEnds.resultNow();
         return new LedgerRecord.Scanned(
                 first.generation,
                 BinSet.of(ready.stream().mapToInt(bin -> bin.holding.number)),
-                ready.stream().map(Found::cut).toList(),
+                ready.stream().map(bin -> bin.cut(ends).scannedFrom(fences)).toList(),
                 count == Count.EXACT);
     }
 

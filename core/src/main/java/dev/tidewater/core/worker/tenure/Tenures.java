@@ -3,6 +3,7 @@ package dev.tidewater.core.worker.tenure;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.ledger.BinStatus;
+import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Sighting;
@@ -106,6 +107,7 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
                 if (!scanning.get(bin)) {
                     scanning.set(bin);
                     recountRejects(holding);
+                    dropUncheckable(holding, status.current());
                     toScan.add(holding);
                 }
                 continue;
@@ -168,6 +170,14 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
     private void recountRejects(Holding holding) {
         if (stage.kind() == Stage.Kind.BRIDGE && !context.layout().spec().hasSourceTime()) {
             loader.load(holding);
+        }
+    }
+
+    /// With no mark since the checkpoint, a scan learns no digest of the output just before that. A copy that has
+    /// computed this output for itself may have drifted there, so the bin goes on from the checkpoint instead.
+    private void dropUncheckable(Holding holding, Checkpoint current) {
+        if (stage.kind() != Stage.Kind.BRIDGE && !ledger.marks().covers(holding.number, current)) {
+            loader.loadUnlessFrom(holding, current.id());
         }
     }
 
@@ -247,6 +257,18 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
             }
         }
         return worked;
+    }
+
+    /// For a writer that is stopping, in place of all other calls. Returns whether the ledger knows where the output
+    /// ends for each bin that it is to send next, or a scan has found that this cannot be told.
+    public boolean finishScans() {
+        BinSet unscanned = ledger.toBeScannedBy(context.writer().id());
+        reconcile(BinSet.of(unscanned.stream().filter(bin -> !ledger.hasCut(bin))));
+        for (SinkScan scan : scans) {
+            scan.giveUpCounting();
+            var _ = advance(scan, context.settings().sliceItems());
+        }
+        return unscanned.isEmpty() || expired().findAny().isPresent();
     }
 
     private boolean advance(SinkScan scan, int items) {

@@ -206,7 +206,7 @@ class ReplayCheckTest {
 
         rig.log.heal();
         assertThat(rig.worker.park()).isTrue();
-        assertThat(ledger.appended()).isEqualTo(before + 1);
+        assertThat(ledger.appended()).as("its cuts, and its stop").isEqualTo(before + 2);
     }
 
     @Test

@@ -26,6 +26,7 @@ import dev.tidewater.core.ledger.HungCall;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Mark;
 import dev.tidewater.core.ledger.Rejection;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.MemoryLog;
@@ -151,6 +152,7 @@ class RejecterTest {
         follow();
         send(rig, "a", "!", "b");
         List<Long> sinkEnds = Collections.nCopies(rig.layout.stage(0).sinks(0).size(), 0L);
+        rig.record(new LedgerRecord.Marked(OTHER.id(), 1, Mark.of(BIN, new Mark.Place(1, 10, sinkEnds), List.of())));
         rig.record(new LedgerRecord.Published(
                 new Checkpoint(new CheckpointId(OTHER.id(), 1), 1, 10, sinkEnds, List.of()),
                 List.of(new LedgerRecord.Part(BIN, 1, CheckpointId.ORIGIN))));

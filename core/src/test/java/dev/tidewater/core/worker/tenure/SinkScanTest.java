@@ -15,6 +15,7 @@ import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.ledger.History.Span;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Mark;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Partition;
@@ -46,9 +47,21 @@ class SinkScanTest {
     }
 
     @Test
-    void aFollowerCountsWhatTheCheckpointCovers() {
+    void aFollowerThatNothingCanBeComparedWithWaitsForTheCheckpoint() {
         rig.record(new LedgerRecord.Follow(1, BIN, SELF));
         rig.work();
+        takeOver();
+
+        assertThat(rig.values("out")).isEmpty();
+    }
+
+    @Test
+    void aFollowerGoesOnFromTheMarkThatCameWithTheCheckpoint() {
+        rig.record(new LedgerRecord.Follow(1, BIN, SELF));
+        rig.work();
+        Mark.Place place = new Mark.Place(5, CHECKPOINT_MS, List.of(0L, 0L));
+        Mark.Progress sent = new Mark.Progress(0, CHECKPOINT_MS, List.of(new Mark.Count(Echo.SINK, 5, 0)));
+        rig.record(new LedgerRecord.Marked(OTHER.id(), 1, Mark.of(BIN, place, List.of(sent))));
         takeOver();
 
         assertThat(tenures().getFirst().toOrdinals()).element(Echo.SINK).isEqualTo(5L);

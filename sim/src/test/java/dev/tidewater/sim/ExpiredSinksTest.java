@@ -1,0 +1,129 @@
+package dev.tidewater.sim;
+
+import static dev.tidewater.sim.world.Scheduler.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.cluster.WorkerNode;
+import dev.tidewater.testing.KnownBug;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Retention removes the sinks' records while bins have standbys, and so no recent checkpoint.
+class ExpiredSinksTest {
+    private static final int KEYS = 20;
+
+    private static Scene running(int workers) {
+        return new Scene(Setup.standard(workers, 1).withStandbys(workers - 1));
+    }
+
+    private static void sendRound(Scene scene) {
+        IntStream.range(0, KEYS).forEach(key -> scene.send("k" + key, "k" + key));
+    }
+
+    private static List<String> rounds(int count) {
+        return IntStream.range(0, KEYS * count)
+                .mapToObj(i -> "k" + i % KEYS + " " + (1 + i / KEYS))
+                .toList();
+    }
+
+    private static void stayAway(Scene scene) {
+        scene.pass(10);
+        scene.expireSinks();
+        sendRound(scene);
+        scene.cluster.workers().forEach(WorkerNode::start);
+        scene.pass(20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStopBeforeTheBinsSendAgainIsAsGoodAsAny(boolean wasKilled) {
+        for (int delayMs : new int[] {0, 2, 5, 10, 20, 50, 200}) {
+            try (Scene scene = running(2)) {
+                LaneLedger ledger = scene.watchLedger();
+                scene.pass(15);
+                sendRound(scene);
+                scene.await(() -> scene.output().size() == KEYS);
+                scene.cluster.workers().forEach(wasKilled ? WorkerNode::kill : WorkerNode::park);
+                scene.pass(10);
+                int generation = ledger.generation();
+                scene.cluster.workers().forEach(WorkerNode::start);
+                scene.await(() -> ledger.generation() > generation
+                        && scene.cluster.workers().stream()
+                                .allMatch(worker -> worker.threads().getFirst().holdsBins()));
+                scene.world.scheduler().runFor(delayMs * MS);
+
+                scene.cluster.workers().forEach(WorkerNode::park);
+                stayAway(scene);
+
+                assertThat(scene.output()).as("after %d ms", delayMs).containsExactlyInAnyOrderElementsOf(rounds(2));
+            }
+        }
+    }
+
+    @Test
+    void aTakeoverInAnIdleLaneNeedsNoFenceOfAnEarlierOne() {
+        try (Scene scene = running(3)) {
+            scene.pass(15);
+            sendRound(scene);
+            scene.pass(10);
+            scene.cluster.workers().getLast().kill();
+            scene.pass(15);
+            scene.expireSinks();
+
+            scene.cluster.workers().getFirst().kill();
+            sendRound(scene);
+            scene.pass(10);
+
+            assertThat(scene.output()).containsExactlyInAnyOrderElementsOf(rounds(2));
+        }
+    }
+
+    @Test
+    void aJobThatWasKilledWhileIdleGoesOnByItself() {
+        try (Scene scene = running(2)) {
+            scene.pass(15);
+            sendRound(scene);
+            scene.pass(15);
+
+            scene.cluster.workers().forEach(WorkerNode::kill);
+            stayAway(scene);
+
+            assertThat(scene.output()).containsExactlyInAnyOrderElementsOf(rounds(2));
+        }
+    }
+
+    @Test
+    void acceptingAnExpiryRepeatsNothingThatWasMarked() {
+        List<String> output = outputOfAJobThatWasKilledWhileSending();
+
+        assertThat(output).containsAll(rounds(3));
+        assertThat(output).containsOnlyOnceElementsOf(rounds(1));
+    }
+
+    @Test
+    @KnownBug(id = "K2-9", failsWith = "what was sent after the last mark")
+    void acceptingAnExpiryRepeatsNothingAtAll() {
+        assertThat(outputOfAJobThatWasKilledWhileSending())
+                .as("what was sent after the last mark")
+                .doesNotHaveDuplicates();
+    }
+
+    private static List<String> outputOfAJobThatWasKilledWhileSending() {
+        try (Scene scene = running(2)) {
+            scene.pass(15);
+            sendRound(scene);
+            scene.pass(15);
+            sendRound(scene);
+            scene.await(() -> scene.output().size() == 2 * KEYS);
+            scene.cluster.workers().forEach(WorkerNode::kill);
+            stayAway(scene);
+            scene.acceptLosses();
+            return scene.output();
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package dev.tidewater.sim;
+
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.Params;
+import dev.tidewater.api.State;
+import dev.tidewater.api.ValueState;
+import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.sim.cluster.Cluster;
+import dev.tidewater.sim.cluster.Node;
+import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.cluster.World;
+import dev.tidewater.sim.invariant.Ledgers;
+import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.log.Stored;
+import dev.tidewater.sim.world.Dice;
+import dev.tidewater.sim.world.Scheduler;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+
+/// A cluster with one lane of four bins, for a test that tells its story step by step. The job keeps a text for each
+/// key, and answers every event with the event's value, a space and that text.
+final class Scene implements AutoCloseable {
+    private record Keeping(String name, UnaryOperator<String> step) implements Job {
+        private static final ValueState<String> TEXT = new ValueState<>("text", Codecs.strings());
+
+        @Override
+        public void define(Flow flow, Params params) {
+            flow.source("in", Codecs.strings(), Codecs.strings())
+                    .process("keep", new KeyedFunction<String, String, String>() {
+                        @Override
+                        public List<State> states() {
+                            return List.of(TEXT);
+                        }
+
+                        @Override
+                        public void onEvent(String value, Context<String, String> context) {
+                            String text = step.apply(requireNonNullElse(context.get(TEXT), ""));
+                            context.put(TEXT, text);
+                            context.emit(value + " " + text);
+                        }
+                    })
+                    .sink("out", Codecs.strings());
+        }
+    }
+
+    final World world;
+    final Cluster cluster;
+    final SimPartition source;
+    final SimPartition sink;
+
+    /// The text is the count of the key's events.
+    Scene(Setup setup) {
+        this(setup, count -> Integer.toString(count.isEmpty() ? 1 : Integer.parseInt(count) + 1));
+    }
+
+    /// @param step gives a key's next text from its last, which is empty at first
+    Scene(Setup setup, UnaryOperator<String> step) {
+        Layout layout = new Layout(
+                Flow.graphOf(new Keeping("job", step), Map.of()), new JobSpec(1, 4, 1, 1, "secret", Map.of()));
+        world = World.of(layout, setup, new Scheduler(null), new Dice(1));
+        cluster = new Cluster(world);
+        source = world.brokers().partition(new Partition("in", 0));
+        sink = world.brokers().partition(new Partition("out", 0));
+    }
+
+    /// Follows the lane's ledger, which must be empty so far and must not go back.
+    LaneLedger watchLedger() {
+        return new Ledgers(world.layout(), world.brokers(), world.scheduler()).of(new LaneId(0, 0));
+    }
+
+    void pass(int seconds) {
+        world.scheduler().runFor(seconds * SECOND);
+    }
+
+    void await(BooleanSupplier isDone) {
+        long deadlineNs = world.scheduler().nowNs() + 400 * SECOND;
+        while (!isDone.getAsBoolean()) {
+            if (world.scheduler().nowNs() > deadlineNs) {
+                throw new AssertionError("the scene has waited in vain");
+            }
+            world.scheduler().runFor(Scheduler.MS);
+        }
+    }
+
+    void send(String key, String value) {
+        source.produce(new Stored.Payload(key.getBytes(UTF_8), value.getBytes(UTF_8), Map.of()));
+    }
+
+    /// Retention removes all that the sinks hold.
+    void expireSinks() {
+        world.layout().stage(0).sinks(0).stream()
+                .map(world.brokers()::partition)
+                .forEach(partition -> partition.trim(partition.end()));
+    }
+
+    /// What a consumer has received that read all the time, before anything expired.
+    List<String> output() {
+        return sink.records().stream()
+                .map(record -> new String(requireNonNull(record.payload().value()), UTF_8))
+                .toList();
+    }
+
+    Coordinator leader() {
+        return requireNonNull(cluster.leader());
+    }
+
+    List<String> problems() {
+        return leader().status().problems();
+    }
+
+    void acceptLosses() {
+        var accepted = leader().acceptLosses();
+        await(accepted::isDone);
+        var _ = accepted.join();
+        pass(20);
+    }
+
+    @Override
+    public void close() {
+        cluster.nodes().forEach(Node::kill);
+    }
+}
