@@ -31,6 +31,9 @@ final class SecuredKafka implements AutoCloseable {
     private static final ResourcePattern TOPICS =
             new ResourcePattern(ResourceType.TOPIC, "fleet.", PatternType.PREFIXED);
 
+    private static final ResourcePattern CLUSTER =
+            new ResourcePattern(ResourceType.CLUSTER, Resource.CLUSTER_NAME, PatternType.LITERAL);
+
     private final Secured settings;
     private final LocalBrokers broker;
     private final Admin admin;
@@ -41,10 +44,7 @@ final class SecuredKafka implements AutoCloseable {
         broker = LocalBrokers.start(dir, 1, settings.broker());
         admin = Admin.create(new KafkaConfig(bootstrap(), settings.client(Secured.ADMIN)).clientProperties());
         toFence = switch (fencing) {
-            case MARKER ->
-                allow(
-                        AclOperation.ALTER,
-                        new ResourcePattern(ResourceType.CLUSTER, Resource.CLUSTER_NAME, PatternType.LITERAL));
+            case MARKER -> allow(AclOperation.ALTER, CLUSTER);
             case TRANSACTION ->
                 allow(
                         AclOperation.WRITE,
@@ -78,7 +78,7 @@ final class SecuredKafka implements AutoCloseable {
     }
 
     private void allowOnly(AclOperation... onTopics) {
-        Set<AclBinding> wanted = new HashSet<>(Set.of(toFence));
+        Set<AclBinding> wanted = new HashSet<>(Set.of(toFence, allow(AclOperation.DESCRIBE_CONFIGS, CLUSTER)));
         Stream.of(onTopics).forEach(operation -> wanted.add(allow(operation, TOPICS)));
         StockKafka.await(admin.createAcls(wanted).all());
         StockKafka.await(admin.deleteAcls(acls().stream()

@@ -4,8 +4,11 @@ import static dev.tidewater.kafka.LoopTime.SECOND;
 
 import dev.tidewater.core.log.FenceMemory;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
@@ -21,28 +24,34 @@ final class BrokerLimits {
     private final Routes routes;
     private final LoopTime time;
     private final Map<Integer, FenceMemory> told = new HashMap<>();
+    private final Set<Integer> unreachable = new HashSet<>();
+    private final FenceMemory stated;
     /// The greatest long until somebody wants to know.
     private long dueNs = Long.MAX_VALUE;
 
     BrokerLimits(Routes routes, LoopTime time) {
+        this.stated = routes.config.statedMemory();
         this.routes = routes;
         this.time = time;
     }
 
-    /// The worst among the live brokers. The first call starts the asking.
+    /// The worst among the live brokers that have answered. The first call starts the asking.
     FenceMemory worst() {
         if (dueNs == Long.MAX_VALUE) {
             dueNs = 0;
         }
         return routes.brokersById().keySet().stream()
-                .map(id -> told.getOrDefault(id, FenceMemory.UNTOLD))
+                .map(told::get)
+                .filter(Objects::nonNull)
                 .reduce(FenceMemory::and)
-                .orElse(FenceMemory.UNTOLD);
+                .orElse(FenceMemory.KAFKA_DEFAULTS);
     }
 
-    /// Whether each live broker has been tried, whatever came of it.
+    /// Whether each live broker has been tried, and one has answered.
     boolean isComplete() {
-        return !told.isEmpty() && told.keySet().containsAll(routes.brokersById().keySet());
+        Set<Integer> live = routes.brokersById().keySet();
+        return live.stream().anyMatch(told::containsKey)
+                && live.stream().allMatch(id -> told.containsKey(id) || unreachable.contains(id));
     }
 
     void step() {
@@ -63,10 +72,8 @@ final class BrokerLimits {
                 new DescribeConfigsRequestData().setResources(List.of(resource)),
                 answer -> told.put(
                         id,
-                        new FenceMemory(
-                                limit(answer, EXPIRY, FenceMemory.UNTOLD.keptMs()),
-                                limit(answer, IDLE, FenceMemory.UNTOLD.idleMs()))),
-                () -> told.putIfAbsent(id, FenceMemory.UNTOLD)));
+                        new FenceMemory(limit(answer, EXPIRY, stated.keptMs()), limit(answer, IDLE, stated.idleMs()))),
+                () -> unreachable.add(id)));
     }
 
     /// A refusal lists no settings. A negative limit is none.

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -41,6 +42,7 @@ final class Connection {
     private long sinceNs;
 
     private long establishedNs;
+    private OptionalLong informedNs = OptionalLong.empty();
     private boolean closed;
 
     Connection(String id, Network network, Pool pool) {
@@ -63,6 +65,14 @@ final class Connection {
 
     long establishedNs() {
         return establishedNs;
+    }
+
+    /// Since when the routes have held what its broker knew after it was established. Until then, that is being asked.
+    OptionalLong informedNs(Routes routes) {
+        if (informedNs.isEmpty() && routes.hasToldLeaders(pool.broker, establishedNs)) {
+            informedNs = OptionalLong.of(time.exactNs());
+        }
+        return informedNs;
     }
 
     /// Sends the call now, or as soon as the connection is established.

@@ -53,7 +53,7 @@ public final class FenceSelfTest {
 
     /// The part that needs no topic, for a worker's start.
     ///
-    /// @throws InvalidConfigurationException if a broker says that it forgets a fence too soon
+    /// @throws InvalidConfigurationException if a broker may forget a fence too soon
     public static void checkMemory(KafkaConfig config) {
         try (KafkaLog log = KafkaLog.open(config.withFencing(Fencing.MARKER))) {
             log.checkFenceMemory(TIMEOUT);

@@ -7,6 +7,7 @@ import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.Slice;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -176,8 +177,14 @@ final class KafkaAppender implements Appender {
         return connection.isEstablished() && (guard == null || guard.allows(connection)) && isGateOpen(connection);
     }
 
+    /// A writer whose fence is forgotten has slept for so long that it needs a new connection. A broker that slept
+    /// beside it may still think that it leads the ledger, so no proof counts until this one has told who does.
     private boolean isGateOpen(Connection connection) {
-        return gate == null || gate.test(time.exactNs() - connection.establishedNs());
+        if (gate == null) {
+            return true;
+        }
+        OptionalLong informedNs = connection.informedNs(producer.sources.routes());
+        return informedNs.isPresent() && gate.test(time.exactNs() - informedNs.getAsLong());
     }
 
     /// Since when its records have waited with no progress, or the greatest long if there are none.

@@ -1,5 +1,6 @@
 package dev.tidewater.kafka;
 
+import dev.tidewater.core.log.FenceMemory;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.Arrays;
@@ -47,6 +48,12 @@ public record KafkaConfig(
     /// How many replicas a new topic gets, where a cluster has fewer than three brokers.
     public static final String REPLICAS = "tidewater.replicas";
 
+    /// The brokers' `producer.id.expiration.ms`. It counts only for those that do not tell.
+    public static final String BROKER_EXPIRY_MS = "tidewater.broker.producer.id.expiration.ms";
+
+    /// Likewise, their `connections.max.idle.ms`.
+    public static final String BROKER_IDLE_MS = "tidewater.broker.connections.max.idle.ms";
+
     /// Starts a property that only a plug-in knows, such as a login handler. The plug-in gets the rest of the name.
     public static final String PLUGIN_PREFIX = "plugin.";
 
@@ -58,6 +65,8 @@ public record KafkaConfig(
             TRANSACTIONAL_ID_PREFIX,
             TRANSACTIONAL_ID_RENEWAL_MS,
             ROUTES,
+            BROKER_EXPIRY_MS,
+            BROKER_IDLE_MS,
             REPLICAS);
 
     public KafkaConfig {
@@ -145,6 +154,13 @@ public record KafkaConfig(
 
     int replicas() {
         return Math.min(ReplicaCount.USUAL, number(REPLICAS, ReplicaCount.USUAL, 1));
+    }
+
+    /// What the operator has said of brokers that do not tell.
+    FenceMemory statedMemory() {
+        return new FenceMemory(
+                number(BROKER_EXPIRY_MS, (int) FenceMemory.UNTOLD, 0),
+                number(BROKER_IDLE_MS, (int) FenceMemory.KAFKA_DEFAULTS.idleMs(), 0));
     }
 
     private int number(String name, int usual, int least) {

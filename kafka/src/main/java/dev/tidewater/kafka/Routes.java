@@ -49,6 +49,7 @@ final class Routes {
         long missingSinceNs;
     }
 
+    final KafkaConfig config;
     private final Network network;
     private final LoopTime time;
     private final Map<String, TopicIdentity> recorded;
@@ -65,6 +66,7 @@ final class Routes {
     Routes(KafkaConfig config, Network network) {
         this.network = network;
         this.time = network.time;
+        this.config = config;
         this.recorded = config.topics();
         this.growing = config.growing();
         for (String address : config.bootstrap().split(",", -1)) {

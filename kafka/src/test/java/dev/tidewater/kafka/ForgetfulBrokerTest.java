@@ -8,7 +8,10 @@ import dev.tidewater.core.log.Lease;
 import dev.tidewater.core.log.Partition;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -90,13 +93,45 @@ class ForgetfulBrokerTest {
     }
 
     @Test
-    void tooShortAnExpiryIsRefusedAndIsNoticedByALogThatIsOpen() {
+    void anExpiryThatAConnectionCanOutlastIsRefusedAndIsNoticedByALogThatIsOpen() {
         KafkaLog log = rig.open();
-        rig.await(() -> log.fenceMemory().equals(FenceMemory.KAFKA_DEFAULTS));
+        rig.setProducerExpiry(Duration.ofMinutes(11));
+        FenceSelfTest.checkMemory(brokers.config);
+        rig.await(() -> log.fenceMemory().equals(new FenceMemory(660_000, 600_000)));
 
-        rig.setProducerExpiry(Duration.ofMillis(9_999));
+        rig.setProducerExpiry(Duration.ofMillis(659_999));
         assertThatThrownBy(() -> FenceSelfTest.choose(brokers.config, "job"))
-                .hasMessageContainingAll("producer.id.expiration.ms is 9999", "at least 10000");
-        rig.await(() -> log.fenceMemory().keptMs() == 9_999);
+                .hasMessageContainingAll("producer.id.expiration.ms is 659999", "at least 660000");
+        KafkaConfig hopeful = brokers.config.withProperty(KafkaConfig.BROKER_EXPIRY_MS, "86400000");
+        assertThatThrownBy(() -> FenceSelfTest.checkMemory(hopeful)).hasMessageContaining("is 659999");
+        rig.await(() -> log.fenceMemory().keptMs() == 659_999);
+    }
+
+    /// A partition that is added during the sleep stands for any news of the cluster, such as a ledger's new leader.
+    @Test
+    void anExchangesLeaseIsAskedForOnlyOnceANewConnectionsBrokerHasToldItsNews() {
+        Partition exchange = rig.partition();
+        String topic = exchange.topic();
+        KafkaConfig config = brokers.config
+                .withTopics(Map.of(topic, brokers.topics.identify(topic)))
+                .withGrowing(Set.of(topic));
+        KafkaLog sleeper = rig.open(config);
+        Set<Integer> seen = new HashSet<>();
+        sleeper.appender(exchange).gate(_ -> {
+            seen.add(sleeper.partitions(topic));
+            return true;
+        });
+        rig.await(() -> sleeper.partitions(topic) == 1);
+        rig.freeze(sleeper);
+        AdminCalls.join(brokers.admin
+                .createPartitions(Map.of(topic, NewPartitions.increaseTo(2)))
+                .all());
+        KafkaLog awake = rig.open(config);
+        rig.await(() -> awake.partitions(topic) == 2);
+
+        rig.thaw(sleeper);
+        rig.write(sleeper, exchange, "late");
+
+        assertThat(seen).containsExactly(2);
     }
 }

@@ -82,10 +82,16 @@ class SecuredBrokerTest {
     }
 
     @Test
-    void theWorstIsAssumedOfBrokersThatDoNotTellTheirLimits() {
+    void brokersThatDoNotTellTheirLimitsAreRefusedUntilTheOperatorDoes() {
+        assertThatThrownBy(() -> FenceSelfTest.checkMemory(logIn("job")))
+                .hasMessageContainingAll("DescribeConfigs", "kafka." + KafkaConfig.BROKER_EXPIRY_MS);
+        assertThatThrownBy(
+                        () -> FenceSelfTest.checkMemory(as("job").withProperty(KafkaConfig.BROKER_IDLE_MS, "86400000")))
+                .hasMessageContaining("at least 86460000");
+
         KafkaLog log = rig.open(as("job"));
         log.checkFenceMemory(Rig.TIMEOUT);
-        assertThat(log.fenceMemory()).isEqualTo(FenceMemory.UNTOLD);
+        assertThat(log.fenceMemory()).isEqualTo(FenceMemory.KAFKA_DEFAULTS);
     }
 
     @Test
@@ -185,6 +191,10 @@ class SecuredBrokerTest {
     }
 
     private static KafkaConfig as(String user) {
+        return logIn(user).withProperty(KafkaConfig.BROKER_EXPIRY_MS, "86400000");
+    }
+
+    private static KafkaConfig logIn(String user) {
         return brokers.config.withProperty("sasl.jaas.config", Secured.login(user, Secured.PASSWORD));
     }
 

@@ -31,7 +31,7 @@ public interface Appender {
     default void guard(Supplier<CompletableFuture<Void>> confirm) {}
 
     /// For an exchange: sends only while a test passes, which it repeats in each pass of the log. The test is given the
-    /// age of the connection, in nanoseconds. It is called once.
+    /// age of the connection, in nanoseconds, counted from when its broker had told who leads. It is called once.
     default void gate(LongPredicate allows) {}
 
     /// Sends its batches only beside those of other appenders that are kept apart. A broker writes and syncs a

@@ -7,13 +7,10 @@ import org.jspecify.annotations.Nullable;
 /// @param keptMs a fence is forgotten after so long
 /// @param idleMs a silent connection is closed after so long. Until then a sleeper can send over it.
 public record FenceMemory(long keptMs, long idleMs) {
-    /// A [Lease] is made for brokers that keep a fence at least this long.
-    public static final long LEAST_KEPT_MS = 10_000;
-
     public static final FenceMemory KAFKA_DEFAULTS = new FenceMemory(86_400_000, 600_000);
 
-    /// What is assumed of brokers that do not tell.
-    public static final FenceMemory UNTOLD = new FenceMemory(LEAST_KEPT_MS, KAFKA_DEFAULTS.idleMs);
+    /// In place of `keptMs`, for brokers that do not tell.
+    public static final long UNTOLD = -1;
 
     /// A broker closes idle connections one at a time.
     private static final long CLOSING_MS = 60_000;
@@ -28,12 +25,19 @@ public record FenceMemory(long keptMs, long idleMs) {
         return new FenceMemory(Math.min(keptMs, other.keptMs), Math.max(idleMs, other.idleMs));
     }
 
-    /// Why no job should run on these brokers, or null.
+    /// Why no job should run on these brokers, or null. Only a broker can refuse a request that comes late, so it has
+    /// to remember the producer for as long as the request's connection can be open.
     public @Nullable String fault() {
-        return keptMs >= LEAST_KEPT_MS
+        if (keptMs == UNTOLD) {
+            return "a broker does not tell its producer.id.expiration.ms, so it may forget a worker too soon and take"
+                    + " its output twice; allow DescribeConfigs on the cluster, or give the brokers' value as"
+                    + " kafka.tidewater.broker.producer.id.expiration.ms";
+        }
+        return keptMs >= neededMs()
                 ? null
-                : ("a broker's producer.id.expiration.ms is %d, so it may forget that a paused worker was fenced and"
-                                + " take its output twice; set it to at least %d")
-                        .formatted(keptMs, LEAST_KEPT_MS);
+                : ("a broker's producer.id.expiration.ms is %d, so it may forget a worker that is still connected and"
+                                + " take its output twice; set it to at least %d, which is a minute more than"
+                                + " connections.max.idle.ms")
+                        .formatted(keptMs, neededMs());
     }
 }

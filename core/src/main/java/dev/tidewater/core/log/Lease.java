@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /// Each batch that the broker accepts is such a proof, so a busy sink needs no other. A quiet one asks for a
 /// confirmation. See `journal/forgotten-fences.md`.
 public final class Lease {
-    /// Twice this, and the time that a request is under way, must fit in [FenceMemory#LEAST_KEPT_MS].
+    /// Twice this, and the time that a request is under way, must fit in [FenceMemory#keptMs].
     public static final long TERM_MS = 4_000;
 
     private record Question(Moment asked, CompletableFuture<Void> answer) {}

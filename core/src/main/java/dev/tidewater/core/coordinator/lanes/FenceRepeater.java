@@ -19,6 +19,7 @@ public final class FenceRepeater {
 
     private static final int MAX_RECENT = 10_000;
     private static final int REPEATS_PER_EXPIRY = 3;
+    private static final long LEAST_REPEAT_MS = 1_000;
 
     /// The fences that the ledgers have shown lately, oldest first, each with its wall-clock time. A standby keeps it.
     public static final class Recent {
@@ -58,10 +59,11 @@ public final class FenceRepeater {
     }
 
     /// No check of its own stops a writer that was paused just after the check, or whose clocks stood still. So a
-    /// fence has to last until the brokers have closed that writer's connections.
+    /// fence has to last until the brokers have closed that writer's connections. Brokers that do not see to that
+    /// are refused, but their limits can be changed under a running job.
     private void keepAlive(FenceMemory memory) {
         if (memory.keptMs() >= memory.neededMs()
-                || clock.nowMs() - keptAliveMs < memory.keptMs() / REPEATS_PER_EXPIRY) {
+                || clock.nowMs() - keptAliveMs < Math.max(LEAST_REPEAT_MS, memory.keptMs() / REPEATS_PER_EXPIRY)) {
             return;
         }
         keptAliveMs = clock.nowMs();
