@@ -35,7 +35,10 @@ final class KeyCommand extends ClusterAction {
         String owner = "%s, owned by %s in generation %d.".formatted(place, view.worker(), view.generation());
         Map<String, String> values = view.values();
         if (values == null || values.isEmpty()) {
-            return owner + (values == null ? " The owner did not answer." : " The key has no value state.");
+            return owner
+                    + (values == null
+                            ? " The owner did not answer, or is behind its input."
+                            : " The key has no value state.");
         }
         Table table = new Table("STATE", "VALUE");
         values.forEach((name, value) -> table.row(name, value.strip().replace('\n', ' ')));

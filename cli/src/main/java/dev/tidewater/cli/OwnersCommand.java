@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -22,9 +23,21 @@ final class OwnersCommand extends ClusterAction {
     @Option(names = "--history", description = "Includes the tenures that have ended, for at least input-retention.")
     boolean history;
 
+    @Option(names = "--bins", paramLabel = "BINS", description = "Only these, such as 0-63,70.")
+    @Nullable
+    String bins;
+
+    @Option(names = "--stage", paramLabel = "N", description = "The stage of those bins. Default: 0.")
+    int stage;
+
     @Override
     void run(Operator operator) {
-        List<Span> spans = operator.owners(history);
+        if (bins == null && stage != 0) {
+            throw misuse("--stage goes with --bins.");
+        }
+        List<Span> spans = bins == null
+                ? operator.owners(history)
+                : operator.owners(history, stage, parse("--bins", bins, Values::bins));
         if (json) {
             sayJsonLines(spans);
         } else {

@@ -28,7 +28,7 @@ final class StartOptions {
         }
         long atMs = start == null ? 0 : command.parse("--start", start, Times::parse);
         if (dryRun) {
-            return Start.DRY_RUN;
+            return Start.dryRunAt(atMs);
         }
         return save ? Start.SAVE : Start.at(atMs);
     }

@@ -21,6 +21,7 @@ import dev.tidewater.node.job.VersionStore;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /// The HTTP API as methods. Each throws a [dev.tidewater.node.config.UserError] if it is refused or finds no leader.
@@ -40,6 +41,13 @@ public final class Operator {
     /// The tenures that last, or with `history` all of them.
     public List<History.Span> owners(boolean history) {
         return List.of(client.call(get("/api/owners").with("history", history), History.Span[].class));
+    }
+
+    /// The same for some of a stage's bins.
+    public List<History.Span> owners(boolean history, int stage, BinSet bins) {
+        return List.of(client.call(
+                get("/api/owners").with("history", history).with("stage", stage).with("bins", bins),
+                History.Span[].class));
     }
 
     public List<MoveView> moves() {
@@ -171,10 +179,11 @@ public final class Operator {
     public boolean awaitDrained(String worker) {
         while (true) {
             StatusView status = status();
-            List<StatusView.WorkerView> holding = status.workers().stream()
+            Optional<StatusView.WorkerView> holding = status.workers().stream()
                     .filter(each -> each.name().equals(worker) && each.bins() > 0)
-                    .toList();
-            if (holding.isEmpty() || !holding.getFirst().draining()) {
+                    .findFirst();
+            // A new leader shows no bins for a lane that it has yet to read, but is not running until then.
+            if (holding.map(each -> !each.draining()).orElse(status.running())) {
                 return holding.isEmpty();
             }
             Waits.sleep(POLL);

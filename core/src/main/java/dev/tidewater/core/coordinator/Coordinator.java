@@ -105,6 +105,11 @@ public final class Coordinator implements AutoCloseable {
         return candidate.isLeader();
     }
 
+    /// Whether its log has stalled for so long that another may have claimed a term, unseen.
+    public boolean isInDoubt() {
+        return context.log().stalledMs() > context.settings().leaderTimeoutMs();
+    }
+
     /// The name of the coordinator that holds the newest term, if any is known.
     public @Nullable String leader() {
         return candidate.leader();
@@ -120,7 +125,12 @@ public final class Coordinator implements AutoCloseable {
     }
 
     public StatusView status() {
-        return leading().status();
+        StatusView status = leading().status();
+        return isInDoubt()
+                ? status.doubted(
+                        "%s has waited %d s for Kafka, so it may have been replaced, and all of this may be out of date"
+                                .formatted(status.leader(), context.log().stalledMs() / 1000))
+                : status;
     }
 
     /// The tenures that last, by stage and bin.
@@ -206,7 +216,7 @@ public final class Coordinator implements AutoCloseable {
         return leading().plans().schedules();
     }
 
-    /// Lets the steps under way finish, and starts no more.
+    /// Lets the steps under way finish, apart from those that wait for a named time, and starts no more.
     public CompletableFuture<PlanView> pause(long plan) {
         return leading().plans().pause(plan);
     }

@@ -9,6 +9,7 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +89,14 @@ public final class History {
         }
     }
 
+    /// The bins whose tenures are kept, numbered within their stage.
+    ///
+    /// @param onTenure is run for each that is added, and may throw to keep the history small
+    public record Scope(IntPredicate bins, Runnable onTenure) {
+        public static final Scope ALL = new Scope(_ -> true, () -> {});
+    }
+
+    private final Scope scope;
     private final Stage stage;
     private final int lane;
     private final LaneLedger ledger;
@@ -97,6 +106,11 @@ public final class History {
 
     /// Begins before the ledger's first record.
     public History(Layout layout, LaneId lane) {
+        this(layout, lane, Scope.ALL);
+    }
+
+    History(Layout layout, LaneId lane, Scope scope) {
+        this.scope = scope;
         this.stage = layout.stage(lane.stage());
         this.lane = lane.index();
         this.ledger = new LaneLedger(layout, lane);
@@ -106,8 +120,8 @@ public final class History {
     }
 
     /// Begins at a summary, with the tenures that last there.
-    History(Layout layout, LaneId lane, LaneLedger.Snapshot summary) {
-        this(layout, lane);
+    History(Layout layout, LaneId lane, Scope scope, LaneLedger.Snapshot summary) {
+        this(layout, lane, scope);
         ledger.load(summary);
         rejections.addAll(ledger.rejections().kept());
         trimmedGeneration = summary.generation();
@@ -159,10 +173,11 @@ public final class History {
     private void startHead(int bin, List<Span> own) {
         Tenure head = ledger.status(bin).head();
         Cut cut = ledger.cut(bin);
-        if (head != null && cut != null) {
+        if (head != null && cut != null && scope.bins().test(stage.binNumber(lane, bin))) {
             Long fromMs =
                     own.isEmpty() ? Long.valueOf(cut.timeMs()) : own.getLast().toMs();
             if (fromMs != null) {
+                scope.onTenure().run();
                 own.add(Span.begun(stage, lane, bin, head, fromMs, cut));
             }
         }

@@ -21,23 +21,29 @@ public final class HistoryReader {
 
     private final Layout layout;
     private final LaneId lane;
+    private final History.Scope scope;
     private final long start;
     /// The records before the first summary, which may fold to any of them.
     private final NavigableMap<Long, LedgerRecord> waiting = new TreeMap<>();
 
     private @Nullable History history;
 
-    private HistoryReader(Layout layout, LaneId lane, long start) {
+    private HistoryReader(Layout layout, LaneId lane, History.Scope scope, long start) {
+        this.scope = scope;
         this.layout = layout;
         this.lane = lane;
         this.start = start;
-        this.history = start == 0 ? new History(layout, lane) : null;
+        this.history = start == 0 ? new History(layout, lane, scope) : null;
     }
 
     /// Begins again whenever a trim overtakes it. Returns null if the source ends before the first summary.
     public static @Nullable History read(Layout layout, LaneId lane, Source source) {
+        return read(layout, lane, History.Scope.ALL, source);
+    }
+
+    private static @Nullable History read(Layout layout, LaneId lane, History.Scope scope, Source source) {
         for (long start = 0; ; ) {
-            HistoryReader reader = new HistoryReader(layout, lane, start);
+            HistoryReader reader = new HistoryReader(layout, lane, scope, start);
             try {
                 source.read(start, reader::take);
                 return reader.history;
@@ -49,7 +55,11 @@ public final class HistoryReader {
 
     /// The same, for a source that reads to the present end, and so must come to a summary.
     public static History readAll(Layout layout, LaneId lane, Source source) {
-        History history = read(layout, lane, source);
+        return readAll(layout, lane, History.Scope.ALL, source);
+    }
+
+    public static History readAll(Layout layout, LaneId lane, History.Scope scope, Source source) {
+        History history = read(layout, lane, scope, source);
         if (history == null) {
             throw new IllegalStateException(layout.ledger(lane) + " has lost records, and holds no summary of them");
         }
@@ -60,7 +70,7 @@ public final class HistoryReader {
         if (history != null) {
             history.apply(record);
         } else if (record instanceof LedgerRecord.Summary summary && summary.foldsTo() >= start) {
-            history = new History(layout, lane, summary.snapshot());
+            history = new History(layout, lane, scope, summary.snapshot());
             waiting.tailMap(summary.foldsTo()).values().forEach(history::apply);
         } else {
             waiting.put(offset, record);

@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
 /// An immutable set of bins of one lane, numbered from 0 within it. Written as ranges: `0-63,70`.
 public final class BinSet {
     public static final BinSet EMPTY = new BinSet(new BitSet());
-    /// The most bins that a stage may have.
+    /// The most bins that may be asked for in a stage.
     public static final int MAX_BINS = 1 << 17;
+    /// Each lane's share is rounded up, so a stage can have more.
+    private static final int MAX_ROUNDED_BINS = 2 * MAX_BINS;
 
     private final BitSet bits;
 
@@ -45,8 +47,8 @@ public final class BinSet {
             String[] ends = range.split("-", 2);
             int first = Integer.parseInt(ends[0].strip());
             int last = Integer.parseInt(ends[ends.length - 1].strip());
-            if (last < first || last >= MAX_BINS) {
-                throw new IllegalArgumentException("'" + range + "' is not a range of bins below " + MAX_BINS);
+            if (last < first || last >= MAX_ROUNDED_BINS) {
+                throw new IllegalArgumentException("'" + range + "' is not a range of bins below " + MAX_ROUNDED_BINS);
             }
             bits.set(first, last + 1);
         }

@@ -100,7 +100,7 @@ public final class Worker implements AutoCloseable {
         this.spareTime = new SpareTime(clock);
         this.witness = new LossWitness(context);
         this.heartbeats = new Heartbeats(context, link, witness, site, isFirst);
-        this.inspector = new KeyInspector(layout, link, known);
+        this.inspector = new KeyInspector(context, link, known);
         this.retirement = new Retirement(clock);
         this.guards = new OutputGuards(context, lanes, witness::stops);
     }

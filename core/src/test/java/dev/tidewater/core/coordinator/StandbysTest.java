@@ -1,10 +1,12 @@
 package dev.tidewater.core.coordinator;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.coordinator.lanes.LongReplay;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.ledger.LedgerRecord.Assign;
 import dev.tidewater.core.ledger.LedgerRecord.Evicted;
 import dev.tidewater.core.ledger.LedgerRecord.Follow;
@@ -114,6 +116,38 @@ class StandbysTest {
         far.copies = true;
         rig.run(2_000);
         assertThat(followed(rig)).containsExactly(0, 0, 0, BINS);
+    }
+
+    @Test
+    void aMoveThatWaitsForItsTimeKeepsNoBinFromItsStandby() {
+        Rig rig = covered(3);
+        BinSet inEachLane = BinSet.of(rig.leader().owners().stream()
+                .filter(span -> span.stage() == 0 && span.worker().equals("w0"))
+                .collect(toMap(History.Span::lane, History.Span::bin, Math::min))
+                .values()
+                .stream()
+                .mapToInt(Integer::intValue));
+        rig.await(rig.leader().move(0, inEachLane, "w1", rig.clock.wallMs() + 3_600_000, Start.NOW));
+        rig.run(2_000);
+        rig.kill("w2");
+        rig.run(30_000);
+
+        assertThat(uncovered(rig)).isZero();
+    }
+
+    @Test
+    void whereTheOtherRackHasTooFewWorkersTheSecondStandbyIsOnAnotherMachine() {
+        Rig rig = Rig.running(4, 2);
+        rig.writers.values().forEach(writer -> writer.site = new Site("a", writer.writer.worker()));
+        rig.writer("w3").site = new Site("b", "w3");
+        rig.run(30_000);
+
+        assertThat(followed(rig).stream().mapToInt(Integer::intValue).sum()).isEqualTo(2 * BINS);
+        assertThat(rig.worker("w3").followedBins())
+                .isEqualTo(BINS - rig.worker("w3").bins());
+        int follows = rig.records(Follow.class).size();
+        rig.run(30_000);
+        assertThat(rig.records(Follow.class)).hasSize(follows);
     }
 
     @Test

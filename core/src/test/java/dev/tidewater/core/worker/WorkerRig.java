@@ -152,6 +152,7 @@ public final class WorkerRig {
     public static final class Leader implements Link {
         final Queue<CoordinatorMessage> messages = new ArrayDeque<>();
         public final List<WorkerMessage.Heartbeat> heartbeats = new ArrayList<>();
+        final List<WorkerMessage.KeyState> keyStates = new ArrayList<>();
         final List<WorkerMessage.Frontier> frontiers = new ArrayList<>();
 
         @Override
@@ -165,6 +166,8 @@ public final class WorkerRig {
         public void sendToLeader(WorkerMessage message) {
             if (message instanceof WorkerMessage.Frontiers report) {
                 frontiers.addAll(report.frontiers());
+            } else if (message instanceof WorkerMessage.KeyState state) {
+                keyStates.add(state);
             }
         }
 

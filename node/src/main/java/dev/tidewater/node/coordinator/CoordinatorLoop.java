@@ -7,6 +7,7 @@ import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.node.Retries;
+import dev.tidewater.node.http.Standing;
 import dev.tidewater.node.http.Unavailable;
 import java.time.Duration;
 import java.util.Queue;
@@ -28,7 +29,7 @@ final class CoordinatorLoop {
 
     private final Inbox<WorkerMessage> inbox = new Inbox<>();
     private final Queue<Consumer<Coordinator>> calls = new ArrayBlockingQueue<>(WAITING_CALLS);
-    private volatile boolean leads;
+    private volatile Standing standing = Standing.STANDS_BY;
     private volatile boolean knowsLeader;
     private volatile long logStalledMs;
 
@@ -40,7 +41,7 @@ final class CoordinatorLoop {
                 inbox.waitOn(opened);
                 drive(opened, coordinator);
                 inbox.waitOn(null);
-                leads = false;
+                standing = Standing.STANDS_BY;
                 knowsLeader = false;
                 LOG.warn("Starting afresh: {}", coordinator.failure());
             }
@@ -56,15 +57,26 @@ final class CoordinatorLoop {
                 call.accept(coordinator);
             }
             worked |= coordinator.doWork();
-            leads = coordinator.isLeader();
+            standing = standingOf(coordinator);
             knowsLeader = coordinator.leader() != null;
             logStalledMs = opened.stalledMs();
             opened.poll(worked || call != null ? 0 : coordinator.idleNs());
         }
     }
 
+    private static Standing standingOf(Coordinator coordinator) {
+        if (!coordinator.isLeader()) {
+            return Standing.STANDS_BY;
+        }
+        return coordinator.isInDoubt() ? Standing.IN_DOUBT : Standing.LEADS;
+    }
+
+    Standing standing() {
+        return standing;
+    }
+
     boolean leads() {
-        return leads;
+        return standing == Standing.LEADS;
     }
 
     boolean knowsLeader() {

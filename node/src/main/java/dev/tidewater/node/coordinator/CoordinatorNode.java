@@ -40,7 +40,7 @@ public final class CoordinatorNode {
         ApiServer.start(
                 config,
                 new ApiHandler(
-                        name, config, token, loop::leads, new Endpoints(cluster, () -> versions, loop).routes()));
+                        name, config, token, loop::standing, new Endpoints(cluster, () -> versions, loop).routes()));
         StoredLogbook logbook = new StoredLogbook(cluster.openStore());
         ExchangeBoard board = new ExchangeBoard();
         Executor planner = Executors.newSingleThreadExecutor(

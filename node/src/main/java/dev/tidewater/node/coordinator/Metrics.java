@@ -27,8 +27,24 @@ final class Metrics {
         return metrics.text.toString();
     }
 
+    /// Of a leader that may have been replaced. Its figures would be old, but alerts must go off.
+    static String inDoubt() {
+        Metrics metrics = new Metrics();
+        metrics.running(false);
+        metrics.problems(1);
+        return text(Optional.empty()) + metrics.text;
+    }
+
+    private void running(boolean running) {
+        one("running", "Whether every bin is known to have a living owner.", bit(running));
+    }
+
+    private void problems(int count) {
+        one("problems", "Problems that the status lists.", count);
+    }
+
     private void cluster(StatusView status) {
-        one("running", "Whether every bin has a living owner.", bit(status.running()));
+        running(status.running());
         one("term", "The leader's term.", status.term());
         one("bins", "Bins of all stages.", status.bins());
         one("bins_waiting", "Bins with no living owner.", status.binsWaiting());
@@ -41,7 +57,7 @@ final class Metrics {
                 "Inputs rejected because the job's code failed with an error or passed a limit.",
                 status.rejected().total());
         one("autopilot", "Whether autopilot is on.", bit(status.autopilot()));
-        one("problems", "Problems that the status lists.", status.problems().size());
+        problems(status.problems().size());
         StatusView.StoreView store = status.store();
         if (store != null) {
             one("store_damaged_files", "Live files that are corrupt or gone in the store.", store.damagedFiles());

@@ -1,5 +1,6 @@
 package dev.tidewater.node.http;
 
+import static java.net.HttpURLConnection.HTTP_NOT_AUTHORITATIVE;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
@@ -26,7 +27,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 /// Calls the API, whichever coordinator leads. It first asks all of them at once for a way to the leader, so that a
 /// paused one delays nothing and a command is sent only once.
 public final class ApiClient {
-    /// Answers 200 from the leader, and so through any standby that can reach it.
+    /// Answers 200 from the leader, and so through any standby that can reach it. One that is
+    /// [Standing#IN_DOUBT] answers 203.
     static final String LEADER_PATH = "/api/leader";
     /// Marks a call from a standby, which the receiver does not pass on again.
     static final String FORWARDED = "Tidewater-Forwarded";
@@ -116,12 +118,13 @@ public final class ApiClient {
     }
 
     private static <T> T patiently(Attempt<T> attempt) throws InterruptedException {
-        long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
-        while (true) {
+        // Counted from the first failure, which takes minutes if the leader is paused in the middle of the call.
+        for (Long failedNs = null; ; ) {
             try {
                 return attempt.run();
             } catch (Unavailable e) {
-                if (System.nanoTime() - deadlineNs > 0) {
+                failedNs = failedNs == null ? Long.valueOf(System.nanoTime()) : failedNs;
+                if (System.nanoTime() - failedNs > PATIENCE.toNanos()) {
                     throw e;
                 }
                 Thread.sleep(RETRY);
@@ -141,6 +144,7 @@ public final class ApiClient {
         }
         StringJoiner outcomes = new StringJoiner("; ");
         int distrusted = 0;
+        URI inDoubt = null;
         for (int answered = 0; answered < addresses.size(); answered++) {
             Probe probe = probes.take();
             if (probe.status == HTTP_OK) {
@@ -149,8 +153,12 @@ public final class ApiClient {
             if (probe.status == HTTP_UNAUTHORIZED) {
                 throw new UserError(probe.address + " refused the token. Use the cluster's own token file.");
             }
+            inDoubt = probe.status == HTTP_NOT_AUTHORITATIVE ? probe.address : inDoubt;
             outcomes.add(probe.address + " " + probe.outcome);
             distrusted += probe.isDistrusted ? 1 : 0;
+        }
+        if (inDoubt != null) {
+            return inDoubt;
         }
         if (distrusted == addresses.size() && !forwards) {
             throw new UserError(outcomes + ". " + Tls.TRUST_ADVICE);

@@ -3,7 +3,9 @@ package dev.tidewater.node.http;
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
+import static java.net.HttpURLConnection.HTTP_NOT_AUTHORITATIVE;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -20,7 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,16 +33,21 @@ public final class ApiHandler implements HttpHandler {
 
     private final List<Route> routes;
     private final Token token;
-    private final BooleanSupplier leads;
+    private final Supplier<Standing> standing;
     private final ApiClient peers;
 
-    public ApiHandler(String name, Config config, Token token, BooleanSupplier leads, List<Route> routes) {
+    public ApiHandler(String name, Config config, Token token, Supplier<Standing> standing, List<Route> routes) {
         this.routes = new ArrayList<>(routes);
         this.routes.add(new Route(
-                "GET", ApiClient.LEADER_PATH, Route.Access.LEADER, Set.of(), _ -> Reply.json(Map.of("leader", name))));
+                "GET",
+                ApiClient.LEADER_PATH,
+                Route.Access.LEADER,
+                Set.of(),
+                _ -> Reply.json(Map.of("leader", name))
+                        .withStatus(standing.get() == Standing.LEADS ? HTTP_OK : HTTP_NOT_AUTHORITATIVE)));
         this.routes.addAll(Dashboard.routes());
         this.token = token;
-        this.leads = leads;
+        this.standing = standing;
         this.peers = new ApiClient(config, token, true);
     }
 
@@ -103,10 +110,14 @@ public final class ApiHandler implements HttpHandler {
         if (hasArgumentsInBody(exchange)) {
             throw new UserError("Put the arguments in the query, not in the body.");
         }
-        if (route.access() != Route.Access.LEADER || leads.getAsBoolean()) {
+        boolean isForwarded = exchange.getRequestHeaders().containsKey(ApiClient.FORWARDED);
+        Standing now = standing.get();
+        if (route.access() != Route.Access.LEADER
+                || now == Standing.LEADS
+                || (now == Standing.IN_DOUBT && isForwarded)) {
             return route.handler().apply(request);
         }
-        if (exchange.getRequestHeaders().containsKey(ApiClient.FORWARDED)) {
+        if (isForwarded) {
             throw new Unavailable("This coordinator does not lead. Try again.");
         }
         return peers.forward(request);

@@ -24,6 +24,10 @@ public record Reply(int status, String contentType, String body) {
         return new Reply(status, JSON, json(new Failure(error)).body);
     }
 
+    Reply withStatus(int other) {
+        return new Reply(other, contentType, body);
+    }
+
     public <T> T as(Class<T> type) {
         return Json.read(body.getBytes(UTF_8), type);
     }

@@ -28,8 +28,10 @@ public record Request(String method, String path, Map<String, String> query) {
         String raw = uri.getRawQuery();
         for (String pair : raw == null || raw.isEmpty() ? new String[0] : raw.split("&")) {
             String[] sides = pair.split("=", 2);
-            query.put(
-                    URLDecoder.decode(sides[0], UTF_8), sides.length < 2 ? "true" : URLDecoder.decode(sides[1], UTF_8));
+            String name = URLDecoder.decode(sides[0], UTF_8);
+            if (query.put(name, sides.length < 2 ? "true" : URLDecoder.decode(sides[1], UTF_8)) != null) {
+                throw new UserError("Give the argument '" + name + "' only once.");
+            }
         }
         return new Request(method, uri.getPath(), query);
     }

@@ -30,6 +30,7 @@ class ApiTest {
     private final List<ApiServer> servers = new ArrayList<>();
     private final List<String> done = new CopyOnWriteArrayList<>();
     private volatile int leader = 2;
+    private volatile int inDoubt;
 
     @AfterEach
     void close() {
@@ -56,6 +57,7 @@ class ApiTest {
         assertThat(status("POST", "/api/do?dryrun=true", bearer, "")).isEqualTo(400);
         assertThat(status("POST", "/api/do?what=x", bearer, "{\"dryRun\": true}"))
                 .isEqualTo(400);
+        assertThat(status("POST", "/api/do?what=x&what=y", bearer, "")).isEqualTo(400);
         assertThat(status("POST", "/api/do", bearer, "")).isEqualTo(400);
         assertThat(status("GET", "/api/do?what=x", bearer, "")).isEqualTo(405);
         assertThat(done).isEmpty();
@@ -70,6 +72,21 @@ class ApiTest {
                 .call(Request.post("/api/do").with("what", "a b&c=é"));
 
         assertThat(done).containsExactly("2: a b&c=é");
+    }
+
+    @Test
+    void aLeaderInDoubtAnswersOnlyIfNoOtherLeads() {
+        Config config = config("http");
+        inDoubt = 1;
+        start(config);
+        ApiClient viaOld = new ApiClient(config.with(Map.of("api", url("http", 1))), TOKEN);
+        viaOld.call(Request.post("/api/do").with("what", "replaced"));
+
+        leader = 0;
+        new ApiClient(config.with(Map.of("api", url("http", 2))), TOKEN)
+                .call(Request.post("/api/do").with("what", "no Kafka"));
+
+        assertThat(done).containsExactly("2: replaced", "1: no Kafka");
     }
 
     @Test
@@ -157,7 +174,14 @@ class ApiTest {
                         Set.of("what"),
                         request -> Reply.json(done.add(number + ": " + request.need("what", text -> text)))));
         servers.add(
-                ApiServer.start(config, new ApiHandler("c" + number, config, TOKEN, () -> leader == number, routes)));
+                ApiServer.start(config, new ApiHandler("c" + number, config, TOKEN, () -> standingOf(number), routes)));
+    }
+
+    private Standing standingOf(int number) {
+        if (number == leader) {
+            return Standing.LEADS;
+        }
+        return number == inDoubt ? Standing.IN_DOUBT : Standing.STANDS_BY;
     }
 
     private int status(String method, String path, String authorization, String body) throws Exception {

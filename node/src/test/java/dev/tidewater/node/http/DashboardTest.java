@@ -41,7 +41,8 @@ class DashboardTest {
     @BeforeEach
     void serve() {
         Config config = Config.empty().with(Map.of("api", address.toString(), "api-port", "" + address.getPort()));
-        server = ApiServer.start(config, new ApiHandler("coordinator-0", config, TOKEN, () -> true, leader.routes()));
+        server = ApiServer.start(
+                config, new ApiHandler("coordinator-0", config, TOKEN, () -> Standing.LEADS, leader.routes()));
     }
 
     @AfterEach

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.LaneId;
@@ -20,8 +21,8 @@ import java.util.Map;
 import java.util.function.BiPredicate;
 
 /// Without faults, bins move only as an applied plan says: no step starts while it is paused or
-/// once it is cancelled, none is committed before its plan's time or after a cancellation, and the autopilot plans only
-/// while it is on.
+/// once it is cancelled, none is committed before its plan's time or after a cancellation, none with a named time
+/// is committed during a pause, and the autopilot plans only while it is on.
 ///
 /// It reads the cluster's ledger as plain JSON, and so shares none of the coordinator's rules.
 public final class PlansAreObeyed implements Invariant {
@@ -48,7 +49,7 @@ public final class PlansAreObeyed implements Invariant {
                 startsUntilMs = nowMs + IN_FLIGHT_MS;
             }
             if (isDue(nowMs)) {
-                commitsUntilMs = Long.MAX_VALUE;
+                commitsUntilMs = plan.plannedMs() == Tenure.AT_ONCE ? Long.MAX_VALUE : nowMs + IN_FLIGHT_MS;
             }
             if (next == Plan.State.CANCELLED) {
                 commitsUntilMs = Math.min(commitsUntilMs, nowMs + IN_FLIGHT_MS);

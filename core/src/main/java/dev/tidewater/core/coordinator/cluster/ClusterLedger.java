@@ -75,7 +75,14 @@ public final class ClusterLedger {
     /// For the leader only. The answer is made once the decision has been read back as valid.
     public <T> CompletableFuture<T> decide(ClusterRecord.Decision decision, Supplier<T> answer) {
         CompletableFuture<T> future = new CompletableFuture<>();
-        append(decision, () -> future.complete(answer.get()), future::completeExceptionally);
+        Runnable onValid = () -> {
+            try {
+                future.complete(answer.get());
+            } catch (RefusedException e) { // Its plan may have been forgotten meanwhile.
+                future.completeExceptionally(e);
+            }
+        };
+        append(decision, onValid, future::completeExceptionally);
         return future;
     }
 

@@ -4,6 +4,8 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
 import java.util.SortedMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// A plan as the cluster's ledger has it. How far a pending step has got is in its lane's ledger alone.
@@ -37,6 +39,13 @@ public record StoredPlan(long id, Plan plan, Plan.State state, long startAtMs, S
 
     public int pendingSteps() {
         return plan.steps().size() - outcomes.size();
+    }
+
+    /// The steps that have not ended.
+    public Stream<Step> pending() {
+        return IntStream.range(0, plan.steps().size())
+                .filter(index -> !outcomes.containsKey(index))
+                .mapToObj(plan.steps()::get);
     }
 
     public boolean isApplied() {

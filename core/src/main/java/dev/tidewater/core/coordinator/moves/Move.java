@@ -256,7 +256,7 @@ public final class Move {
         } else if (!(followed.ready().containsAll(bins) || isNearEnough(to, followed)) || !roster.isResponsive(to)) {
             long missingMb = Math.ceilDiv(followed.missingBytes(), 1 << 20);
             enter(Phase.COPYING, to.worker() + (missingMb > 0 ? " to copy " + missingMb + " MiB" : " to catch up"));
-        } else if (!mayCommit) {
+        } else if (!mayCommit || isPausedBeforeItsTime()) {
             enter(Phase.READY, whyNotDue() + ", with its bins copied");
         } else if (clock.wallMs() < plan.plannedMs() - LEAD_MS - mostAheadMs) {
             enter(Phase.READY, "its planned time, " + Instant.ofEpochMilli(plan.plannedMs()));
@@ -273,6 +273,11 @@ public final class Move {
             lane.assign(bins, to, plan.plannedMs(), new Transfer.Cause(planId, index, requireNonNull(startedMs)));
             enter(Phase.ASSIGNED, step.from().worker() + " to release the bins");
         }
+    }
+
+    /// A pause lets the steps under way finish, but one with a named time only waits until it is committed.
+    private boolean isPausedBeforeItsTime() {
+        return plan.plannedMs() != Tenure.AT_ONCE && cluster.plan(planId).state() == Plan.State.PAUSED;
     }
 
     /// A step whose time has passed, perhaps because it is stuck, holds up no other.

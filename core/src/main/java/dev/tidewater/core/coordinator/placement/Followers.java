@@ -16,6 +16,7 @@ import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Site;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,6 +32,9 @@ public final class Followers {
     /// A bin that has lost its standby is soon checkpointed, which spares the next one minutes of replay. That
     /// is waited for unless its checkpoint is younger than this, and for no longer.
     private static final long RECENT_MS = 8_000;
+
+    /// So many of each bin's standbys are to be at least so far from its owner, as the candidates are.
+    private record Tier(Site.Distance least, int standbys, List<Member> candidates) {}
 
     private final int standbys;
     private final Roster roster;
@@ -87,17 +91,17 @@ public final class Followers {
         boolean isLacking = false;
         for (Member owner : holders) {
             if (standbys > 0 && !owner.holding(lane.id()).newest().isEmpty()) {
-                Site.Distance farthest = farthest(owner, roomy);
-                StandbyCount count = keep(lane, owner, farthest, offers, unwanted);
-                isLacking |= !count.lacking().isEmpty();
-                BinSet due = mayAdd ? worthLoading(lane, count.lacking().intersect(settled)) : BinSet.EMPTY;
-                if (!due.isEmpty()) {
-                    List<Member> candidates = roomy.stream()
-                            .filter(other -> !other.worker().equals(owner.worker()))
-                            .filter(other -> distance(owner, other) == farthest)
-                            .toList();
-                    isHeldBack |= placer.add(lane, owner, due, count, standbys, candidates, moving);
+                BinSet lacking = BinSet.EMPTY;
+                for (Tier tier : tiers(owner, roomy)) {
+                    StandbyCount count = keep(lane, owner, tier, offers, unwanted);
+                    BinSet wanted = count.lacking().minus(lacking);
+                    lacking = lacking.union(wanted);
+                    BinSet due = mayAdd ? worthLoading(lane, wanted.intersect(settled)) : BinSet.EMPTY;
+                    if (!due.isEmpty()) {
+                        isHeldBack |= placer.add(lane, owner, due, count, tier.standbys(), tier.candidates(), moving);
+                    }
                 }
+                isLacking |= !lacking.isEmpty();
             }
         }
         if (!isLacking) {
@@ -131,12 +135,29 @@ public final class Followers {
         return bins;
     }
 
-    private static Site.Distance farthest(Member owner, List<Member> others) {
-        return others.stream()
+    /// The farthest come first. A nearer tier is there only if the farther ones have too few workers.
+    private List<Tier> tiers(Member owner, List<Member> roomy) {
+        List<Member> others = roomy.stream()
                 .filter(other -> !other.worker().equals(owner.worker()))
+                .toList();
+        List<Tier> tiers = new ArrayList<>();
+        for (Site.Distance least : others.stream()
                 .map(other -> distance(owner, other))
-                .max(Comparator.naturalOrder())
-                .orElse(Site.Distance.PROCESS);
+                .distinct()
+                .sorted(Comparator.reverseOrder())
+                .toList()) {
+            List<Member> candidates = others.stream()
+                    .filter(other -> distance(owner, other).compareTo(least) >= 0)
+                    .toList();
+            int workers =
+                    (int) candidates.stream().map(Member::worker).distinct().count();
+            if (workers >= standbys || candidates.size() == others.size()) {
+                tiers.add(new Tier(least, standbys, candidates));
+                return tiers;
+            }
+            tiers.add(new Tier(least, workers, candidates));
+        }
+        return List.of(new Tier(Site.Distance.PROCESS, standbys, List.of()));
     }
 
     private static Site.Distance distance(Member one, Member other) {
@@ -146,10 +167,10 @@ public final class Followers {
     /// Takes the best standbys of an owner's bins out of `unwanted`. One that is nearer than it need be stays only
     /// until a farther one is warm, and is not in the count that is returned.
     private StandbyCount keep(
-            Lane lane, Member owner, Site.Distance farthest, Map<Member, BinSet> offers, Map<Member, BinSet> unwanted) {
+            Lane lane, Member owner, Tier tier, Map<Member, BinSet> offers, Map<Member, BinSet> unwanted) {
         BinSet bins = owner.holding(lane.id()).newest();
-        StandbyCount far = new StandbyCount(bins, owner.worker(), standbys);
-        StandbyCount warm = new StandbyCount(bins, owner.worker(), standbys);
+        StandbyCount far = new StandbyCount(bins, owner.worker(), tier.standbys());
+        StandbyCount warm = new StandbyCount(bins, owner.worker(), tier.standbys());
         List<Member> followers = offers.keySet().stream()
                 .sorted(Comparator.comparing((Member other) -> distance(owner, other))
                         .reversed())
@@ -159,7 +180,7 @@ public final class Followers {
                 BinSet offer = offers.getOrDefault(follower, BinSet.EMPTY);
                 offer = onlyWarm ? offer.intersect(follower.followed(lane.id()).warm()) : offer;
                 BinSet kept;
-                if (distance(owner, follower).compareTo(farthest) >= 0) {
+                if (distance(owner, follower).compareTo(tier.least()) >= 0) {
                     kept = far.add(offer, follower);
                     var _ = warm.add(onlyWarm ? kept : BinSet.EMPTY, follower);
                 } else {

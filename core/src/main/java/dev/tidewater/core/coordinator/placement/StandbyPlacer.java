@@ -32,8 +32,8 @@ final class StandbyPlacer {
     /// Returns whether a standby has to wait for the pace.
     ///
     /// @param bins those of the owner's that may be given standbys now
-    /// @param candidates all that have room, and are as far from the owner as can be
-    /// @param moving the bins that each writer follows for moves, by its id; those writers get none for now
+    /// @param candidates all that have room, and are far enough from the owner
+    /// @param moving the bins that each writer follows for moves, by its id; they get none until those are ready
     boolean add(
             Lane lane,
             Member owner,
@@ -53,7 +53,9 @@ final class StandbyPlacer {
             if (left <= 0 && !isWantedOfAnother(wanted, standby, chosen, count, lane, owned, share)) {
                 left = share;
             }
-            BinSet piece = moving.containsKey(standby.id()) ? BinSet.EMPTY : pieceOf(lane, wanted, left, standby);
+            boolean isFree =
+                    standby.followed(lane.id()).ready().containsAll(moving.getOrDefault(standby.id(), BinSet.EMPTY));
+            BinSet piece = isFree ? pieceOf(lane, wanted, left, standby) : BinSet.EMPTY;
             if (!piece.isEmpty() && !spacer.admits(standby.worker())) {
                 isHeldBack = true;
             } else if (!piece.isEmpty()) {

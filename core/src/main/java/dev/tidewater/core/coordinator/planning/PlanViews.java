@@ -30,8 +30,8 @@ public final class PlanViews {
         this.pacer = pacer;
     }
 
-    PlanView preview(Plan plan, String id) {
-        return of(new StoredPlan(0, plan, Plan.State.PREVIEW, 0, new TreeMap<>()), id, true);
+    PlanView preview(Plan plan, long startAtMs, String id) {
+        return of(new StoredPlan(0, plan, Plan.State.PREVIEW, startAtMs, new TreeMap<>()), id, true);
     }
 
     /// A plan with no steps, which is not stored.
@@ -45,10 +45,7 @@ public final class PlanViews {
 
     private PlanView of(StoredPlan stored, @Nullable String preview, boolean withSteps) {
         Plan plan = stored.plan();
-        List<Step> pending = IntStream.range(0, plan.steps().size())
-                .filter(index -> !stored.outcomes().containsKey(index))
-                .mapToObj(plan.steps()::get)
-                .toList();
+        List<Step> pending = stored.pending().toList();
         long bytes = plan.steps().stream().mapToLong(Step::bytes).sum();
         int completed = (int) stored.outcomes().values().stream()
                 .filter(StoredPlan.Outcome::movedAll)

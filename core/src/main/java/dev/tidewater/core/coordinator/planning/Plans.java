@@ -15,6 +15,7 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Planner;
+import dev.tidewater.core.plan.Step;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -88,9 +89,40 @@ public final class Plans {
                 : BinSet.of(owner.holding(lane.id()).newest().stream()
                         .filter(bin -> bins.contains(stage.binNumber(lane.id().index(), bin))));
         return planningQueue.add(
-                () -> survey.take(takersOn(worker), named, false),
+                () -> {
+                    checkStaying(stage, bins, worker, Math.max(plannedMs, start.atMs()));
+                    return survey.take(takersOn(worker), named, false);
+                },
                 picture -> picture.planner().moveTo(picture.takersOn(worker)),
                 result -> submit(plan(Plan.Kind.MOVE, worker, plannedMs, checkRoom(result)), start));
+    }
+
+    /// Bins that the worker has now get no step, so no other plan may take them away before this one's time.
+    private void checkStaying(Stage stage, BinSet bins, String worker, long timeMs) {
+        for (StoredPlan other : ledger.state().plans()) {
+            long otherMs = Math.max(other.plan().plannedMs(), other.startAtMs());
+            if (other.isApplied()
+                    && other.state() != Plan.State.CANCELLED
+                    && otherMs <= Math.max(timeMs, clock.wallMs())) {
+                BinSet leaving = BinSet.of(other.pending()
+                        .filter(step -> step.lane().stage() == stage.index()
+                                && !step.to().worker().equals(worker))
+                        .flatMapToInt(step -> ownedBy(worker, step).stream()
+                                .map(bin -> stage.binNumber(step.lane().index(), bin)))
+                        .filter(bins::contains));
+                if (!leaving.isEmpty()) {
+                    throw invalid("plan %d is to move bins %s off %s first; cancel it, or ask again when they have gone"
+                            .formatted(other.id(), leaving, worker));
+                }
+            }
+        }
+    }
+
+    private BinSet ownedBy(String worker, Step step) {
+        return roster.latest().stream()
+                .filter(member -> member.worker().equals(worker))
+                .map(member -> member.holding(step.lane()).newest().intersect(step.bins()))
+                .reduce(BinSet.EMPTY, BinSet::union);
     }
 
     private List<Member> takersOn(String worker) {
@@ -175,8 +207,11 @@ public final class Plans {
         return applied;
     }
 
-    public CompletableFuture<PlanView> applyPreview(String id, long startAtMs) {
-        Plan plan = previews.current(id);
+    /// Starts a preview at the time that was asked for, or with 0 at the one that its dry run was given.
+    public CompletableFuture<PlanView> applyPreview(String id, long askedMs) {
+        Previews.Kept preview = previews.current(id);
+        Plan plan = preview.plan();
+        long startAtMs = askedMs == 0 ? preview.startAtMs() : askedMs;
         checkInTime(plan, "preview " + id, startAtMs);
         if (plan.kind() != Plan.Kind.DRAIN) {
             return submit(plan, Start.at(startAtMs));
@@ -278,15 +313,17 @@ public final class Plans {
 
     private CompletableFuture<PlanView> submit(Plan plan, Start start) {
         if (start.state() == Plan.State.PREVIEW) {
-            return CompletableFuture.completedFuture(views.preview(plan, previews.keep(plan)));
+            return CompletableFuture.completedFuture(
+                    views.preview(plan, start.atMs(), previews.keep(plan, start.atMs())));
         }
         if (plan.steps().isEmpty()) {
             return CompletableFuture.completedFuture(views.empty(plan));
         }
         long waiting = ledger.state().plans().stream()
-                .filter(each -> each.pendingSteps() > 0 && !each.isDue(clock.wallMs()))
+                .filter(each -> each.pendingSteps() > 0
+                        && (!each.isDue(clock.wallMs()) || each.plan().plannedMs() > clock.wallMs()))
                 .count();
-        if (waiting >= MAX_SAVED && !start.equals(Start.NOW)) {
+        if (waiting >= MAX_SAVED && (!start.equals(Start.NOW) || plan.plannedMs() != Tenure.AT_ONCE)) {
             throw invalid(MAX_SAVED + " plans are waiting already; apply or cancel some");
         }
         ClusterRecord.Planned planned = planned(plan, start);

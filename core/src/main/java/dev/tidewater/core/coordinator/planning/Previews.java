@@ -19,7 +19,7 @@ final class Previews {
     private static final long VALID_MS = 600_000;
 
     /// @param takers the ids of the writers that could be given bins
-    private record Kept(Plan plan, long madeMs, List<Long> takers) {}
+    record Kept(Plan plan, long startAtMs, long madeMs, List<Long> takers) {}
 
     private final ClusterState state;
     private final Roster roster;
@@ -34,9 +34,9 @@ final class Previews {
     }
 
     /// Returns its id, which no other term uses.
-    String keep(Plan plan) {
+    String keep(Plan plan, long startAtMs) {
         String id = "p" + state.leader().term() + "-" + ++count;
-        kept.put(id, new Kept(plan, clock.nowMs(), takers()));
+        kept.put(id, new Kept(plan, startAtMs, clock.nowMs(), takers()));
         if (kept.size() > MOST) {
             kept.pollFirstEntry();
         }
@@ -49,7 +49,7 @@ final class Previews {
     }
 
     /// Refuses one that is unknown or stale.
-    Plan current(String id) {
+    Kept current(String id) {
         Kept preview = kept.get(id);
         if (preview == null) {
             throw new RefusedException(
@@ -64,7 +64,7 @@ final class Previews {
                     RefusedException.Kind.INVALID,
                     "preview %s is stale, because %s; nothing was moved, so preview again".formatted(id, change));
         }
-        return preview.plan();
+        return preview;
     }
 
     private @Nullable String change(Kept preview) {

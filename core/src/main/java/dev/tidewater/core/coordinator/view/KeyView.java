@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /// @param bin its number within the stage
 /// @param worker null while the bin has no owner
 /// @param generation of the owner's tenure, or 0
-/// @param values each value state as text, or null if the owner did not answer
+/// @param values each value state as text, or null if the owner did not answer or is behind
 public record KeyView(
         int stage,
         int lane,

@@ -3,11 +3,12 @@ package dev.tidewater.core.coordinator.view;
 import dev.tidewater.core.message.Account;
 import dev.tidewater.core.model.JobVersion;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The cluster at a glance.
 ///
-/// @param running whether every bin has a living owner that has started
+/// @param running whether every bin is known to have a living owner that has started
 /// @param bins of all stages
 /// @param binsWaiting how many of them have no such owner
 /// @param binsWithoutStandby how many have no warm standby, so that a takeover would load them from the store
@@ -35,7 +36,29 @@ public record StatusView(
         RejectedView rejected,
         @Nullable StoreView store,
         List<String> problems) {
-    /// One worker, over all its threads. A drain is done when `bins` is 0.
+    /// The same figures, from a leader that cannot vouch for them.
+    public StatusView doubted(String why) {
+        return new StatusView(
+                job,
+                leader,
+                term,
+                false,
+                bins,
+                binsWaiting,
+                binsWithoutStandby,
+                workers,
+                movesPending,
+                handoffs,
+                handoffsFellBack,
+                autopilot,
+                exchanges,
+                upgrades,
+                rejected,
+                store,
+                Stream.concat(Stream.of(why), problems.stream()).toList());
+    }
+
+    /// One worker, over all its threads. A drain is done when `bins` is 0 while the job is `running`.
     ///
     /// @param bins those that it owns, until it has released them
     /// @param followedBins those that it holds as a standby or for a move

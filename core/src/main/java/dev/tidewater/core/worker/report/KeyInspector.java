@@ -6,53 +6,100 @@ import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.lane.LaneWorker;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
-/// Answers the leader's questions about a key's state.
+/// Answers the leader's questions about a key's state. An answer waits until the bin has applied all that its lane held
+/// when the question came, so it is never older than an output or an answer that anyone has seen.
 public final class KeyInspector {
-    private final Layout layout;
+    /// The leader has given up by then.
+    private static final long PATIENCE_MS = 5_000;
+    /// Of all of an answer's values together, so that it fits a frame of the link.
+    private static final int MAX_CHARS = 1 << 20;
+
+    private static final class Question {
+        final long request;
+        final Slice key;
+        final LaneId lane;
+        final int bin;
+        final CompletableFuture<Long> end;
+        final long askedMs;
+        /// The lane's time when the bin was first seen at that end. Timers before it may still be due.
+        long endMs = Long.MAX_VALUE;
+
+        Question(CoordinatorMessage.Inspect inspection, WriterContext context) {
+            request = inspection.request();
+            key = Slice.of(Base64.getDecoder().decode(inspection.keyBase64()));
+            Stage stage = context.layout().stage(inspection.stage());
+            int hash = KeyHash.of(key.array(), 0, key.length());
+            lane = new LaneId(stage.index(), stage.laneOf(hash));
+            bin = stage.binOf(hash);
+            end = context.log().endOffset(stage.partition(lane.index()));
+            askedMs = context.clock().nowMs();
+        }
+
+        boolean isMetBy(Holding holding, Holding.Copy copy) {
+            if (end.state() != Future.State.SUCCESS || copy.cursor.position() < end.resultNow()) {
+                return false;
+            }
+            endMs = Math.min(endMs, copy.timeMs());
+            return holding.frontierMs() >= endMs;
+        }
+    }
+
+    private final WriterContext context;
     private final Link link;
     private final Map<LaneId, LaneWorker> lanes;
-    private final List<CoordinatorMessage.Inspect> unanswered = new ArrayList<>();
+    private final List<Question> unanswered = new ArrayList<>();
 
     /// @param lanes a live view of the writer's lanes
-    public KeyInspector(Layout layout, Link link, Map<LaneId, LaneWorker> lanes) {
-        this.layout = layout;
+    public KeyInspector(WriterContext context, Link link, Map<LaneId, LaneWorker> lanes) {
+        this.context = context;
         this.link = link;
         this.lanes = lanes;
     }
 
     public void ask(CoordinatorMessage.Inspect inspection) {
-        unanswered.add(inspection);
+        unanswered.add(new Question(inspection, context));
     }
 
     public void doWork() {
-        unanswered.removeIf(this::tryAnswer);
+        unanswered.removeIf(
+                question -> tryAnswer(question) || context.clock().nowMs() - question.askedMs > PATIENCE_MS);
     }
 
-    /// Returns false while the key's cells are being read.
-    private boolean tryAnswer(CoordinatorMessage.Inspect inspection) {
-        Slice key = Slice.of(Base64.getDecoder().decode(inspection.keyBase64()));
-        Stage stage = layout.stage(inspection.stage());
-        int hash = KeyHash.of(key.array(), 0, key.length());
-        LaneWorker lane = lanes.get(new LaneId(stage.index(), stage.laneOf(hash)));
-        Holding holding = lane == null ? null : lane.holding(stage.binOf(hash));
+    /// Returns false while the bin is behind, or the key's cells are being read.
+    private boolean tryAnswer(Question question) {
+        LaneWorker lane = lanes.get(question.lane);
+        Holding holding = lane == null ? null : lane.holding(question.bin);
         Map<String, String> values = null;
         if (lane != null && holding != null && holding.copy() != null) {
-            values = lane.runner.describe(
-                    holding.copy().bin, key, holding.copy().cursor.timeMs());
+            Holding.Copy copy = holding.copy();
+            if (!question.isMetBy(holding, copy)) {
+                return false;
+            }
+            values = lane.runner.describe(copy.bin, question.key, copy.cursor.timeMs());
             if (values == null) {
                 return false;
             }
         }
-        link.sendToLeader(new WorkerMessage.KeyState(inspection.request(), values));
+        link.sendToLeader(new WorkerMessage.KeyState(question.request, values == null ? null : shortened(values)));
         return true;
+    }
+
+    private static Map<String, String> shortened(Map<String, String> values) {
+        Map<String, String> all = new LinkedHashMap<>(values);
+        int most = MAX_CHARS / Math.max(1, values.size());
+        all.replaceAll((_, text) -> text.length() <= most ? text : text.substring(0, most) + " (cut short)");
+        return all;
     }
 }

@@ -3,6 +3,8 @@ package dev.tidewater.core.coordinator.planning;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.coordinator.Fixtures;
 import dev.tidewater.core.coordinator.Rig;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.PlanView;
@@ -10,6 +12,7 @@ import dev.tidewater.core.coordinator.view.ScheduleView;
 import dev.tidewater.core.ledger.LedgerRecord.Follow;
 import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.plan.Daily;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
@@ -17,6 +20,7 @@ import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class PlanningTest {
@@ -35,6 +39,82 @@ class PlanningTest {
                 .isEqualTo(shown.steps());
         assertThat(rig.worker("w0").draining()).isTrue();
         assertThatThrownBy(() -> rig.leader().applyPreview(shown.preview(), 0)).hasMessageContaining("preview again");
+    }
+
+    @Test
+    void aPreviewKeepsItsStartTime() {
+        Rig rig = withAnEmptyWorker();
+        long atMs = rig.clock.wallMs() + 30_000;
+        PlanView shown = rig.await(rig.leader().rebalance(Start.dryRunAt(atMs)));
+        rig.await(rig.leader().applyPreview(shown.preview(), 0));
+        rig.run(25_000);
+        assertThat(rig.worker("w2").bins()).isZero();
+
+        rig.run(10_000);
+        assertThat(rig.worker("w2").bins()).isPositive();
+    }
+
+    @Test
+    void aMoveBackToThePresentOwnerIsRefusedWhileTheMoveAwayIsPending() {
+        Rig rig = Rig.running(2, 0);
+        long awayMs = rig.clock.wallMs() + 20_000;
+        rig.await(rig.leader().move(0, BinSet.of(0), "w1", awayMs, Start.NOW));
+        CompletableFuture<PlanView> back = rig.leader().move(0, BinSet.of(0), "w0", awayMs + 10_000, Start.NOW);
+        rig.run(100);
+
+        assertThat(back.exceptionNow()).hasMessageContaining("plan 1 is to move bins 0 off w0 first");
+        assertThat(rig.await(rig.leader().move(0, BinSet.of(0), "w0", awayMs - 10_000, Start.NOW))
+                        .steps())
+                .as("at a time before they leave")
+                .isEmpty();
+    }
+
+    @Test
+    void aPausedMoveDoesNotGoAheadAtItsTime() {
+        Rig rig = Rig.running(2, 0);
+        long id = rig.await(rig.leader().move(0, BinSet.of(0), "w1", rig.clock.wallMs() + 10_000, Start.NOW))
+                .id();
+        rig.run(2_000);
+        rig.await(rig.leader().pause(id));
+        rig.run(20_000);
+        assertThat(rig.leader().moves()).extracting(MoveView::state).containsExactly(Step.State.PENDING);
+
+        rig.await(rig.leader().resume(id));
+        rig.run(2_000);
+        assertThat(rig.leader().moves()).extracting(MoveView::state).containsExactly(Step.State.COMPLETED);
+    }
+
+    @Test
+    void movesThatWaitForTheirTimeCountAgainstTheLimit() {
+        Rig rig = Rig.running(2, 0);
+        long timeMs = rig.clock.wallMs() + DAY_MS;
+        for (int plan = 0; plan < 32; plan++) {
+            rig.await(rig.leader().move(0, BinSet.of(0), "w1", timeMs + plan, Start.NOW));
+        }
+        CompletableFuture<PlanView> oneMore = rig.leader().move(0, BinSet.of(0), "w1", timeMs + 32, Start.NOW);
+        rig.run(100);
+
+        assertThat(oneMore.exceptionNow()).hasMessageContaining("32 plans are waiting");
+    }
+
+    @Test
+    void theLastBinOfTheLargestStageCanBeNamed() {
+        Stage stage = Fixtures.layout(6, BinSet.MAX_BINS, 1).stage(0);
+        BinSet last = BinSet.of(stage.binNumber(5, stage.binsPerLane() - 1));
+
+        assertThat(BinSet.parse(last.toString()).toArray()).containsExactly(131_075);
+    }
+
+    @Test
+    void aLeaderThatKafkaDoesNotAnswerVouchesForNothing() {
+        Rig rig = Rig.running(2, 0);
+        Coordinator old = rig.leader();
+        rig.coordinators.get(old).cutOff();
+        rig.run(2_200);
+
+        assertThat(old.isInDoubt()).isTrue();
+        assertThat(old.status().running()).isFalse();
+        assertThat(old.status().problems().getFirst()).contains("for Kafka, so it may have been replaced");
     }
 
     @Test
