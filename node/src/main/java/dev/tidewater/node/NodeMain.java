@@ -45,7 +45,7 @@ public final class NodeMain {
             Thread warmUp = Thread.ofPlatform().name("warm-up").start(WarmUp::run);
             Cluster cluster = awaitJob(new Cluster(config, data.resolve("jar-copies")));
             warmUp.join();
-            Waits.until(Waits.FOREVER, POLL, start(launch, cluster, data, new Restart(NodeMain.class, List.of(args))));
+            Waits.until(Waits.FOREVER, POLL, start(launch, cluster, data, new Restart()));
             Files.writeString(data.resolve(READY_FILE), "");
             LOG.info("{} has joined the job {}", launch.name(), cluster.job().name());
             Thread.currentThread().join();

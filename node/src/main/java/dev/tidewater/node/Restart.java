@@ -1,4 +1,5 @@
 package dev.tidewater.node;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -24,13 +25,13 @@ public final class Restart {
     private static final int FD_CLOEXEC = 1;
     private static final int STANDARD_ERROR = 2;
 
-    private final List<String> command = new ArrayList<>();
+    private final String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    private final List<String> command;
 
-    Restart(Class<?> main, List<String> arguments) {
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
-        command.addAll(arguments);
+    /// Takes the words as they were given. The JVM's own list has those of `@FILE` in it, which may be secrets.
+    Restart() throws IOException {
+        String words = Files.readString(Path.of("/proc/self/cmdline"), ISO_8859_1);
+        command = List.of(words.substring(0, words.length() - 1).split("\0", -1));
     }
 
     /// It never returns.
@@ -38,7 +39,7 @@ public final class Restart {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment words = arena.allocate(ADDRESS, command.size() + 1);
             for (int i = 0; i < command.size(); i++) {
-                words.setAtIndex(ADDRESS, i, arena.allocateFrom(command.get(i)));
+                words.setAtIndex(ADDRESS, i, arena.allocateFrom(command.get(i), ISO_8859_1));
             }
             MethodHandle execute = function("execv", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
             MethodHandle control = function(
@@ -49,11 +50,11 @@ public final class Restart {
             for (int file : openFiles()) {
                 int _ = (int) control.invokeExact(file, F_SETFD, FD_CLOEXEC);
             }
-            int _ = (int) execute.invokeExact(words.getAtIndex(ADDRESS, 0), words);
+            int _ = (int) execute.invokeExact(arena.allocateFrom(java), words);
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call the C library", e);
         }
-        throw new IllegalStateException("cannot run " + command.getFirst());
+        throw new IllegalStateException("cannot run " + java);
     }
 
     private static int[] openFiles() throws IOException {

@@ -1,4 +1,5 @@
 package dev.tidewater.node.job;
+import dev.tidewater.core.model.Formats;
 
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Json;
@@ -35,7 +36,7 @@ public record JobRecord(
         Fencing fencing,
         Map<String, TopicIdentity> topics,
         String store) {
-    static final int VERSION = 3;
+    static final int VERSION = Formats.NEWEST;
 
     private record Versioned(int version) {}
 
