@@ -1,8 +1,8 @@
 package dev.tidewater.node;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -10,10 +10,8 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -25,7 +23,8 @@ public final class Restart {
     private static final int FD_CLOEXEC = 1;
     private static final int STANDARD_ERROR = 2;
 
-    private final String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    private final String java =
+            Path.of(System.getProperty("java.home"), "bin", "java").toString();
     private final List<String> command;
 
     /// Takes the words as they were given. The JVM's own list has those of `@FILE` in it, which may be secrets.

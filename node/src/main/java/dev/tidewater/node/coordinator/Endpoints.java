@@ -9,7 +9,6 @@ import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.planning.Schedules;
 import dev.tidewater.core.coordinator.planning.Start;
-import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.plan.Daily;
@@ -20,6 +19,7 @@ import dev.tidewater.node.http.Reply;
 import dev.tidewater.node.http.Request;
 import dev.tidewater.node.http.Route;
 import dev.tidewater.node.http.Route.Access;
+import dev.tidewater.node.http.Standing;
 import dev.tidewater.node.job.VersionStore;
 import java.util.Base64;
 import java.util.List;
@@ -53,7 +53,7 @@ final class Endpoints {
                 get("/api/job", _ -> cluster.description()),
                 get("/api/status", _ -> loop.view(Coordinator::status)),
                 get("/api/latency", _ -> loop.view(Coordinator::latency)),
-                get("/api/owners", this::owners, "history"),
+                new Route("GET", "/api/owners", Access.LEADER, Set.of("history", "stage", "bins"), this::owners),
                 get("/api/moves", _ -> loop.view(Coordinator::moves)),
                 get("/api/key", this::key, "stage", "key", "keyBase64"),
                 get("/api/plans", _ -> loop.view(Coordinator::plans)),
@@ -88,16 +88,31 @@ final class Endpoints {
     }
 
     private Reply metrics() {
+        if (loop.standing() == Standing.IN_DOUBT) {
+            return Reply.text(Metrics.inDoubt());
+        }
         return Reply.text(Metrics.text(
                 loop.leads()
                         ? loop.view(leader -> leader.isLeader() ? Optional.of(leader.status()) : Optional.empty())
                         : Optional.empty()));
     }
 
-    private List<History.Span> owners(Request request) {
-        return flag(request, "history")
-                ? Histories.tenures(cluster.kafka(), cluster.layout())
-                : loop.view(Coordinator::owners);
+    private Reply owners(Request request) {
+        int stage = stage(request);
+        Histories.Choice choice = request.find("bins", Values::bins)
+                .<Histories.Choice>map(bins -> (other, bin) -> other == stage && bins.contains(bin))
+                .orElse((other, _) -> other == stage || !request.query().containsKey("stage"));
+        if (!flag(request, "history")) {
+            return reply(
+                    _ -> loop.view(Coordinator::owners).stream()
+                            .filter(span -> choice.has(span.stage(), span.bin()))
+                            .toList(),
+                    request);
+        }
+        // The heap has room for one at a time.
+        synchronized (this) {
+            return Reply.json(Histories.tenures(cluster.kafka(), cluster.layout(), choice));
+        }
     }
 
     private Object key(Request request) {
@@ -190,7 +205,7 @@ final class Endpoints {
     private static Start start(Request request) {
         long atMs = time(request, "startAtMs");
         if (flag(request, "dryRun")) {
-            return Start.DRY_RUN;
+            return Start.dryRunAt(atMs);
         }
         if (flag(request, "save") && atMs != 0) {
             throw new UserError("A saved plan gets its start time when it is applied.");

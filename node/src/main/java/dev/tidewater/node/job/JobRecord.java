@@ -1,6 +1,6 @@
 package dev.tidewater.node.job;
-import dev.tidewater.core.model.Formats;
 
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
