@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.coordinator.lanes.LongReplay;
 import dev.tidewater.core.coordinator.planning.Start;
+import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.ledger.LedgerRecord.Assign;
@@ -137,9 +138,13 @@ class StandbysTest {
 
     @Test
     void whereTheOtherRackHasTooFewWorkersTheSecondStandbyIsOnAnotherMachine() {
-        Rig rig = Rig.running(4, 2);
-        rig.writers.values().forEach(writer -> writer.site = new Site("a", writer.writer.worker()));
-        rig.writer("w3").site = new Site("b", "w3");
+        Rig rig = new Rig(
+                Fixtures.layout(4, 240, 1),
+                CoordinatorSettings.DEFAULT.withExpectedWorkers(4).withStandbys(2));
+        rig.startCoordinator("c0");
+        for (String worker : List.of("w0", "w1", "w2", "w3")) {
+            rig.startWriter(worker).site = new Site(worker.equals("w3") ? "b" : "a", worker);
+        }
         rig.run(30_000);
 
         assertThat(followed(rig).stream().mapToInt(Integer::intValue).sum()).isEqualTo(2 * BINS);
