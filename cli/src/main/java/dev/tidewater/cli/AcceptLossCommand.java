@@ -11,7 +11,8 @@ import picocli.CommandLine.Option;
         description = {
             "Lists the logs that have gone back, and with --yes has the stopped bins go on without what was lost.",
             "State keeps the effects of lost input that a checkpoint has. Output may lack records, and that since the"
-                    + " last checkpoint may come twice. `verify` fails from then on."
+                    + " last checkpoint may come twice. `verify` fails from then on.",
+            "With no such log, it does the same for bins that have stopped because a replay differs from what was sent."
         })
 final class AcceptLossCommand extends ClusterAction {
     @Option(names = "--yes", description = "Accepts every loss that has been found. It cannot be undone.")
@@ -25,7 +26,9 @@ final class AcceptLossCommand extends ClusterAction {
         } else if (losses.isEmpty()) {
             say("No log has been found to go back.");
         } else {
-            say(table(losses) + "\n" + conclusion(losses));
+            say(table(losses).toString());
+            losses.stream().filter(loss -> loss.acceptedMs() == null).forEach(loss -> say(loss.text() + "."));
+            say(conclusion(losses));
         }
     }
 

@@ -59,6 +59,7 @@ public final class Rewinding implements Invariant {
         NONE
     }
 
+    private boolean demandsAll;
     private final Dice dice;
     private final Counting workload;
     private final Layout layout;
@@ -78,6 +79,12 @@ public final class Rewinding implements Invariant {
         scheduler = new Scheduler(trace);
         world = World.of(layout, Setup.standard(dice.between(2, 3), dice.between(1, 2)), scheduler, dice.split());
         cluster = new Cluster(world);
+    }
+
+    /// Has it demand no repeat for misplaced inputs either, which the engine does not achieve.
+    Rewinding demandingAll() {
+        demandsAll = true;
+        return this;
     }
 
     /// Throws what an invariant, or the code under test, throws.
@@ -283,7 +290,8 @@ public final class Rewinding implements Invariant {
         if (lost.stream().allMatch(isLedger)) {
             output.demand(_ -> true, 1);
         }
-        output.demandFewRepeats("counted", layout.stage(0).lanes());
+        // A copy that was lost after it had its output is sent again, and gets another time.
+        output.demandNoRepeats("counted", input -> !input.isCopied() || demandsAll);
         output.demandCounts(lostInput);
     }
 

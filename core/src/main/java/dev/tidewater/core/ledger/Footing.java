@@ -37,6 +37,13 @@ public record Footing(
         return new Footing(generation, changed, writers, rewinds, bridged, rejections);
     }
 
+    /// The same, with all that some bins have sent since their checkpoints to be sent anew.
+    public Footing outdated(BinSet bins) {
+        int last = generation + FORGOTTEN_GENERATIONS;
+        Rewinds.Rewind rewind = new Rewinds.Rewind(Rewinds.Rewind.NO_PARTITION, 0, last, 0, bins);
+        return new Footing(last, starts, writers, rewinds.plus(rewind), bridged, rejections);
+    }
+
     /// The same after one of the partitions that the lane reads has gone back to an offset.
     public Footing rewound(int partition, long offset, long survivedMs) {
         int last = generation + FORGOTTEN_GENERATIONS;
@@ -44,7 +51,7 @@ public record Footing(
                 last,
                 starts,
                 writers,
-                rewinds.plus(new Rewinds.Rewind(partition, offset, last, survivedMs)),
+                rewinds.plus(new Rewinds.Rewind(partition, offset, last, survivedMs, null)),
                 bridged.noFurtherThan(partition, offset),
                 rejections.withoutKeyIds());
     }

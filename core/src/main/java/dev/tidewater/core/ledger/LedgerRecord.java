@@ -135,7 +135,8 @@ public sealed interface LedgerRecord {
             implements LedgerRecord, Versioned {
         @Override
         public int format() {
-            return unexpiredFrom == null ? Formats.SECOND : Formats.FOURTH;
+            boolean namesBins = footing.rewinds().all().stream().anyMatch(rewind -> rewind.bins() != null);
+            return unexpiredFrom != null || namesBins ? Formats.FOURTH : Formats.SECOND;
         }
     }
 

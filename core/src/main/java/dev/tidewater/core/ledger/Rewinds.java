@@ -1,7 +1,10 @@
 package dev.tidewater.core.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidewater.core.model.BinSet;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// The accepted losses of a lane's input, oldest first.
 ///
@@ -16,12 +19,26 @@ public record Rewinds(List<Rewind> all) {
     ///
     /// @param generation no tenure from before the loss has a higher one, and all later ones do
     /// @param survivedMs output before this logical time follows from the records that survived
-    public record Rewind(int partition, long offset, int generation, long survivedMs) {}
+    /// @param bins null unless only these bins' output is in doubt, and no partition is known to have gone back.
+    ///     That needs format 4.
+    public record Rewind(
+            int partition,
+            long offset,
+            int generation,
+            long survivedMs,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            BinSet bins) {
+        static final int NO_PARTITION = -1;
+
+        private boolean outdates(int bin, int sentBy, long timeMs) {
+            return sentBy <= generation && timeMs >= survivedMs && (bins == null || bins.contains(bin));
+        }
+    }
 
     /// Whether an output may come from input that is lost. No replay gives it again, and new output gets its ordinal.
-    public boolean outdates(int generation, long timeMs) {
-        return !all.isEmpty()
-                && all.stream().anyMatch(rewind -> generation <= rewind.generation() && timeMs >= rewind.survivedMs());
+    public boolean outdates(int bin, int generation, long timeMs) {
+        return !all.isEmpty() && all.stream().anyMatch(rewind -> rewind.outdates(bin, generation, timeMs));
     }
 
     Rewinds plus(Rewind rewind) {

@@ -1,25 +1,45 @@
 package dev.tidewater.core.log;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidewater.core.model.BinSet;
+import org.jspecify.annotations.Nullable;
+
 /// A landmark of one partition. One that the partition no longer holds is the proof of a loss.
 ///
 /// @param expired whether it is a sink's record that retention removed before a takeover could read it
-
+/// @param diverged null unless the only sign of a loss is that these bins of the lane compute other output than
+///     they
+///     had sent. That needs format 4.
 public record Sighting(
         Partition partition,
         Landmark landmark,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean expired) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean expired,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BinSet diverged) {
     public Sighting(Partition partition, Landmark landmark) {
-        this(partition, landmark, false);
+        this(partition, landmark, false, null);
     }
 
     /// Of a sink whose records before this offset are gone.
     public static Sighting expiredBefore(Partition sink, long start) {
-        return new Sighting(sink, Landmark.reached(start - 1), true);
+        return new Sighting(sink, Landmark.reached(start - 1), true, null);
+    }
+
+    /// Of a lane's input, for bins that can go on only from their checkpoints, which are at this offset or later.
+    public static Sighting divergedFrom(Partition input, long offset, BinSet bins) {
+        return new Sighting(input, Landmark.reached(offset), false, bins);
+    }
+
+    /// Whether the landmark itself was found missing.
+    public boolean hasGoneBack() {
+        return !expired && diverged == null;
     }
 
     /// Says that it has been lost, in words for an operator.
     public String lossText() {
+        if (diverged != null) {
+            return "%s from offset %d on no longer gives the output that its bins %s have sent"
+                    .formatted(partition, landmark.offset(), diverged);
+        }
         if (expired) {
             return "%s has lost records: those through offset %d have expired, and a takeover needs them to tell what was sent"
                     .formatted(partition, landmark.offset());

@@ -126,6 +126,11 @@ public final class Logbook {
         return accepted.isEmpty() ? 0 : accepted.lastKey();
     }
 
+    /// Oldest first.
+    public List<Accepted> accepted() {
+        return List.copyOf(accepted.values());
+    }
+
     /// The losses that have not been accepted, at most one for each partition.
     public List<Found> open() {
         return List.copyOf(open);

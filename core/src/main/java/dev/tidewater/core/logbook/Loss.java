@@ -14,7 +14,7 @@ public record Loss(
         long foundMs,
         @Nullable Long acceptedMs,
         String text) {
-    static Loss of(Logbook.Found found, @Nullable Long acceptedMs) {
+    public static Loss of(Logbook.Found found, @Nullable Long acceptedMs) {
         Sighting lost = found.lost();
         return new Loss(
                 lost.partition().topic(),

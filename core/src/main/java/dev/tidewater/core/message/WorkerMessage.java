@@ -86,6 +86,11 @@ public sealed interface WorkerMessage {
             BinSet bins,
             String text,
             @Nullable Witnessed loss) {
+        /// The text for bins whose replay differs from what was sent. The leader knows them by it.
+        public static final String DIVERGED =
+                "stopped: a replay gave other output than was sent, so the job is not deterministic, or its input has"
+                        + " lost records; see `tidewater accept-loss`";
+
         public Problem(@Nullable LaneId lane, BinSet bins, String text) {
             this(lane, bins, text, null);
         }

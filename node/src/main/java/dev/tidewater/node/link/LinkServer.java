@@ -15,9 +15,11 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,9 @@ public final class LinkServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LinkServer.class);
 
     private final EventLoopGroup thread = Frames.thread();
-    private final Map<Long, Channel> writers = new ConcurrentHashMap<>();
+    /// Each id's channels, oldest first. A Kafka that has been put back gives out ids again, and then both writers
+    /// have to hear that theirs is evicted.
+    private final Map<Long, List<Channel>> writers = new ConcurrentHashMap<>();
     private final Token token;
     private final String job;
     private final Consumer<WorkerMessage> inbox;
@@ -72,7 +76,8 @@ public final class LinkServer implements AutoCloseable {
 
     /// Never blocks. The message is dropped if the writer is away or not reading.
     public void send(long writer, CoordinatorMessage message) {
-        Frames.send(writers.get(writer), Frames.encode(message));
+        byte[] frame = Frames.encode(message);
+        writers.getOrDefault(writer, List.of()).forEach(channel -> Frames.send(channel, frame));
     }
 
     @Override
@@ -110,7 +115,7 @@ public final class LinkServer implements AutoCloseable {
                     hello.format() > Formats.FIRST
                             ? Frames.encode(new Hello.Answer(Formats.NEWEST))
                             : new byte[Integer.BYTES]);
-            writers.put(writer, channel);
+            writers.computeIfAbsent(writer, _ -> new CopyOnWriteArrayList<>()).add(channel);
         }
 
         private @Nullable String faultOf(Hello hello) {
@@ -125,7 +130,16 @@ public final class LinkServer implements AutoCloseable {
 
         @Override
         public void channelInactive(ChannelHandlerContext context) {
-            if (writer != null && writers.remove(writer, context.channel())) {
+            List<Channel> channels = writer == null ? null : writers.get(writer);
+            if (writer == null || channels == null) {
+                return;
+            }
+            boolean isNewest = channels.getLast().equals(context.channel());
+            channels.remove(context.channel());
+            if (channels.isEmpty()) {
+                writers.remove(writer);
+            }
+            if (isNewest) {
                 inbox.accept(new WorkerMessage.Disconnected(writer));
             }
         }

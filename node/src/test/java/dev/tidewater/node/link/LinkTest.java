@@ -76,6 +76,23 @@ class LinkTest {
     }
 
     @Test
+    void twoWritersWithOneIdBothHearWhatIsSentToIt() {
+        LinkServer server = server(Config.empty(), 0, inbox);
+        WriterLink old = link(Config.empty(), server.port());
+        eventually(() -> greets(old, inbox));
+        WriterLink newcomer = link(Config.empty(), server.port());
+        eventually(() -> {
+            server.send(WRITER, directions(1));
+            return newcomer.poll() != null;
+        });
+
+        server.send(WRITER, directions(2));
+
+        eventually(() -> directions(2).equals(old.poll()));
+        eventually(() -> directions(2).equals(newcomer.poll()));
+    }
+
+    @Test
     void aLateLoopsHeartbeatIsRepeatedButNotForEver() {
         WriterLink link = link(Config.empty(), server(Config.empty(), 0, inbox).port());
         eventually(() -> greets(link, inbox));

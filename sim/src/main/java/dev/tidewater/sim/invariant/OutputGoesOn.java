@@ -49,14 +49,13 @@ public final class OutputGoesOn implements Invariant {
         }
     }
 
-    /// Hardly any of a sink's outputs come twice: at most those of one millisecond in each lane. That leaves
-    /// out copies, since one that was lost after it had its output may be sent again.
-    public void demandFewRepeats(String sink, int lanes) {
+    /// None of a sink's outputs comes twice, among those of these inputs.
+    public void demandNoRepeats(String sink, Predicate<Input> which) {
         long repeated = copies.entrySet().stream()
                 .filter(output -> output.getKey().sink().equals(sink) && output.getValue() > 1)
-                .filter(output -> !inputs.get(output.getKey().number()).isCopied())
+                .filter(output -> which.test(inputs.get(output.getKey().number())))
                 .count();
-        if (repeated > 2L * lanes) {
+        if (repeated > 0) {
             throw broken("%s has %d outputs twice".formatted(sink, repeated));
         }
     }

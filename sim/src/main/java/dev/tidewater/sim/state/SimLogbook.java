@@ -34,6 +34,12 @@ public final class SimLogbook {
                 .toList();
     }
 
+    /// Replaces all files, as a backup does.
+    public void putBack(List<Logbook.Entry> backup) {
+        files.clear();
+        backup.forEach(entry -> files.put(entry.name(), Json.write(entry)));
+    }
+
     /// Tells of each entry at the moment when it becomes durable.
     public void observe(Consumer<Logbook.Entry> observer) {
         observers.add(observer);

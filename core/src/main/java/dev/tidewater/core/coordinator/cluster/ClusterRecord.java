@@ -3,6 +3,7 @@ package dev.tidewater.core.coordinator.cluster;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidewater.core.ledger.LedgerCursor;
 import dev.tidewater.core.ledger.Versioned;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.plan.Plan;
@@ -23,6 +24,7 @@ public sealed interface ClusterRecord {
                 case FormatRaised(int raised) -> raised;
                 case Scheduled _, Unscheduled _ -> Formats.THIRD;
                 case Upgraded(JobVersion version) -> Formats.of(version.rules());
+                case LossesAccepted _ -> Formats.FOURTH;
                 default -> Formats.FIRST;
             };
         }
@@ -56,6 +58,9 @@ public sealed interface ClusterRecord {
     record FormatRaised(int format) implements Decision {}
 
     record Upgraded(JobVersion version) implements Decision {}
+
+    /// A copy of the store's record.
+    record LossesAccepted(Logbook.Accepted accepted) implements Decision {}
 
     record Planned(long id, Plan plan, Plan.State state, long startAtMs) implements Decision {}
 

@@ -2,6 +2,7 @@ package dev.tidewater.core.coordinator.cluster;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
@@ -34,12 +35,14 @@ public final class ClusterState {
             long handoffs,
             long fellBack,
             List<JobVersion> upgrades,
-            @Nullable Map<String, Long> schedules) {}
+            @Nullable Map<String, Long> schedules,
+            @Nullable List<Logbook.Accepted> acceptances) {}
 
     private final SortedSet<String> drained = new TreeSet<>();
     private final SortedMap<Long, StoredPlan> plans = new TreeMap<>();
     private final SortedMap<String, Long> schedules = new TreeMap<>();
     private final List<JobVersion> upgrades = new ArrayList<>();
+    private final List<Logbook.Accepted> acceptances = new ArrayList<>();
     private ClusterRecord.Claim leader = new ClusterRecord.Claim(0, "", -1);
     /// The autopilot relieves an overloaded worker in seconds, and follows load that shifts. It is off at first, since
     /// it undoes what operators place by hand, and showed no gain with shifting load that workers could carry.
@@ -91,6 +94,7 @@ public final class ClusterState {
                         (_, plan) -> plan.pendingSteps() == 0 || plan.state() == Plan.State.CANCELLED
                                 ? plan
                                 : plan.with(state, startAtMs));
+            case ClusterRecord.LossesAccepted(Logbook.Accepted accepted) -> acceptances.add(accepted);
             case ClusterRecord.StepEnded ended -> onStepEnded(ended);
         }
     }
@@ -167,6 +171,10 @@ public final class ClusterState {
         return List.copyOf(upgrades);
     }
 
+    public List<Logbook.Accepted> acceptances() {
+        return List.copyOf(acceptances);
+    }
+
     public long lastPlan() {
         return lastPlan;
     }
@@ -191,7 +199,8 @@ public final class ClusterState {
                 handoffs,
                 fellBack,
                 upgrades(),
-                new TreeMap<>(schedules));
+                new TreeMap<>(schedules),
+                acceptances());
     }
 
     /// Jumps from any earlier state to a summary's.
@@ -208,6 +217,8 @@ public final class ClusterState {
         fellBack = snapshot.fellBack();
         upgrades.clear();
         upgrades.addAll(snapshot.upgrades());
+        acceptances.clear();
+        acceptances.addAll(requireNonNullElse(snapshot.acceptances(), List.of()));
         schedules.clear();
         schedules.putAll(requireNonNullElse(snapshot.schedules(), Map.of()));
     }

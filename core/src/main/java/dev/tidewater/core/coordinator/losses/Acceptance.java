@@ -25,9 +25,11 @@ final class Acceptance {
 
     private final CoordinatorContext context;
     private final Lookout lookout;
+    private final AcceptanceCopies copies;
     private Phase phase;
 
-    Acceptance(CoordinatorContext context, Lookout lookout) {
+    Acceptance(CoordinatorContext context, Lookout lookout, AcceptanceCopies copies) {
+        this.copies = copies;
         this.context = context;
         this.lookout = lookout;
         this.phase = new Looking(lookout.lookAtAll(PATIENCE_MS));
@@ -44,10 +46,11 @@ final class Acceptance {
                     && !context.ledger().hasUnread(ClusterRecord.Upgraded.class) -> {
                 Logbook.Accepted accepted = new Logbook.Accepted(
                         lookout.logbook().acceptances() + 1, context.clock().wallMs(), losses);
+                copies.record(accepted);
                 phase = new Recording(accepted, context.logbook().write(accepted));
             }
             case Recording(var accepted, var written)
-            when written.isDone() -> {
+            when written.isDone() && copies.isSettled() -> {
                 // Every writer ends when it hears of this.
                 context.roster().responsive().forEach(context.roster()::expectRestart);
                 lookout.onAccepted(accepted);

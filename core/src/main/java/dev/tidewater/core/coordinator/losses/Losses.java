@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator.losses;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.lanes.Lane;
@@ -9,6 +11,7 @@ import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.core.message.CoordinatorMessage.LossNotice;
 import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import java.util.List;
@@ -34,6 +37,7 @@ public final class Losses {
     private final Runnable onAccepted;
     private final CompletableFuture<List<Logbook.Entry>> entries;
     private final long startMs;
+    private @Nullable AcceptanceCopies copies;
     private @Nullable Lookout lookout;
     private @Nullable Command command;
 
@@ -51,10 +55,14 @@ public final class Losses {
 
     public boolean doWork() {
         if (lookout == null && entries.isDone()) {
-            lookout = new Lookout(context, lanes, new Logbook(entries.join()), onHoldChanged);
+            copies = new AcceptanceCopies(context, entries.join());
+            lookout = new Lookout(context, lanes, copies.logbook(), onHoldChanged);
         }
         if (command != null && isOver(command)) {
             command = null;
+        }
+        if (copies != null) {
+            copies.advance();
         }
         return lookout != null && lookout.doWork();
     }
@@ -65,7 +73,7 @@ public final class Losses {
                 return false;
             }
             onAccepted.run();
-            running.answer().complete(list());
+            running.answer().complete(ready().logbook().losses());
         } catch (CompletionException e) {
             running.answer()
                     .completeExceptionally(new RefusedException(
@@ -119,11 +127,50 @@ public final class Losses {
     }
 
     public List<Loss> list() {
-        return ready().logbook().losses();
+        Logbook logbook = ready().logbook();
+        return Stream.concat(
+                        logbook.losses().stream(),
+                        divergences().stream()
+                                .map(lost -> new Logbook.Found(
+                                        logbook.acceptances(), context.clock().wallMs(), lost))
+                                .map(found -> Loss.of(found, null)))
+                .toList();
+    }
+
+    /// A loss that nobody saw shows only as bins whose replay differs from what was sent. So does a job that is not
+    /// deterministic, and that can be mended. They are therefore recorded only on an operator's word, and never
+    /// along with another loss.
+    private List<Sighting> divergences() {
+        if (!ready().logbook().open().isEmpty() || context.ledger().state().format() < Formats.FOURTH) {
+            return List.of();
+        }
+        return lanes.stream()
+                .flatMap(lane -> Stream.ofNullable(divergenceIn(lane)))
+                .toList();
+    }
+
+    private @Nullable Sighting divergenceIn(Lane lane) {
+        BinSet bins = context.roster().responsive().stream()
+                .flatMap(member -> member.heartbeat().problems().stream())
+                .filter(problem ->
+                        lane.id().equals(problem.lane()) && problem.text().equals(WorkerMessage.Problem.DIVERGED))
+                .map(WorkerMessage.Problem::bins)
+                .reduce(BinSet.EMPTY, BinSet::union);
+        if (bins.isEmpty()) {
+            return null;
+        }
+        return Sighting.divergedFrom(
+                context.layout().stage(lane.id().stage()).partition(lane.id().index()),
+                bins.stream()
+                        .mapToLong(bin -> lane.ledger().status(bin).current().offset())
+                        .min()
+                        .orElseThrow(),
+                bins);
     }
 
     /// Answers with every loss that there has been.
     public CompletableFuture<List<Loss>> accept() {
+        divergences().forEach(lost -> ready().onLoss(lost, ready().logbook().acceptances()));
         if (ready().logbook().open().isEmpty()) {
             throw new RefusedException(RefusedException.Kind.INVALID, "there is no loss to accept");
         }
@@ -132,7 +179,7 @@ public final class Losses {
                     RefusedException.Kind.INVALID, "first upgrade every node, since older ones could not go on");
         }
         if (command == null) {
-            command = new Command(new Acceptance(context, ready()), new CompletableFuture<>());
+            command = new Command(new Acceptance(context, ready(), requireNonNull(copies)), new CompletableFuture<>());
         }
         return command.answer();
     }
@@ -167,6 +214,9 @@ public final class Losses {
 
     public void close() {
         entries.cancel(false);
+        if (copies != null) {
+            copies.close();
+        }
         if (lookout != null) {
             lookout.close();
         }

@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator.losses;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.core.coordinator.lanes.Fencer;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.ledger.Checkpoint;
@@ -34,13 +36,11 @@ final class Resumption {
     /// The ledger may have lost less than the lane's page shows, and is then the newer of the two.
     private record Choosing(Logbook.LanePage page, CompletableFuture<Boolean> isPageNewer) implements Phase {}
 
+    /// @param forgotten writers that may have had bins, though the ledger no longer says so
+    private record Rechecking(Footing footing, List<Long> forgotten) implements Phase {}
+
     /// @param sinkEnds for each sink, offsets of which the highest is past all that the lane's writers have sent
-    /// @param areLost for the checkpoints' landmarks, if the input has gone back
-    private record Locating(
-            Footing footing,
-            List<List<CompletableFuture<Long>>> sinkEnds,
-            Map<Landmark, CompletableFuture<Boolean>> areLost)
-            implements Phase {}
+    private record Locating(Footing footing, List<List<CompletableFuture<Long>>> sinkEnds) implements Phase {}
 
     private record Recorded() implements Phase {}
 
@@ -51,6 +51,10 @@ final class Resumption {
     private final List<Partition> sinks;
     private final List<Sighting> losses;
     private final Logbook.@Nullable LanePage page;
+    /// The landmarks of the lane's page, unless an acceptance has come since.
+    private final List<Sighting> sightings;
+
+    private final Map<Partition, Recheck> rechecks = new LinkedHashMap<>();
     private final Map<Partition, RewindSearch> regrowths = new LinkedHashMap<>();
     private Phase phase = new Emptying();
 
@@ -65,13 +69,10 @@ final class Resumption {
                 .map(Logbook.Found::lost)
                 .filter(lost -> logs.contains(lost.partition()))
                 .toList();
-        this.page = logbook.lossIn(ledger) == null ? null : logbook.page(lane.id());
-        for (Sighting lost : losses) {
-            boolean isBridged = stage.kind() == Stage.Kind.BRIDGE && logs.isInput(lost.partition());
-            if (!lost.partition().equals(ledger) && !lost.expired()) {
-                regrowths.put(lost.partition(), new RewindSearch(log, lost, !isBridged));
-            }
-        }
+        Logbook.LanePage stored = logbook.page(lane.id());
+        this.page = logbook.lossIn(ledger) == null ? null : stored;
+        this.sightings =
+                stored != null && stored.acceptances() == logbook.acceptances() ? stored.sightings() : List.of();
     }
 
     /// Returns whether its record has been read back.
@@ -91,41 +92,56 @@ final class Resumption {
             }
             case Choosing(var stored, var isPageNewer)
             when isPageNewer.isDone() ->
-                phase = isPageNewer.join() ? locate(stored.footing(), stored.holders()) : locate();
+                phase = isPageNewer.join() ? recheck(stored.footing(), stored.holders()) : recheck();
+            case Rechecking(var footing, var forgotten)
+            when rechecks.values().stream().allMatch(Recheck::isDone) -> phase = locate(footing, forgotten);
             case Locating found
             when isComplete(found) -> {
                 record(found);
                 phase = new Recorded();
             }
-            case Choosing _, Locating _, Recorded _ -> {}
+            case Choosing _, Rechecking _, Locating _, Recorded _ -> {}
         }
         return phase instanceof Recorded && lane.isQuiet();
     }
 
     private Phase choose() {
         return page == null || page.ledger() == null
-                ? locate()
+                ? recheck()
                 : new Choosing(page, log.landmarks().isLost(new Sighting(ledger, page.ledger())));
     }
 
-    private Phase locate() {
-        return locate(lane.ledger().footing(), List.of());
+    private Phase recheck() {
+        return recheck(lane.ledger().footing(), List.of());
+    }
+
+    private Phase recheck(Footing footing, List<Long> forgotten) {
+        for (Sighting lost : losses) {
+            if (lost.hasGoneBack() && !lost.partition().equals(ledger)) {
+                rechecks.put(lost.partition(), new Recheck(log, lost, landmarksIn(lost.partition(), footing)));
+            }
+        }
+        return new Rechecking(footing, forgotten);
+    }
+
+    private Stream<Landmark> landmarksIn(Partition partition, Footing footing) {
+        return Stream.concat(
+                sightings.stream()
+                        .filter(seen -> seen.partition().equals(partition))
+                        .map(Sighting::landmark),
+                footing.checkpoints()
+                        .filter(_ -> logs.isOwnInput(partition))
+                        .flatMap(checkpoint -> Stream.ofNullable(checkpoint.landmark())));
     }
 
     /// The ledger's fences may lie beyond a sink's end by now. One more marker gives an end that no leader can doubt.
-    ///
-    /// @param forgotten writers that may have had bins, though the ledger no longer says so
     private Phase locate(Footing footing, List<Long> forgotten) {
+        rechecks.forEach((partition, recheck) -> {
+            boolean isBridged = logs.stage().kind() == Stage.Kind.BRIDGE && logs.isInput(partition);
+            recheck.lost().ifPresent(lost -> regrowths.put(partition, new RewindSearch(log, lost, !isBridged)));
+        });
         List<Long> toFence =
                 forgotten.isEmpty() ? footing.writers().stream().limit(1).toList() : forgotten;
-        Map<Landmark, CompletableFuture<Boolean>> areLost = new LinkedHashMap<>();
-        Partition input = lostInput();
-        if (input != null) {
-            footing.checkpoints()
-                    .flatMap(checkpoint -> Stream.ofNullable(checkpoint.landmark()))
-                    .distinct()
-                    .forEach(seen -> areLost.put(seen, log.landmarks().isLost(new Sighting(input, seen))));
-        }
         return new Locating(
                 footing,
                 sinks.stream()
@@ -133,8 +149,7 @@ final class Resumption {
                                         Stream.of(log.endOffset(sink)),
                                         toFence.stream().map(writer -> log.fence(sink, writer)))
                                 .toList())
-                        .toList(),
-                areLost);
+                        .toList());
     }
 
     /// The partition that the checkpoints' offsets are in, if it has gone back.
@@ -144,8 +159,7 @@ final class Resumption {
 
     private boolean isComplete(Locating found) {
         return regrowths.values().stream().allMatch(RewindSearch::isDone)
-                && found.sinkEnds().stream().allMatch(Fencer::isDone)
-                && found.areLost().values().stream().allMatch(CompletableFuture::isDone);
+                && found.sinkEnds().stream().allMatch(Fencer::isDone);
     }
 
     private void record(Locating found) {
@@ -155,11 +169,14 @@ final class Resumption {
                         .max()
                         .orElseThrow())
                 .toList();
-        Footing footing = found.footing().withCheckpoints(checkpoint -> fit(checkpoint, ends, found.areLost()));
+        Footing footing = found.footing().withCheckpoints(checkpoint -> fit(checkpoint, ends));
         for (Map.Entry<Partition, RewindSearch> lost : regrowths.entrySet()) {
             if (logs.isInput(lost.getKey())) {
                 footing = footing.rewound(lost.getKey().index(), lost.getValue().offset(), survivedMs(lost.getValue()));
             }
+        }
+        for (Sighting lost : losses) {
+            footing = lost.diverged() == null ? footing : footing.outdated(lost.diverged());
         }
         boolean holdsCounts =
                 losses.stream().allMatch(Sighting::expired) && lane.ledger().format() >= Formats.FOURTH;
@@ -183,10 +200,11 @@ final class Resumption {
     }
 
     /// A checkpoint that holds its landmark was taken before the loss began, or after the input had grown again.
-    private Checkpoint fit(Checkpoint old, List<Long> sinkEnds, Map<Landmark, CompletableFuture<Boolean>> areLost) {
+    private Checkpoint fit(Checkpoint old, List<Long> sinkEnds) {
         RewindSearch input = regrowths.get(lostInput());
-        CompletableFuture<Boolean> isLost = old.landmark() == null ? null : areLost.get(old.landmark());
-        return input != null && (isLost == null || isLost.join())
+        return input != null
+                        && (old.landmark() == null
+                                || requireNonNull(rechecks.get(lostInput())).hasLost(old.landmark()))
                 ? old.with(Math.min(old.offset(), input.offset()), scanStarts(old, sinkEnds), input.lastSurvivor())
                 : old.with(old.offset(), scanStarts(old, sinkEnds), old.landmark());
     }

@@ -60,6 +60,11 @@ public final class Roster {
         }
         lastHeardMs = nowMs;
         Member member = member(heartbeat.writer());
+        if (!member.slot().equals(Slot.of(heartbeat.writer()))) {
+            doom(
+                    member,
+                    "Kafka has given its producer id to " + heartbeat.writer().worker() + " as well");
+        }
         if (member.firstHeardMs() == Member.NEVER) {
             lastArrivalMs = nowMs;
         }

@@ -6,8 +6,11 @@ import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.core.worker.output.HeldOutput;
 import dev.tidewater.core.worker.output.Outlet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +62,9 @@ public final class Holding implements Consumer<Output> {
 
     private Phase phase = Waiting.FOLLOWING;
     private @Nullable Copy copy;
+    /// By sink.
+    private Map<Integer, OutputInDoubt> inDoubt = Map.of();
+
     private long checkpointOffset;
     private long reachedMs;
     private boolean isApart;
@@ -108,10 +114,30 @@ public final class Holding implements Consumer<Output> {
         }
         held.pass(output);
         if (own.claim(output)) {
-            outlet.send(number, own.generation, output);
+            if (inDoubt.isEmpty() || !isInSink(output)) {
+                outlet.send(number, own.generation, output);
+            }
         } else if (own.isStopped()) {
             ownershipChanged();
         }
+    }
+
+    /// Notes a record in one of its sinks that may come from input which has been lost.
+    public void doubt(int sink, OutputPosition position) {
+        if (position.digest() != 0) {
+            inDoubt = inDoubt.isEmpty() ? new HashMap<>() : inDoubt;
+            inDoubt.computeIfAbsent(sink, _ -> new OutputInDoubt()).add(position);
+        }
+    }
+
+    /// Once one output differs, so do the digests of all later ones.
+    private boolean isInSink(Output output) {
+        OutputInDoubt there = inDoubt.get(output.channel);
+        if (there != null && there.holds(output)) {
+            return true;
+        }
+        inDoubt.remove(output.channel);
+        return false;
     }
 
     /// Has the copy's output compared from now on, and what it holds too. Returns false if it has dropped what would

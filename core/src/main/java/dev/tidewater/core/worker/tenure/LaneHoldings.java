@@ -92,10 +92,7 @@ public final class LaneHoldings implements AutoCloseable {
     public Stream<WorkerMessage.Problem> problems() {
         return diverged.isEmpty()
                 ? Stream.empty()
-                : Stream.of(new WorkerMessage.Problem(
-                        lane,
-                        BinSet.copyOf(diverged),
-                        "stopped: a replay gave other output than was sent, so the job is not deterministic"));
+                : Stream.of(new WorkerMessage.Problem(lane, BinSet.copyOf(diverged), WorkerMessage.Problem.DIVERGED));
     }
 
     /// In ascending order.

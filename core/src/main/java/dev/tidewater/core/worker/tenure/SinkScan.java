@@ -240,7 +240,13 @@ final class SinkScan implements AutoCloseable {
         Slice header = record.header(POSITION_HEADER);
         try {
             if (header != null) {
-                OutputPosition.forEachIn(header, at -> ifOurs(at, bin -> bin.witness(channel, at)));
+                OutputPosition.forEachIn(
+                        header,
+                        at -> ifOurs(at, bin -> {
+                            if (!isOutdated(bin, at)) {
+                                bin.witness(channel, at);
+                            }
+                        }));
             }
         } catch (IllegalStateException | IndexOutOfBoundsException _) {
             // A stranger's record, which its receiver rejects.
@@ -249,12 +255,13 @@ final class SinkScan implements AutoCloseable {
 
     private void ifOurs(OutputPosition position, Consumer<Found> action) {
         int bin = position.bin() - firstBinNumber;
-        if (position.stage() == lane.stage()
-                && bin >= 0
-                && bins.contains(bin)
-                && !ledger.rewinds().outdates(position.generation(), position.timeMs())) {
+        if (position.stage() == lane.stage() && bin >= 0 && bins.contains(bin)) {
             action.accept(requireNonNull(found[bin]));
         }
+    }
+
+    private boolean isOutdated(Found bin, OutputPosition position) {
+        return ledger.rewinds().outdates(bin.holding.number, position.generation(), position.timeMs());
     }
 
     /// It should see a copy that has just been loaded before that replays, and perhaps drops, any output.
@@ -306,7 +313,13 @@ final class SinkScan implements AutoCloseable {
             Slice header = output.header(POSITION_HEADER);
             if (header != null) {
                 OutputPosition at = OutputPosition.read(header);
-                ifOurs(at, bin -> bin.note(sink, at, output));
+                ifOurs(at, bin -> {
+                    if (isOutdated(bin, at)) {
+                        bin.holding.doubt(sink, at);
+                    } else {
+                        bin.note(sink, at, output);
+                    }
+                });
             }
             reader.advance();
         }

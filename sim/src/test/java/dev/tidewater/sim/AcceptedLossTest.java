@@ -1,0 +1,174 @@
+package dev.tidewater.sim;
+
+import static dev.tidewater.sim.world.Scheduler.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.logbook.Loss;
+import dev.tidewater.sim.cluster.Node;
+import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.testing.KnownBug;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/// A job counts events, with standbys and so with rare checkpoints. Its logs go back, or seem to.
+class AcceptedLossTest {
+    private final Scene scene = new Scene(Setup.standard(2, 1).withStandbys(1));
+
+    @BeforeEach
+    void start() {
+        scene.pass(15);
+    }
+
+    @AfterEach
+    void stop() {
+        scene.close();
+    }
+
+    @Test
+    void nothingIsRepeatedOnceTheRightDiskIsBack() {
+        send("a");
+        Sighting missed = new Logbook(scene.world.logbook().entries())
+                .expected().stream()
+                        .filter(seen -> seen.partition().equals(scene.source.name()))
+                        .findFirst()
+                        .orElseThrow();
+        send("b", "c");
+        stopAll();
+        List<Logbook.Entry> entries = new ArrayList<>(scene.world.logbook().entries());
+        entries.add(new Logbook.Found(0, 0, missed));
+        scene.world.logbook().putBack(entries);
+        startAll();
+
+        scene.acceptLosses();
+        send("d");
+
+        assertThat(scene.output()).containsExactly("a 1", "b 2", "c 3", "d 4");
+        assertThat(new Logbook(scene.world.logbook().entries())
+                        .page(scene.world.layout().lanes().getFirst()))
+                .as("no forwarded copy gets a new origin")
+                .satisfies(page -> assertThat(page.footing().rewinds().all()).isEmpty());
+    }
+
+    @Test
+    void aStoreThatIsPutBackGetsItsAcceptanceAgain() {
+        send("a");
+        lose(() -> send("lost"));
+        List<Logbook.Entry> backup = scene.world.logbook().entries();
+        scene.acceptLosses();
+        send("b");
+
+        stopAll();
+        scene.world.logbook().putBack(backup);
+        startAll();
+        send("c");
+
+        assertThat(scene.output()).endsWith("b 2", "c 3");
+        assertThat(scene.leader().losses()).map(Loss::acceptedMs).hasSize(1).doesNotContainNull();
+        assertThat(new Logbook(scene.world.logbook().entries()).acceptances()).isOne();
+    }
+
+    @Test
+    void theOutputOfSurvivingInputIsNotSentAgain() {
+        send("a", "b");
+        lose(() -> send("lost"));
+        send("c");
+
+        scene.acceptLosses();
+
+        assertThat(scene.output()).containsExactly("a 1", "b 2", "lost 3", "c 3");
+    }
+
+    @Test
+    void binsThatALossStoppedUnnoticedGoOnOnceThatIsAccepted() {
+        IntStream.range(0, 20).forEach(key -> scene.send("other" + key, "other" + key));
+        send("a");
+        long end = scene.source.end();
+        scene.send("key", "lost");
+        scene.await(() -> scene.output().contains("lost 2"));
+        stopAll();
+        scene.world.brokers().goBack(scene.source, end);
+        scene.send("key", "b");
+        startAll();
+        send("c");
+        assertThat(scene.output()).endsWith("lost 2");
+        assertThat(scene.leader().losses()).singleElement().asString().contains("no longer gives the output");
+
+        scene.acceptLosses();
+
+        assertThat(scene.output()).doesNotHaveDuplicates().hasSize(24).endsWith("lost 2", "b 2", "c 3");
+    }
+
+    @Test
+    @KnownBug(id = "K2-1", failsWith = "input since the loss")
+    void inputSinceTheLossCountsThoughItsBrokersClockWasSetBack() {
+        send("a");
+        long end = scene.source.end();
+        send("lost", "lost", "lost");
+        scene.pass(700);
+        scene.world.brokers().goBack(scene.source, end);
+        scene.source.setClock(ms -> ms - 3_600_000);
+        send("b");
+        scene.source.setClock(ms -> ms);
+
+        scene.acceptLosses();
+
+        assertThat(scene.output()).as("input since the loss").anyMatch(output -> output.startsWith("b "));
+    }
+
+    @Test
+    @KnownBug(id = "K2-2", failsWith = "a loss with no witness")
+    void aLossIsReportedThoughAllThatSawTheRecordsHaveEnded() {
+        long end = scene.source.end();
+        scene.send("key", "lost");
+        scene.world.scheduler().runFor(MS / 10);
+        stopAll();
+        scene.world.brokers().goBack(scene.source, end);
+
+        startAll();
+
+        assertThat(scene.leader().losses()).as("a loss with no witness").isNotEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "K2-8", failsWith = "output from before the checkpoint")
+    void outputThatASinkHasLostIsSentAgain() {
+        long end = scene.sink.end();
+        send("a");
+        scene.pass(700);
+        scene.world.brokers().goBack(scene.sink, end);
+        scene.pass(10);
+
+        scene.acceptLosses();
+
+        assertThat(scene.output()).as("output from before the checkpoint").containsExactly("a 1");
+    }
+
+    private void send(String... values) {
+        for (String value : values) {
+            scene.send("key", value);
+            scene.pass(5);
+        }
+    }
+
+    private void lose(Runnable input) {
+        long end = scene.source.end();
+        input.run();
+        scene.world.brokers().goBack(scene.source, end);
+        scene.pass(10);
+    }
+
+    private void stopAll() {
+        scene.cluster.nodes().forEach(Node::kill);
+    }
+
+    private void startAll() {
+        scene.cluster.nodes().forEach(Node::start);
+        scene.pass(20);
+    }
+}
