@@ -9,11 +9,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import kafka.tools.StorageTool;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +27,18 @@ final class Admission {
 
     private final Members members;
     private final Disk disk;
+    private final Door door;
     private final Path settingsFile;
+    /// The partitions that have been caught up since the last wait. A leader that still runs may add to them for ever,
+    /// but whatever is acknowledged without this broker also keeps Kafka from electing it.
+    private final Set<Partition> compared = new HashSet<>();
     /// The leader's log as it was when last seen to be live, or when first seen.
     private @Nullable Quorum seen;
 
     private boolean formatted;
 
-    Admission(Members members, Disk disk, Path settingsFile) {
+    Admission(Members members, Disk disk, Door door, Path settingsFile) {
+        this.door = door;
         this.members = members;
         this.disk = disk;
         this.settingsFile = settingsFile;
@@ -44,8 +52,9 @@ final class Admission {
                     return;
                 }
             } catch (NotYet e) {
+                compared.clear();
                 notice.post(String.valueOf(e.getMessage()));
-            } catch (IOException e) {
+            } catch (IOException | KafkaException e) {
                 notice.post("Cannot compare this disk with the other brokers': " + e);
             }
             Thread.sleep(POLL);
@@ -88,35 +97,54 @@ final class Admission {
         if (view.live().contains(members.self())) {
             throw new NotYet("The cluster still counts on an earlier process of this broker.");
         }
+        keepLack();
         format(view.clusterId());
-        List<PartitionState> mine = view.on(members.self());
-        if (!mine.stream().map(PartitionState::partition).allMatch(disk::holds)) {
-            disk.forgetCleanShutdown();
-        }
-        List<Partition> leaderless = mine.stream()
-                .filter(state -> !state.led())
+        // The marker would have Kafka count on this disk, which may have lost records since.
+        disk.forgetCleanShutdown();
+        // An answer's partitions may be older than its brokers, and still name this one as their leader.
+        List<Partition> leaderless = view.on(members.self()).stream()
+                .filter(state -> !state.led() || state.leader() == members.self())
                 .map(PartitionState::partition)
                 .toList();
-        if (!leaderless.isEmpty()) {
-            NavigableMap<Integer, Report> reports = reports();
-            reports.values()
-                    .removeIf(report ->
-                            report.clusterId() != null && !view.clusterId().equals(report.clusterId()));
-            if (CatchUp.run(members, disk, leaderless, reports)) {
-                return false;
-            }
+        if (leaderless.isEmpty()) {
+            return true;
         }
-        disk.distrust();
-        return true;
+        NavigableMap<Integer, Report> reports = reports();
+        reports.values()
+                .removeIf(report ->
+                        report.clusterId() != null && !view.clusterId().equals(report.clusterId()));
+        return !catchUp(leaderless, reports);
+    }
+
+    /// Returns whether anything was copied.
+    private boolean catchUp(List<Partition> partitions, Map<Integer, Report> reports)
+            throws NotYet, IOException, InterruptedException {
+        List<Partition> rest = partitions.stream()
+                .filter(partition -> !compared.contains(partition))
+                .toList();
+        boolean copied = CatchUp.run(members, disk, rest, reports);
+        compared.addAll(rest);
+        return copied;
+    }
+
+    /// Formatting would make an empty folder look like any other.
+    private void keepLack() throws IOException {
+        String lack = disk.lack();
+        if (lack != null && !formatted) {
+            disk.caughtUp().deny(lack.equals(Report.EMPTY) ? "was empty, and has not caught up" : lack);
+        }
     }
 
     private boolean startCold() throws NotYet, IOException, InterruptedException {
         ColdStart.Go go = ColdStart.decide(members.self(), members.voters(), reports());
+        if (!ColdStart.isNew(go.reports())) {
+            keepLack();
+        }
         format(go.clusterId().orElseGet(() -> Uuid.randomUuid().toString()));
         List<Partition> mine = members.peer(go.longest()).partitions().stream()
                 .filter(partition -> partition.replicas().contains(members.self()))
                 .toList();
-        if (CatchUp.run(members, disk, mine, go.reports())) {
+        if (catchUp(mine, go.reports())) {
             return false;
         }
         skipForgottenElections(go.reports());
@@ -135,7 +163,8 @@ final class Admission {
     private NavigableMap<Integer, Report> reports() throws IOException {
         NavigableMap<Integer, Report> reports =
                 Poll.each(members.ids(), id -> members.peer(id).report());
-        reports.put(members.self(), disk.report(false));
+        door.waivers().endForThoseBack(reports);
+        reports.put(members.self(), door.report());
         return reports;
     }
 

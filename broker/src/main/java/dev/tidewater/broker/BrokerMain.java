@@ -39,11 +39,17 @@ public final class BrokerMain {
         Notice notice = new Notice(waiting);
         try (FileChannel _ = disk.lock()) {
             NativeCodecs.unpackUnder(file.resolveSibling(""));
-            new Admission(members, disk, file).await(notice);
+            if (hasPeers) {
+                Triage.run(disk, members.self());
+            }
+            door.open();
+            new Admission(members, disk, door, file).await(notice);
         }
         door.admit();
         if (hasPeers) {
-            new Steward(members, disk, notice).start();
+            new Steward(members, disk, door.waivers(), notice).start();
+        } else {
+            disk.caughtUp().confirm();
         }
         List<String> words = new ArrayList<>(List.of(args));
         if (controller(listeners).isPresent()) {

@@ -6,8 +6,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,9 +26,7 @@ final class CatchUp {
         if (partitions.isEmpty()) {
             return false;
         }
-        for (Partition partition : partitions) {
-            demandWitnesses(partition, reports);
-        }
+        Witnesses.demand(partitions.stream().map(Partition::replicas).toList(), reports);
         NavigableMap<Integer, List<LogEnd>> ends = ends(members, partitions, reports);
         List<LogEnd> own = requireNonNull(ends.get(members.self()));
         boolean copied = false;
@@ -64,23 +60,9 @@ final class CatchUp {
         NavigableMap<Integer, List<LogEnd>> ends =
                 Poll.each(reports.keySet(), id -> members.peer(id).ends(partitions));
         if (ends.size() < reports.size()) {
-            throw new IOException(
-                    "of brokers %s, only %s said where their logs end".formatted(reports.keySet(), ends.keySet()));
+            throw new IOException("of brokers %s, only %s said where their logs end. If that lasts, restart the others"
+                    .formatted(reports.keySet(), ends.keySet()));
         }
         return ends;
-    }
-
-    /// An acknowledged record was on two replicas. So one may be absent, if the others are as they were.
-    static void demandWitnesses(Partition partition, Map<Integer, Report> reports) throws NotYet {
-        Map<Integer, Report> present = new TreeMap<>(reports);
-        present.keySet().retainAll(partition.replicas());
-        List<Integer> absent = partition.replicas().stream()
-                .filter(id -> !present.containsKey(id))
-                .toList();
-        Optional<String> doubt =
-                absent.size() > 1 ? Optional.of("too few replicas answer") : ColdStart.distrust(present);
-        if (!absent.isEmpty() && doubt.isPresent()) {
-            throw NotYet.without(absent, "%s has no leader, and %s".formatted(partition.name(), doubt.get()));
-        }
     }
 }

@@ -37,10 +37,7 @@ final class ColdStart {
         if (self >= voters) {
             throw new NotYet("The controllers, which are the first " + voters + " brokers, have no leader.");
         }
-        Optional<String> doubt = doubt(absent, present);
-        if (doubt.isPresent()) {
-            throw absent.stream().anyMatch(heard::containsKey) ? strangers(heard) : NotYet.without(absent, doubt.get());
-        }
+        demandVoters(voters, absent, reports, heard);
         if (clusterId.isEmpty() && self != 0) {
             throw new NotYet("Every disk is empty, so broker 0 is to found a new cluster.");
         }
@@ -57,7 +54,7 @@ final class ColdStart {
         if (best.metadata().isAheadOf(own.metadata())) {
             demandTurn(self, longest, present);
         }
-        if (voters > 1 && present.values().stream().filter(Report::running).count() == voters - 1) {
+        if (voters > 2 && present.values().stream().filter(Report::running).count() == voters - 1) {
             throw new NotYet("The other controllers run, and are to elect a leader between them first.");
         }
         return new Go(clusterId, longest, reports);
@@ -82,35 +79,29 @@ final class ColdStart {
                 + ". Mount the right disks, or empty those of the cluster that you do not want.");
     }
 
-    /// Why the voters that answer cannot do without the others. Every acknowledged record was on two disks, so two of
-    /// three have it all unless one of them has gone back.
-    private static Optional<String> doubt(List<Integer> absent, NavigableMap<Integer, Report> present) {
-        if (absent.isEmpty()) {
-            return Optional.empty();
+    /// A new cluster needs every voter, since an absent one may have a cluster already. Raft needs most of them.
+    private static void demandVoters(
+            int voters,
+            List<Integer> absent,
+            NavigableMap<Integer, Report> reports,
+            NavigableMap<Integer, Report> heard)
+            throws NotYet {
+        boolean isNew = isNew(reports);
+        if (absent.stream().anyMatch(heard::containsKey)) {
+            throw strangers(heard);
         }
-        if (present.size() <= absent.size()) {
-            return Optional.of("one disk cannot tell whether it is the latest");
+        if (isNew ? !absent.isEmpty() : 2 * absent.size() >= voters) {
+            throw new NotYet("Brokers %s do not answer. Start them, with an empty disk if one's own is lost for good."
+                    .formatted(absent));
         }
-        return distrust(present)
-                .or(() -> Optional.of(
-                                "brokers %s did not stop together, so the one that stopped first cannot vouch for the other's disk"
-                                        .formatted(present.keySet()))
-                        .filter(_ -> !present.firstEntry()
-                                .getValue()
-                                .isLevelWith(present.lastEntry().getValue())));
+        if (!isNew) {
+            Witnesses.demand(List.of(IntStream.range(0, voters).boxed().toList()), reports);
+        }
     }
 
-    /// Names a broker whose disk cannot stand in for an absent one.
-    static Optional<String> distrust(Map<Integer, Report> present) {
-        return present.entrySet().stream()
-                .filter(each -> !each.getValue().trusted())
-                .map(each -> "the disk of broker %d %s"
-                        .formatted(
-                                each.getKey(),
-                                each.getValue().clusterId() == null
-                                        ? "is empty"
-                                        : "is a copy, or has not been seen to catch up"))
-                .findFirst();
+    /// Whether no disk shows that the cluster has ever run.
+    static boolean isNew(Map<Integer, Report> reports) {
+        return reports.values().stream().allMatch(report -> report.metadata().offset() == 0);
     }
 
     private static int longest(NavigableMap<Integer, Report> reports) {

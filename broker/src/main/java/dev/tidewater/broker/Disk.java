@@ -10,23 +10,21 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.storage.internals.checkpoint.CleanShutdownFileHandler;
 import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpointFile;
-import org.apache.kafka.storage.internals.checkpoint.PartitionMetadataFile;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 
 /// A broker's own folders.
 record Disk(List<Path> logDirs, Path metadataDir) {
-    private static final String IDENTITY = "meta.properties";
-    private static final String TRUST = "tidewater-caught-up";
+    static final String IDENTITY = "meta.properties";
 
     static Disk of(Properties settings) {
         List<Path> dirs = Stream.of(settings.getProperty("log.dirs").split(","))
@@ -51,40 +49,35 @@ record Disk(List<Path> logDirs, Path metadataDir) {
         return Files.exists(file) ? Utils.loadProps(file.toString()).getProperty("cluster.id") : null;
     }
 
-    Report report(boolean running) throws IOException {
-        return new Report(
-                clusterId(), running, isTrusted(), metadata().end(), metadata().election());
+    List<Path> dirs() {
+        return Stream.concat(Stream.of(metadataDir), logDirs.stream())
+                .distinct()
+                .toList();
     }
 
     MetadataLog metadata() {
         return new MetadataLog(new LogFiles(metadataDir.resolve(Topic.CLUSTER_METADATA_TOPIC_PARTITION.toString())));
     }
 
-    /// Whether the broker had caught up on these very files. A copy of them is not trusted, whatever its age, since
-    /// no copy can keep a file's time of change. A snapshot of the whole device can, so this alone proves nothing.
-    boolean isTrusted() throws IOException {
-        Path file = metadataDir.resolve(TRUST);
-        return Files.exists(file)
-                && clusterId() != null
-                && Files.readString(file).equals(fingerprint());
+    /// How the disk is known to lack what the broker once held, as the end of a sentence. Null proves nothing, since
+    /// an old disk looks like a current one.
+    @Nullable
+    String lack() throws IOException {
+        List<Path> blank = dirs().stream()
+                .filter(dir -> !Files.exists(dir.resolve(IDENTITY)))
+                .toList();
+        Optional<String> marked = caughtUp().lack();
+        if (marked.isPresent()) {
+            return marked.get();
+        }
+        if (blank.isEmpty()) {
+            return null;
+        }
+        return blank.equals(dirs()) ? Report.EMPTY : "has nothing in " + blank.getFirst();
     }
 
-    void trust() throws IOException {
-        Files.writeString(
-                metadataDir.resolve(TRUST),
-                fingerprint(),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.TRUNCATE_EXISTING,
-                StandardOpenOption.SYNC);
-        Utils.flushDir(metadataDir);
-    }
-
-    void distrust() throws IOException {
-        delete(metadataDir.resolve(TRUST));
-    }
-
-    private String fingerprint() throws IOException {
-        return new TreeMap<>(Files.readAttributes(metadataDir.resolve(IDENTITY), "unix:ino,ctime")) + "\n";
+    CaughtUp caughtUp() {
+        return new CaughtUp(metadataDir);
     }
 
     /// Without the marker, Kafka checks the logs' ends and does not count on this broker to have what it once had.
@@ -112,10 +105,12 @@ record Disk(List<Path> logDirs, Path metadataDir) {
     }
 
     boolean holds(Partition partition) {
-        File folder = folder(partition).toFile();
-        var id = new PartitionMetadataFile(PartitionMetadataFile.newFile(folder), new LogDirFailureChannel(1));
-        return folder.exists()
-                && (!id.exists() || id.read().topicId().toString().equals(partition.topicId()));
+        Path folder = folder(partition);
+        return Files.exists(folder)
+                && new LogFiles(folder)
+                        .topicId()
+                        .map(partition.topicId()::equals)
+                        .orElse(true);
     }
 
     List<LogEnd> ends(List<Partition> partitions) throws IOException {

@@ -9,8 +9,8 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +20,10 @@ import org.slf4j.LoggerFactory;
 final class Door implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(Door.class);
     private static final Duration IDLE = Duration.ofMinutes(15);
+    private static final int MOST_CONNECTIONS = 2048;
+    private static final int MOST_QUESTION_BYTES = 2 << 20;
+
+    private static final int MOST_QUESTIONS = 64;
 
     private final Disk disk;
     private final boolean hasPeers;
@@ -27,16 +31,36 @@ final class Door implements Closeable {
     /// Bound but not listening, which keeps the port for Kafka and still lets Kafka bind it.
     private final Socket inner = new Socket();
 
+    private final Waivers waivers = new Waivers();
+    private final Semaphore connections = new Semaphore(MOST_CONNECTIONS);
+    /// Far fewer, so that questions cannot crowd out the controllers' traffic.
+    private final Semaphore questions = new Semaphore(MOST_QUESTIONS);
+
     private volatile boolean admitted;
 
-    /// @param hasPeers a lone broker may demand a login of its clients, so it hands out no records here
+    /// @param hasPeers a lone broker may demand a login of its clients, so it hands out no records here, and lets
+    ///     no other machine in
     Door(InetSocketAddress address, Disk disk, boolean hasPeers) throws IOException {
         this.hasPeers = hasPeers;
         this.disk = disk;
         inner.setReuseAddress(true);
         inner.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         listener.bind(address);
+    }
+
+    /// Until this, connections wait.
+    void open() {
         start(this::accept);
+    }
+
+    Waivers waivers() {
+        return waivers;
+    }
+
+    Report report() throws IOException {
+        MetadataLog metadata = disk.metadata();
+        return new Report(
+                disk.clusterId(), admitted, disk.lack(), metadata.end(), metadata.election(), waivers.brokers());
     }
 
     InetSocketAddress address() {
@@ -61,7 +85,11 @@ final class Door implements Closeable {
         while (!listener.isClosed()) {
             try {
                 Wire wire = new Wire(listener.accept());
-                start(() -> serve(wire));
+                if ((hasPeers || isFromThisMachine(wire.socket())) && connections.tryAcquire()) {
+                    start(() -> serve(wire));
+                } else {
+                    wire.close();
+                }
             } catch (IOException e) {
                 LOG.debug("Cannot accept a connection", e);
                 LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
@@ -69,26 +97,48 @@ final class Door implements Closeable {
         }
     }
 
+    private static boolean isFromThisMachine(Socket socket) {
+        return socket.getInetAddress().isLoopbackAddress()
+                || socket.getInetAddress().equals(socket.getLocalAddress());
+    }
+
     private void serve(Wire wire) {
         try (wire) {
             wire.socket().setTcpNoDelay(true);
-            wire.socket().setSoTimeout((int) IDLE.toMillis());
+            wire.socket().setSoTimeout((int) Wire.PROMPTLY.toMillis());
             int first = wire.receiveInt();
             if (first == Question.GREETING) {
-                answer(wire.receiveJson(Question.class), wire);
+                answerIfRoom(wire);
             } else if (admitted) {
+                wire.socket().setSoTimeout((int) IDLE.toMillis());
                 passOn(first, wire);
             }
         } catch (IOException e) {
             LOG.debug("A connection ended", e);
-        } catch (KafkaException e) {
+        } catch (RuntimeException e) {
             LOG.warn("Cannot tell another broker what this disk holds", e);
+        } finally {
+            connections.release();
+        }
+    }
+
+    private void answerIfRoom(Wire wire) throws IOException {
+        if (questions.tryAcquire()) {
+            try {
+                answer(wire.receiveJson(Question.class, MOST_QUESTION_BYTES), wire);
+            } finally {
+                questions.release();
+            }
         }
     }
 
     private void answer(Question question, Wire wire) throws IOException {
         switch (question.kind()) {
-            case REPORT -> wire.sendJson(disk.report(admitted));
+            case REPORT -> wire.sendJson(report());
+            case WAIVE -> {
+                waivers.add(question.brokers());
+                wire.sendJson(report());
+            }
             case PARTITIONS -> wire.sendJson(disk.metadata().partitions());
             case ENDS -> wire.sendJson(disk.ends(question.partitions()));
             case BATCHES -> {

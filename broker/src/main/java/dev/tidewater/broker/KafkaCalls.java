@@ -31,7 +31,11 @@ final class KafkaCalls {
     record Quorum(int leader, int epoch, long committed, long end) {}
 
     /// @param inSync includes the leader
-    record PartitionState(Partition partition, boolean led, List<Integer> inSync) {}
+    record PartitionState(Partition partition, int leader, List<Integer> inSync) {
+        boolean led() {
+            return leader != MetadataResponse.NO_LEADER_ID;
+        }
+    }
 
     /// @param live the brokers that the controller has not fenced
     record View(String clusterId, Set<Integer> live, List<PartitionState> partitions) {
@@ -75,7 +79,7 @@ final class KafkaCalls {
                                                 topic.topicId().toString(),
                                                 each.partitionIndex(),
                                                 each.replicaNodes()),
-                                        each.leaderId() != MetadataResponse.NO_LEADER_ID,
+                                        each.leaderId(),
                                         each.isrNodes())))
                         .toList());
     }

@@ -30,6 +30,20 @@ record Listeners(Map<String, String> properties) {
         }
     }
 
+    /// A listener without a host is on every interface.
+    ///
+    /// @param withControllers false for a lone broker, whose [Door] lets no other machine in
+    List<String> plainHosts(boolean withControllers) {
+        return list(properties.getOrDefault("listeners", "")).stream()
+                .filter(listener -> {
+                    String name = nameOf(listener.toUpperCase(Locale.ROOT));
+                    return !protocolOf(name).contains("SSL") && (withControllers || !name.equals("CONTROLLER"));
+                })
+                .map(Utils::getHost)
+                .map(host -> host == null || host.isEmpty() ? "0.0.0.0" : host)
+                .toList();
+    }
+
     /// A listener that the map lacks is named for its protocol.
     private String protocolOf(String name) {
         return each("listener.security.protocol.map")

@@ -33,6 +33,7 @@ public record LocalBroker(int id, List<Endpoint> cluster, Path dir, int cores, M
 
     static final String DOORS = "tidewater.doors";
 
+    private static final String DATA = "data";
     private static final int MAX_CONTROLLERS = 3;
     private static final int MANY_CORES = 8;
 
@@ -73,6 +74,20 @@ public record LocalBroker(int id, List<Endpoint> cluster, Path dir, int cores, M
         return command;
     }
 
+    /// The hosts on which it lets other machines in with no TLS, if they can reach those.
+    public List<String> plainHosts() {
+        List<String> hosts = new ArrayList<>(new Listeners(properties()).plainHosts(cluster.size() > 1));
+        if (id >= MAX_CONTROLLERS) {
+            hosts.add(cluster.get(id).host());
+        }
+        return hosts;
+    }
+
+    /// Whether the broker that has this folder is known to lack what it once held, as after a start with an empty one.
+    public static boolean isLacking(Path dir) throws IOException {
+        return new CaughtUp(dir.resolve(DATA)).lack().isPresent();
+    }
+
     public Map<String, String> properties() {
         Map<String, Object> settings = new TreeMap<>();
         addMembership(settings);
@@ -87,8 +102,9 @@ public record LocalBroker(int id, List<Endpoint> cluster, Path dir, int cores, M
 
     private void addMembership(Map<String, Object> settings) {
         Endpoint self = cluster.get(id);
-        // Two voters would stop when either did.
-        int controllers = cluster.size() < MAX_CONTROLLERS ? 1 : MAX_CONTROLLERS;
+        // Two voters stop when either does, but so do two brokers' writes. One would have the only copy of the
+        // metadata.
+        int controllers = Math.min(cluster.size(), MAX_CONTROLLERS);
         String listener = "BROKER://" + self.host() + ":" + self.port();
         String controller = ",CONTROLLER://" + self.host() + ":" + self.controllerPort();
         settings.put("node.id", id);
@@ -109,7 +125,7 @@ public record LocalBroker(int id, List<Endpoint> cluster, Path dir, int cores, M
                 cluster.stream()
                         .map(broker -> broker.host() + ":" + broker.controllerPort())
                         .collect(joining(",")));
-        settings.put("log.dirs", dir.resolve("data").toAbsolutePath());
+        settings.put("log.dirs", dir.resolve(DATA).toAbsolutePath());
     }
 
     private void addReplication(Map<String, Object> settings) {

@@ -81,7 +81,11 @@ final class LogCopy {
     }
 
     private boolean copy(LogEnd end) throws IOException {
-        boolean copied = false;
+        // The source began a later epoch where this copy goes on in an earlier one, whose tail was never acknowledged.
+        boolean copied = end.offset() >= log.logStartOffset()
+                && end.offset() < log.logEndOffset()
+                && log.leaderEpochCache().epochForOffset(end.offset()).orElse(end.epoch()) < end.epoch()
+                && log.truncateTo(end.offset());
         try (Peer.Tail tail = source.tail(partition, commonOffset(end))) {
             if (tail.start() > log.logEndOffset()) {
                 log.truncateFullyAndStartAt(tail.start(), Optional.empty());

@@ -9,11 +9,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.storage.internals.checkpoint.LeaderEpochCheckpointFile;
+import org.apache.kafka.storage.internals.checkpoint.PartitionMetadataFile;
 import org.apache.kafka.storage.internals.log.EpochEntry;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 import org.apache.kafka.storage.internals.log.LogFileUtils;
@@ -34,6 +36,12 @@ record LogFiles(Path dir) {
         try (Stream<Path> all = Files.list(dir)) {
             return all.filter(file -> file.toString().endsWith(suffix)).sorted().toList();
         }
+    }
+
+    /// Empty until Kafka has noted it.
+    Optional<String> topicId() {
+        var file = new PartitionMetadataFile(PartitionMetadataFile.newFile(dir.toFile()), new LogDirFailureChannel(1));
+        return file.exists() ? Optional.of(file.read().topicId().toString()) : Optional.empty();
     }
 
     long start() throws IOException {

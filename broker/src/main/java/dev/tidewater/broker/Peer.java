@@ -4,12 +4,17 @@ import dev.tidewater.broker.Question.Kind;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Gatherers;
 
 /// Another broker's disk, as its [Door] shows it.
 record Peer(InetSocketAddress door) {
-    /// For an answer that takes reading the unsynced part of every log.
+    /// For an answer that takes reading the unsynced part of some logs.
     private static final Duration READING = Duration.ofMinutes(2);
+    /// That part may be a whole segment of each, on a cold disk.
+    private static final int LOGS_AT_ONCE = 20;
 
     /// @param start the first offset that the peer's copy holds
     record Tail(long start, Batches batches) implements AutoCloseable {
@@ -23,13 +28,23 @@ record Peer(InetSocketAddress door) {
         return ask(new Question(Kind.REPORT, List.of(), 0), Wire.PROMPTLY, Report.class);
     }
 
+    /// Adds to its [Waivers].
+    Report waive(Set<Integer> brokers) throws IOException {
+        return ask(new Question(Kind.WAIVE, List.of(), 0, brokers), Wire.PROMPTLY, Report.class);
+    }
+
     /// Every partition that its metadata names.
     List<Partition> partitions() throws IOException {
         return List.of(ask(new Question(Kind.PARTITIONS, List.of(), 0), READING, Partition[].class));
     }
 
     List<LogEnd> ends(List<Partition> partitions) throws IOException {
-        return List.of(ask(new Question(Kind.ENDS, partitions, 0), READING, LogEnd[].class));
+        List<LogEnd> ends = new ArrayList<>();
+        for (List<Partition> some :
+                partitions.stream().gather(Gatherers.windowFixed(LOGS_AT_ONCE)).toList()) {
+            ends.addAll(List.of(ask(new Question(Kind.ENDS, some, 0), READING, LogEnd[].class)));
+        }
+        return ends;
     }
 
     /// The batches of its copy, from the one that holds `offset`.

@@ -1,16 +1,33 @@
 package dev.tidewater.broker;
 
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// What a broker tells the others of itself.
 ///
 /// @param clusterId null while its disk is empty
 /// @param running whether it has been admitted, so that Kafka runs or is about to
-/// @param trusted see [Disk#isTrusted]
+/// @param lack see [Disk#lack]
 /// @param metadata the end of its copy of Kafka's metadata log
 /// @param election the latest epoch of the controllers' elections that it knows of
-record Report(@Nullable String clusterId, boolean running, boolean trusted, LogEnd metadata, int election) {
+/// @param waived the brokers that an operator has told it to go on without
+record Report(
+        @Nullable String clusterId,
+        boolean running,
+        @Nullable String lack,
+        LogEnd metadata,
+        int election,
+        Set<Integer> waived) {
+    static final String EMPTY = "is empty";
+
     private static final long LEVEL_MS = 5_000;
+
+    /// Earlier releases send neither `lack` nor `waived`.
+    Report {
+        lack = clusterId == null && lack == null ? EMPTY : lack;
+        waived = Set.copyOf(Objects.requireNonNullElse(waived, Set.of()));
+    }
 
     /// Whether the two disks were last written at about the same time. A working cluster appends to the metadata log
     /// twice a second, with the time of whoever leads.

@@ -11,26 +11,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.apache.kafka.common.ElectionType;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Runs beside Kafka. It marks the disk once the broker has caught up. At the active controller it also finds leaders
-/// for the partitions that Kafka leaves without one.
+/// Runs beside Kafka. It marks the disk once the broker has caught up, and ends waivers that have served. At the
+/// active controller it also finds leaders for the partitions that Kafka leaves without one.
 final class Steward {
     private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
     private static final Duration INTERVAL = Duration.ofSeconds(1);
-    /// How long a partition waits for the replica that led it last. After a power cut, that one may have records
-    /// that the others had not synced.
-    private static final long GRACE_NS = Duration.ofSeconds(30).toNanos();
+    /// How long Kafka's own elections get.
+    private static final long GRACE_NS = Duration.ofSeconds(5).toNanos();
 
     private final Members members;
     private final Disk disk;
+    private final Waivers waivers;
     private final Notice notice;
     private final Map<Partition, Long> leaderlessSinceNs = new HashMap<>();
     private boolean caughtUp;
 
-    Steward(Members members, Disk disk, Notice notice) {
+    Steward(Members members, Disk disk, Waivers waivers, Notice notice) {
+        this.waivers = waivers;
         this.members = members;
         this.disk = disk;
         this.notice = notice;
@@ -45,6 +47,8 @@ final class Steward {
                         look();
                     } catch (IOException e) {
                         LOG.debug("Kafka or a peer did not answer", e);
+                    } catch (RuntimeException e) {
+                        LOG.warn("Cannot look after the partitions' leaders", e);
                     }
                 }
             } catch (InterruptedException e) {
@@ -57,6 +61,9 @@ final class Steward {
         int self = members.self();
         if (!caughtUp) {
             caughtUp = markIfCaughtUp(KafkaCalls.view(members.brokers().get(self)));
+        }
+        if (!waivers.brokers().isEmpty()) {
+            endWaivers();
         }
         if (self < members.voters()
                 && KafkaCalls.quorum(members.doors().get(self)).isPresent()) {
@@ -71,10 +78,29 @@ final class Steward {
         int self = members.self();
         boolean inSync = view.live().contains(self)
                 && view.on(self).stream().allMatch(state -> state.inSync().contains(self));
-        if (inSync && !disk.isTrusted()) {
-            disk.trust();
+        if (inSync) {
+            disk.caughtUp().confirm();
         }
         return inSync;
+    }
+
+    /// They have served once no partition is left that could get a leader, or that a dead broker still seems to lead.
+    private void endWaivers() throws IOException {
+        Set<Integer> waived = waivers.brokers();
+        View view = KafkaCalls.view(members.brokers().get(members.self()));
+        NavigableMap<Integer, Report> reports = reports(view);
+        waivers.endForThoseBack(reports);
+        boolean allLed =
+                view.live().stream().flatMap(id -> view.on(id).stream()).allMatch(PartitionState::led);
+        if (allLed
+                && reports.keySet().equals(view.live())
+                && reports.values().stream().allMatch(Report::running)) {
+            waivers.end(waived);
+        }
+    }
+
+    private NavigableMap<Integer, Report> reports(View view) {
+        return Poll.each(view.live(), id -> members.peer(id).report());
     }
 
     private void findLeaders(View view) throws IOException {
@@ -99,28 +125,35 @@ final class Steward {
 
     /// Kafka calls the election unclean, and takes any live replica. So all of those must have the longest log.
     private List<Partition> safeToElect(List<Partition> partitions, View view) throws IOException {
-        NavigableMap<Integer, Report> reports =
-                Poll.each(view.live(), id -> members.peer(id).report());
+        NavigableMap<Integer, Report> reports = reports(view);
         if (reports.size() < view.live().size()) {
             return List.of();
         }
-        NavigableMap<Integer, List<LogEnd>> ends = CatchUp.ends(members, partitions, reports);
-        List<Partition> safe = new ArrayList<>();
         List<String> doubts = new ArrayList<>();
-        for (int i = 0; i < partitions.size(); i++) {
-            Partition partition = partitions.get(i);
-            int at = i;
-            List<LogEnd> copies = ends.entrySet().stream()
-                    .filter(each -> partition.replicas().contains(each.getKey()))
-                    .map(each -> each.getValue().get(at))
-                    .toList();
+        List<Partition> witnessed = new ArrayList<>();
+        for (Partition partition : partitions) {
             try {
-                CatchUp.demandWitnesses(partition, reports);
+                Witnesses.demand(List.of(partition.replicas()), reports);
+                witnessed.add(partition);
+            } catch (NotYet e) {
+                doubts.add(partition.name() + " has no leader. " + e.getMessage());
+            }
+        }
+        NavigableMap<Integer, List<LogEnd>> ends = CatchUp.ends(members, witnessed, reports);
+        List<Partition> safe = new ArrayList<>();
+        for (int i = 0; i < witnessed.size(); i++) {
+            Partition partition = witnessed.get(i);
+            Map<Integer, LogEnd> copies = new TreeMap<>();
+            for (var each : ends.entrySet()) {
+                copies.put(each.getKey(), each.getValue().get(i));
+            }
+            copies.keySet().retainAll(partition.replicas());
+            try {
                 demandAlike(partition, copies);
                 LOG.warn(
-                        "{} has had no leader for too long. Electing one of its replicas that end at offset {}.",
+                        "{} has no leader. Electing one of brokers {}, whose copies are alike.",
                         partition.name(),
-                        copies.getFirst().offset());
+                        copies.keySet());
                 safe.add(partition);
             } catch (NotYet e) {
                 doubts.add(String.valueOf(e.getMessage()));
@@ -132,11 +165,18 @@ final class Steward {
         return safe;
     }
 
-    private static void demandAlike(Partition partition, List<LogEnd> copies) throws NotYet {
-        if (copies.isEmpty() || !copies.stream().allMatch(copies.getFirst()::holdsTheSameAs)) {
-            throw new NotYet(
-                    "%s has no leader, and the copies that are up differ or are none. Start the rest of brokers %s."
-                            .formatted(partition.name(), partition.replicas()));
+    private static void demandAlike(Partition partition, Map<Integer, LogEnd> copies) throws NotYet {
+        LogEnd longest = copies.values().stream()
+                .reduce((a, b) -> b.isAheadOf(a) ? b : a)
+                .orElseThrow(() -> new NotYet("%s has no leader. Start one of brokers %s."
+                        .formatted(partition.name(), partition.replicas())));
+        List<Integer> behind = copies.entrySet().stream()
+                .filter(each -> !each.getValue().holdsTheSameAs(longest))
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!behind.isEmpty()) {
+            throw new NotYet("%s has no leader, and its copies differ. Restart brokers %s, which then copy the longest."
+                    .formatted(partition.name(), behind));
         }
     }
 }

@@ -57,8 +57,12 @@ record Wire(Socket socket) implements Closeable {
     }
 
     byte[] receive() throws IOException {
+        return receive(MOST_BYTES);
+    }
+
+    private byte[] receive(int mostBytes) throws IOException {
         int size = receiveInt();
-        if (size < 0 || size > MOST_BYTES) {
+        if (size < 0 || size > mostBytes) {
             throw new IOException("a message of " + size + " bytes");
         }
         byte[] message = socket.getInputStream().readNBytes(size);
@@ -73,7 +77,11 @@ record Wire(Socket socket) implements Closeable {
     }
 
     <T> T receiveJson(Class<T> type) throws IOException {
-        return JSON.readValue(receive(), type);
+        return receiveJson(type, MOST_BYTES);
+    }
+
+    <T> T receiveJson(Class<T> type, int mostBytes) throws IOException {
+        return JSON.readValue(receive(mostBytes), type);
     }
 
     @Override

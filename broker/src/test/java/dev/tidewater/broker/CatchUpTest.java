@@ -12,11 +12,11 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -32,8 +32,8 @@ import org.junit.jupiter.api.io.TempDir;
 class CatchUpTest {
     private static final Partition PARTITION =
             new Partition("events", Uuid.randomUuid().toString(), 0, List.of(0, 1, 2));
-    private static final Report TRUSTED = new Report("ours", false, true, LogEnd.NOTHING, 0);
-    private static final Report UNTRUSTED = new Report("ours", false, false, LogEnd.NOTHING, 0);
+    private static final Report WHOLE = new Report("ours", false, null, LogEnd.NOTHING, 0, Set.of());
+    private static final Report EMPTY = new Report(null, false, null, LogEnd.NOTHING, 0, Set.of());
 
     private final List<Disk> disks = new ArrayList<>();
     private final List<Door> doors = new ArrayList<>();
@@ -44,6 +44,7 @@ class CatchUpTest {
             Path data = Files.createDirectories(dir.resolve("broker-" + id));
             disks.add(new Disk(List.of(data), data));
             doors.add(new Door(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), disks.getLast(), true));
+            doors.getLast().open();
         }
     }
 
@@ -68,6 +69,7 @@ class CatchUpTest {
     void aLoneBrokerHandsOutNoRecords() throws Exception {
         segment(1, 0, "1a");
         try (Door lone = new Door(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), disks.get(1), false)) {
+            lone.open();
             Peer peer = new Peer(lone.address());
             assertThat(peer.ends(List.of(PARTITION)).getFirst().offset()).isEqualTo(1);
             assertThatThrownBy(() -> peer.tail(PARTITION, 0).close()).isInstanceOf(IOException.class);
@@ -150,32 +152,37 @@ class CatchUpTest {
     }
 
     @Test
-    void oneReplicaMayBeAbsentOnlyIfBothOthersAreTrusted() throws Exception {
+    void aTailIsCutWhereALaterLeaderBeganThoughThatWroteNothing() throws Exception {
+        segment(0, 0, "1a", "1x");
         segment(1, 0, "1a");
-        assertThatThrownBy(() -> catchUp(Map.of(0, UNTRUSTED, 1, TRUSTED)))
-                .hasMessageContaining("[2] do not answer")
-                .hasMessageContaining("events-0 has no leader");
-        assertThatThrownBy(() -> catchUp(Map.of(0, TRUSTED))).hasMessageContaining("[1, 2] do not answer");
-        assertThat(catchUp(Map.of(0, TRUSTED, 1, TRUSTED))).isTrue();
+        Files.writeString(folder(1).resolve("leader-epoch-checkpoint"), "0\n2\n1 0\n2 1\n");
+        catchUp();
+        assertThat(own()).containsExactly("0=1a");
     }
 
     @Test
-    void aCopyOfATrustedDiskIsNotTrusted() throws Exception {
-        Disk disk = disks.getFirst();
-        Files.writeString(disk.metadataDir().resolve("meta.properties"), "cluster.id=ours\n");
-        assertThat(disk.isTrusted()).isFalse();
-        disk.trust();
-        assertThat(disk.isTrusted()).isTrue();
-        Disk copy = disks.getLast();
-        for (Path file : new LogFiles(disk.metadataDir()).files("")) {
-            Files.copy(file, copy.metadataDir().resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
-        }
-        assertThat(copy.clusterId()).isEqualTo("ours");
-        assertThat(copy.isTrusted()).isFalse();
+    void noReplicaMayBeAbsentUnlessAnOperatorSaysSo() throws Exception {
+        segment(1, 0, "1a");
+        assertThatThrownBy(() -> catchUp(Map.of(0, WHOLE, 1, WHOLE)))
+                .hasMessageContainingAll("[2] do not answer", "go-on-without 2'");
+        assertThatThrownBy(() -> catchUp(Map.of(0, EMPTY, 1, waiving(2)))).hasMessageContaining("go-on-without 0'");
+        assertThat(catchUp(Map.of(0, WHOLE, 1, waiving(2)))).isTrue();
+    }
+
+    @Test
+    void oneEmptyDiskHealsButTwoWait() throws Exception {
+        segment(2, 0, "1a");
+        assertThatThrownBy(() -> catchUp(Map.of(0, EMPTY, 1, EMPTY, 2, WHOLE)))
+                .hasMessageContainingAll("broker 0 is empty", "broker 1 is empty", "go-on-without 0 1'");
+        assertThat(catchUp(Map.of(0, EMPTY, 1, WHOLE, 2, WHOLE))).isTrue();
+    }
+
+    private static Report waiving(int broker) {
+        return new Report("ours", false, null, LogEnd.NOTHING, 0, Set.of(broker));
     }
 
     private boolean catchUp() throws Exception {
-        return catchUp(Map.of(0, UNTRUSTED, 1, UNTRUSTED, 2, UNTRUSTED));
+        return catchUp(Map.of(0, WHOLE, 1, WHOLE, 2, WHOLE));
     }
 
     private boolean catchUp(Map<Integer, Report> reports) throws Exception {

@@ -3,26 +3,37 @@ package dev.tidewater.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ColdStartTest {
-    private static final Report EMPTY = new Report(null, false, false, LogEnd.NOTHING, 0);
+    private static final Report EMPTY = new Report(null, false, null, LogEnd.NOTHING, 0, Set.of());
 
     /// A broker that stopped so many seconds into its cluster's life.
     private static Report stoppedAt(int second) {
-        return new Report("ours", false, true, new LogEnd(2L * second, 1, 1, second * 1_000L), 1);
+        return new Report("ours", false, null, new LogEnd(2L * second, 1, 1, second * 1_000L), 1, Set.of());
     }
 
     private static Report running(Report report) {
-        return new Report(report.clusterId(), true, report.trusted(), report.metadata(), report.election());
+        return new Report(
+                report.clusterId(), true, report.lack(), report.metadata(), report.election(), report.waived());
     }
 
-    private static Report copy(Report report) {
-        return new Report(report.clusterId(), false, false, report.metadata(), report.election());
+    private static Report waiving(Report report, Integer... brokers) {
+        return new Report(
+                report.clusterId(),
+                report.running(),
+                report.lack(),
+                report.metadata(),
+                report.election(),
+                Set.of(brokers));
     }
 
     private static ColdStart.Go decide(int self, Map<Integer, Report> heard) throws NotYet {
@@ -54,7 +65,11 @@ class ColdStartTest {
         for (Report a : states) {
             for (Report b : states) {
                 for (Report c : states) {
-                    check(Map.of(0, a, 1, b, 2, c));
+                    boolean twoEmpty = Stream.of(a, b, c).filter(EMPTY::equals).count() == 2;
+                    if (twoEmpty) {
+                        assertThat(starters(Map.of(0, a, 1, b, 2, c))).isEmpty();
+                    }
+                    check(Map.of(0, twoEmpty ? waiving(a, 0, 1, 2) : a, 1, b, 2, c));
                 }
             }
         }
@@ -84,7 +99,8 @@ class ColdStartTest {
 
     @Test
     void anEmptyDiskTakesTheClustersId() throws NotYet {
-        assertThat(decide(0, Map.of(0, EMPTY, 1, EMPTY, 2, stoppedAt(9))).clusterId())
+        assertThat(decide(0, Map.of(0, EMPTY, 1, EMPTY, 2, waiving(stoppedAt(9), 0, 1)))
+                        .clusterId())
                 .contains("ours");
     }
 
@@ -95,22 +111,41 @@ class ColdStartTest {
     }
 
     @Test
-    void twoGoOnOnlyIfTheyStoppedTogetherOnTheirOwnDisks() {
-        assertThat(starters(Map.of(0, stoppedAt(99), 2, stoppedAt(100)))).containsExactly(0, 2);
+    void twoWaitForTheThirdThoughTheyStoppedTogether() {
+        assertThatThrownBy(() -> decide(0, Map.of(0, stoppedAt(100), 2, stoppedAt(100))))
+                .hasMessageContainingAll("[1] do not answer", "go-on-without 1'");
         assertThat(starters(Map.of(0, stoppedAt(99), 2, running(stoppedAt(100)))))
-                .containsExactly(0);
-        assertThat(starters(Map.of(0, stoppedAt(80), 2, stoppedAt(100)))).isEmpty();
-        assertThat(starters(Map.of(0, copy(stoppedAt(100)), 2, stoppedAt(100)))).isEmpty();
-        assertThat(starters(Map.of(0, EMPTY, 2, running(stoppedAt(100))))).isEmpty();
+                .isEmpty();
     }
 
     @Test
-    void anotherClustersDiskNeitherCountsNorHoldsUpTheOthers() {
-        Report stranger = new Report("theirs", false, true, stoppedAt(500).metadata(), 1);
+    void anOperatorCanHaveTwoGoOnButNeitherOneNorANewCluster() {
+        assertThat(starters(Map.of(0, waiving(stoppedAt(80), 1), 2, stoppedAt(100))))
+                .containsExactly(0, 2);
+        assertThat(starters(Map.of(0, waiving(stoppedAt(80), 1, 2)))).isEmpty();
+        assertThat(starters(Map.of(0, waiving(EMPTY, 0, 1, 2), 1, EMPTY))).isEmpty();
+    }
+
+    @Test
+    void anotherClustersDiskDoesNotCount() {
+        Report stranger = new Report("theirs", false, null, stoppedAt(500).metadata(), 1, Set.of());
         Map<Integer, Report> heard = Map.of(0, stranger, 1, stoppedAt(9), 2, stoppedAt(9));
-        assertThat(starters(heard)).containsExactly(1, 2);
-        assertThatThrownBy(() -> decide(0, heard)).hasMessageContaining("different clusters");
+        heard.keySet()
+                .forEach(id -> assertThatThrownBy(() -> decide(id, heard)).hasMessageContaining("different clusters"));
         assertThat(starters(Map.of(0, stranger, 1, EMPTY, 2, stoppedAt(9)))).isEmpty();
+    }
+
+    @Test
+    void ofTwoBrokersAnEmptyOneWaitsForTheOtherAndJoinsItsCluster() throws NotYet {
+        var two = LocalBroker.endpoints("127.0.0.1", 2, 9092, 9192);
+        Properties settings = new Properties();
+        settings.putAll(new LocalBroker(0, two, Path.of("unused"), 2, Map.of()).properties());
+        int voters = Members.of(settings).voters();
+        assertThatThrownBy(() -> ColdStart.decide(0, voters, new TreeMap<>(Map.of(0, EMPTY))))
+                .hasMessageContaining("[1] do not answer");
+        assertThat(ColdStart.decide(0, voters, new TreeMap<>(Map.of(0, EMPTY, 1, running(stoppedAt(9)))))
+                        .clusterId())
+                .contains("ours");
     }
 
     @Test

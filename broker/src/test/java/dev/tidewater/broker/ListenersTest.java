@@ -37,6 +37,17 @@ class ListenersTest {
     }
 
     @Test
+    void everyHostWithoutTlsIsNamedButALoneBrokersDoor() {
+        assertThat(firstOf(3, Map.of("listeners", "BROKER://:9092,CONTROLLER://host:9192"))
+                        .plainHosts())
+                .containsExactly("0.0.0.0", "host");
+        assertThat(firstOf(1, Map.of()).plainHosts()).containsExactly("host");
+        assertThat(firstOf(1, Map.of(MAP, "BROKER:SASL_SSL,CONTROLLER:PLAINTEXT"))
+                        .plainHosts())
+                .isEmpty();
+    }
+
+    @Test
     void aLoneBrokerOrAFurtherListenerMayBeSecured() throws IOException {
         assertThat(firstOf(1, Map.of(MAP, "BROKER:SASL_SSL,CONTROLLER:SSL")).prepare())
                 .isNotEmpty();

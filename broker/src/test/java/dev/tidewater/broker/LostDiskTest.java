@@ -3,15 +3,21 @@ package dev.tidewater.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -46,6 +52,10 @@ class LostDiskTest {
         brokers = LocalBrokers.start(dir, 3);
         try (Admin admin = Admin.create(client())) {
             await(() -> admin.describeCluster().nodes().get().size() == 3);
+            for (int id = 0; id < 3; id++) {
+                Path own = brokers.broker(id).dir();
+                await(() -> !LocalBroker.isLacking(own));
+            }
             NewTopic topic = new NewTopic(TOPIC, Map.of(0, List.of(0, 1, 2))).configs(Map.of("flush.messages", "1"));
             admin.createTopics(List.of(topic)).all().get();
         }
@@ -66,14 +76,16 @@ class LostDiskTest {
         brokers.pause(0);
         brokers.resume(2);
         brokers.launch(1);
-        assertThat(reasonToWait(1)).contains("[0] do not answer", "the disk of broker 1 is empty");
+        assertThat(reasonToWait(1)).contains("[0] do not answer", "disk of broker 1 is empty");
         brokers.resume(0);
         brokers.startStopped();
         write();
         assertThat(read()).isEqualTo(acknowledged);
 
         // All go down. Of the two that come back first, one has an empty disk and the other an old one.
-        await(() -> size(2) == size(1) && size(2) == size(0));
+        await(() -> size(2) == size(1)
+                && size(2) == size(0)
+                && !LocalBroker.isLacking(brokers.broker(1).dir()));
         IntStream.range(0, 3).forEach(brokers::kill);
         Utils.delete(data(0).toFile());
         Utils.delete(data(1).toFile());
@@ -86,10 +98,67 @@ class LostDiskTest {
         assertThat(read()).isEqualTo(acknowledged);
     }
 
+    @Test
+    void twoUnmountedDisksWaitAndAnOperatorCanGoOnWithoutAnAbsentBroker() throws Exception {
+        write();
+        brokers.kill(2);
+        write();
+        brokers.kill(0);
+        brokers.kill(1);
+        for (int id : List.of(0, 1)) {
+            Files.move(data(id), dir.resolve("unmounted-" + id));
+        }
+        IntStream.range(0, 3).forEach(brokers::launch);
+        reasonToWait(2, "broker 0 is empty. The disk of broker 1 is empty");
+
+        IntStream.range(0, 3).forEach(brokers::kill);
+        for (int id : List.of(0, 1)) {
+            Utils.delete(data(id).toFile());
+            Files.move(dir.resolve("unmounted-" + id), data(id));
+            brokers.launch(id);
+        }
+        reasonToWait(0, "go-on-without 2'");
+        List<InetSocketAddress> doors = brokers.broker(0).cluster().stream()
+                .map(each -> new InetSocketAddress(each.host(), each.controllerPort()))
+                .toList();
+        await(() -> Waivers.send(doors, Set.of(2)).size() == 2 || brokers.isListening(0));
+        await(() -> brokers.isListening(0) && brokers.isListening(1));
+        write();
+        assertThat(read()).isEqualTo(acknowledged);
+        await(() -> new Peer(doors.get(0)).report().waived().isEmpty());
+    }
+
+    @Test
+    void twoBrokersStartWhileTheThirdIsWrittenToAndOneOfThemHealsADamagedFile() throws Exception {
+        write();
+        Map<String, Object> hasty = new HashMap<>(client());
+        hasty.putAll(Map.of("acks", "1", "enable.idempotence", false, "linger.ms", 0));
+        try (var producer = new KafkaProducer<>(hasty, new StringSerializer(), new StringSerializer());
+                ScheduledExecutorService load = Executors.newSingleThreadScheduledExecutor()) {
+            var _ = load.scheduleWithFixedDelay(
+                    () -> {
+                        var _ = producer.send(new ProducerRecord<>(TOPIC, "hasty"));
+                    },
+                    0,
+                    1,
+                    TimeUnit.MILLISECONDS);
+            brokers.kill(1);
+            brokers.kill(2);
+            Files.write(data(2).resolve(PARTITION + "/partition.metadata"), new byte[0]);
+            brokers.startStopped();
+        }
+        write();
+        assertThat(read()).filteredOn(value -> !value.equals("hasty")).isEqualTo(acknowledged);
+    }
+
     private String reasonToWait(int id) throws Exception {
+        return reasonToWait(id, "do not answer");
+    }
+
+    private String reasonToWait(int id, String part) throws Exception {
         Path file = brokers.broker(id).dir().resolve("waiting");
         await(() -> brokers.isListening(id)
-                || (Files.exists(file) && Files.readString(file).contains("do not answer")));
+                || (Files.exists(file) && Files.readString(file).contains(part)));
         assertThat(brokers.isListening(id)).as("broker %d answers clients", id).isFalse();
         return Files.readString(file);
     }

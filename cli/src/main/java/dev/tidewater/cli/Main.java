@@ -43,6 +43,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             UpgradeCommand.class,
             VersionsCommand.class,
             AcceptLossCommand.class,
+            GoOnWithoutCommand.class,
             OwnersCommand.class,
             MovesCommand.class,
             KeyCommand.class,

@@ -3,6 +3,7 @@ package dev.tidewater.node;
 import dev.tidewater.broker.LocalBroker;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.ConfigFile;
+import dev.tidewater.node.config.PlainTraffic;
 import dev.tidewater.node.config.Secrets;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
@@ -183,8 +184,17 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                 .toList();
         int cores =
                 config.find(Setting.BROKER_CORES).orElse(Runtime.getRuntime().availableProcessors());
+        LocalBroker broker = new LocalBroker(id, all, data(config), cores, config.under(Setting.BROKER_PREFIX));
+        for (String host : broker.plainHosts()) {
+            if (!config.get(Setting.TRUSTED_NETWORK) && !PlainTraffic.isLoopback(host)) {
+                throw new UserError(
+                        ("Cannot start %s: it would listen on %s, which is not a loopback address, and whoever reaches it could read and write every record."
+                                        + " Set trusted-network = true if only trusted machines can, or use a secured Kafka (docs/security.md).")
+                                .formatted(name, host));
+            }
+        }
         try {
-            return new LocalBroker(id, all, data(config), cores, config.under(Setting.BROKER_PREFIX)).prepare();
+            return broker.prepare();
         } catch (IOException e) {
             throw new UserError("Cannot set up " + name + ": " + e, e);
         } catch (IllegalArgumentException e) {

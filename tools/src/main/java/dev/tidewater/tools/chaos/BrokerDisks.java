@@ -94,6 +94,9 @@ final class BrokerDisks {
     }
 
     private boolean allInSync() {
+        if (incident.nodes().stream().anyMatch(rig.disks()::isLacking)) {
+            return false;
+        }
         try {
             Admin admin = rig.kafka().admin();
             var topics =

@@ -1,5 +1,6 @@
 package dev.tidewater.tools.chaos;
 
+import dev.tidewater.broker.LocalBroker;
 import dev.tidewater.tools.Unchecked;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -63,6 +64,11 @@ final class Disks implements AutoCloseable {
             Files.move(newer, older);
         });
         return swaps;
+    }
+
+    /// Whether a broker has yet to note that it has caught up on an empty disk.
+    boolean isLacking(String broker) {
+        return Unchecked.get(() -> LocalBroker.isLacking(dir.resolve(broker)));
     }
 
     void emptyBroker(String broker) {

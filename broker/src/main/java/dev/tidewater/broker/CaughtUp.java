@@ -1,0 +1,37 @@
+package dev.tidewater.broker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.apache.kafka.common.utils.Utils;
+
+/// The file that keeps a disk which was found empty or damaged from passing as whole, until its broker is in sync.
+record CaughtUp(Path dir) {
+    private static final String FILE = "tidewater-caught-up";
+    private static final String NO = "no: ";
+
+    /// What was last denied, unless the broker has caught up since.
+    Optional<String> lack() throws IOException {
+        Path file = dir.resolve(FILE);
+        String text = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8).strip() : "";
+        return text.startsWith(NO) ? Optional.of(text.substring(NO.length())) : Optional.empty();
+    }
+
+    void deny(String lack) throws IOException {
+        write(NO + lack);
+    }
+
+    void confirm() throws IOException {
+        write("yes");
+    }
+
+    private void write(String text) throws IOException {
+        Path draft = Files.createDirectories(dir).resolve(FILE + ".tmp");
+        Files.writeString(draft, text + "\n");
+        Utils.flushFileIfExists(draft);
+        Utils.atomicMoveWithFallback(draft, dir.resolve(FILE));
+    }
+}

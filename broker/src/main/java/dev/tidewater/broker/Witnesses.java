@@ -1,0 +1,59 @@
+package dev.tidewater.broker;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/// The rule by which the longest copy of a log that can be seen is taken for the whole of it.
+///
+/// Every acknowledged record was on two disks. Nothing on a disk proves that it has not gone back, so every replica
+/// must answer: then one bad disk, seen to be bad or not, leaves a good one. Two disks that are seen to be bad may
+/// only be unmounted, and have records that the third never got. An operator alone can give up what a broker held.
+final class Witnesses {
+    private Witnesses() {}
+
+    /// @param logs the brokers that are to hold each log
+    /// @param reports of the brokers that answer
+    static void demand(Collection<List<Integer>> logs, Map<Integer, Report> reports) throws NotYet {
+        SortedSet<Integer> needed = new TreeSet<>();
+        for (List<Integer> replicas : logs) {
+            List<Integer> doubtful = replicas.stream()
+                    .filter(id -> !reports.containsKey(id)
+                            || requireNonNull(reports.get(id)).lack() != null)
+                    .toList();
+            boolean heals = doubtful.size() == 1 && replicas.size() > 1 && reports.containsKey(doubtful.getFirst());
+            if (!heals) {
+                needed.addAll(doubtful);
+            }
+        }
+        reports.values().forEach(report -> needed.removeAll(report.waived()));
+        if (!needed.isEmpty()) {
+            throw new NotYet(explain(needed, reports));
+        }
+    }
+
+    private static String explain(SortedSet<Integer> needed, Map<Integer, Report> reports) {
+        List<String> facts = new ArrayList<>();
+        List<Integer> absent =
+                needed.stream().filter(id -> !reports.containsKey(id)).toList();
+        if (!absent.isEmpty()) {
+            facts.add("Brokers %s do not answer.".formatted(absent));
+        }
+        reports.forEach((id, report) -> {
+            if (needed.contains(id)) {
+                facts.add("The disk of broker %d %s.".formatted(id, report.lack()));
+            }
+        });
+        return String.join(" ", facts)
+                + " They may hold the only copy of acknowledged records, so start them on their own disks."
+                + " If you cannot, 'tidewater go-on-without "
+                + needed.stream().map(String::valueOf).collect(joining(" "))
+                + "' gives up whatever only they have.";
+    }
+}
