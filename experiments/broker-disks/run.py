@@ -123,6 +123,12 @@ class Cluster:
         else:
             print(f"  broker {n}: {reason.read_text().strip()}")
 
+    def go_on_without(self, *ids):
+        words = ["go-on-without", *map(str, sorted(ids))]
+        reasons = [self.disk(n) / "waiting" for n in self.processes]
+        until(f"a broker asks for {words}", lambda: any(each.exists() and " ".join(words) + "'" in each.read_text() for each in reasons))
+        subprocess.run([f"{self.release}/bin/tidewater", *words, "--config", self.config], check=True, capture_output=True, timeout=60)
+
     def answers(self, n):
         with socket.socket() as probe:
             return probe.connect_ex((f"127.0.0.{11 + n}", self.port)) == 0
@@ -199,6 +205,7 @@ def two_empty(c):
         for n in set(c.ids) - {kept}:
             c.empty(n)
         c.start(*c.ids)
+        c.go_on_without(*(set(c.ids) - {kept}))
         c.check()
 
 
@@ -213,6 +220,7 @@ def leader_empty(c):
     c.empty(leader)
     c.empty(2)
     c.start(*c.ids)
+    c.go_on_without(leader, 2)
 
 
 @scenario()
@@ -221,9 +229,11 @@ def two_come_back(c):
     c.kill(*c.ids)
     c.back_up(1)
     c.start(0, 1)
+    c.go_on_without(2)
     c.check()
     c.kill(1)
     c.start(1)
+    c.go_on_without(2)
     c.check()
     c.kill(0, 1)
     c.restore(1)
@@ -237,6 +247,7 @@ def one_stays_away(c):
     for n in c.ids:
         c.kill(*c.ids)
         c.start(*(set(c.ids) - {n}))
+        c.go_on_without(n)
         c.check()
         c.start(n)
         c.settle()

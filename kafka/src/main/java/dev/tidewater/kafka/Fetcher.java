@@ -75,6 +75,9 @@ final class Fetcher {
 
     private KafkaReader add(
             Route route, Isolation isolation, FetchedRecords records, @Nullable Landmark seen, boolean isProbe) {
+        if (seen != null) {
+            routes.expect(route, seen.leaderEpoch());
+        }
         readers.add(new KafkaReader(route, isolation, records, new Continuity(seen), isProbe, this, time));
         return readers.getLast();
     }

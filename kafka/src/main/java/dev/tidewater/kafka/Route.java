@@ -11,8 +11,10 @@ final class Route {
 
     @Nullable
     Broker leader;
-    /// A broker with old metadata cannot lower it, and so send the client back to a former leader. All of them can.
+    /// A broker with old metadata cannot lower it, and so send the client back to a former leader. All replicas can.
     int leaderEpoch = -1;
+    /// The highest epoch from which the partition is known to have gone back.
+    int undoneEpoch = -1;
     /// Since when every answer has shown a lower epoch, or 0.
     long contradictedSinceNs;
     /// Why this is no longer the partition that was recorded. It is final.

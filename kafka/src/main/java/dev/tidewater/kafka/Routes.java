@@ -58,6 +58,7 @@ final class Routes {
     private final List<Broker> bootstrap = new ArrayList<>();
     /// Those to ask in turn: the live brokers, and the bootstrap addresses in case all of those have moved.
     private final List<Broker> candidates = new ArrayList<>();
+    private final Map<Integer, Broker> everListed = new HashMap<>();
     private Map<Integer, Broker> live = Map.of();
     private int turn = ThreadLocalRandom.current().nextInt(1 << 16);
     private long askedNs = -URGENT_INTERVAL_NS;
@@ -123,19 +124,32 @@ final class Routes {
         return false;
     }
 
+    /// A batch of this epoch has been seen, so a leader of an earlier one has been deposed, and its log proves nothing.
+    void expect(Route route, int leaderEpoch) {
+        if (leaderEpoch > Math.max(route.leaderEpoch, route.undoneEpoch)) {
+            route.leaderEpoch = leaderEpoch;
+            route.leader = null;
+            route.contradictedSinceNs = 0;
+            refreshSoon();
+        }
+    }
+
     void refreshSoon() {
         dueNs = Math.min(dueNs, askedNs + URGENT_INTERVAL_NS);
         time.wakeAt(dueNs);
     }
 
-    /// Whether most brokers have answered a request sent after `timeNs`. Then a leader that is still in its route is
-    /// not just one that has been cut off and has yet to hear of its successor.
+    /// Whether every live broker has answered a request sent after `timeNs`. Then a leader that is still in its route
+    /// is not just one that has been cut off. Most brokers prove nothing: the controllers may be elsewhere.
     boolean confirmedSince(long timeNs) {
-        return 2
-                        * live.values().stream()
-                                .filter(broker -> broker.metadataAskedNs > timeNs)
-                                .count()
-                > live.size();
+        return !live.isEmpty() && silentSince(live.keySet(), timeNs).isEmpty();
+    }
+
+    private List<Integer> silentSince(Collection<Integer> ids, long timeNs) {
+        return ids.stream()
+                .filter(id ->
+                        !everListed.containsKey(id) || requireNonNull(everListed.get(id)).metadataAskedNs <= timeNs)
+                .toList();
     }
 
     void step() {
@@ -173,7 +187,7 @@ final class Routes {
                         .toList());
     }
 
-    private void apply(Broker source, long sentNs, MetadataResponseData answer) {
+    void apply(Broker source, long sentNs, MetadataResponseData answer) {
         if (answer.brokers().isEmpty()) {
             return;
         }
@@ -186,6 +200,7 @@ final class Routes {
         listed.values().stream().filter(broker -> !candidates.contains(broker)).forEach(candidates::add);
         candidates.removeIf(broker -> !listed.containsValue(broker) && !bootstrap.contains(broker));
         live = listed;
+        everListed.putAll(listed);
         for (MetadataResponseTopic described : answer.topics()) {
             Watched topic = topics.get(described.name());
             if (topic != null && topic.gap == null) {
@@ -230,7 +245,7 @@ final class Routes {
     private void findLeaders(Watched topic, MetadataResponseTopic described) {
         for (MetadataResponsePartition partition : described.partitions()) {
             Route route = topic.routes.get(partition.partitionIndex());
-            if (route != null && isBelieved(route, partition.leaderEpoch())) {
+            if (route != null && isBelieved(route, partition)) {
                 Broker leader = live.get(partition.leaderId());
                 if (route.leader != null && !route.leader.equals(leader)) {
                     route.leader.onLostLeadership(time.nowNs());
@@ -248,14 +263,25 @@ final class Routes {
     }
 
     /// Epochs go back when the controllers' disks do. Requests that name the old one would then be refused for ever.
-    private boolean isBelieved(Route route, int leaderEpoch) {
-        if (leaderEpoch < route.leaderEpoch && route.contradictedSinceNs == 0) {
-            route.contradictedSinceNs = time.nowNs();
+    /// But only every replica can show that, since any one of them may have led the later epoch.
+    private boolean isBelieved(Route route, MetadataResponsePartition partition) {
+        if (partition.leaderEpoch() < route.leaderEpoch) {
+            if (route.contradictedSinceNs == 0) {
+                route.contradictedSinceNs = time.nowNs();
+            }
+            long settledNs = route.contradictedSinceNs + GONE_BACK_AFTER_NS;
+            List<Integer> silent = silentSince(partition.replicaNodes(), settledNs);
+            if (!silent.isEmpty() || partition.replicaNodes().isEmpty()) {
+                if (time.nowNs() > settledNs) {
+                    network.warn("%s: waiting for brokers %s, which may know of a later leader than the others"
+                            .formatted(route.partition, silent));
+                }
+                return false;
+            }
+            route.undoneEpoch = Math.max(route.undoneEpoch, route.leaderEpoch);
         }
-        boolean isBelieved =
-                leaderEpoch >= route.leaderEpoch || confirmedSince(route.contradictedSinceNs + GONE_BACK_AFTER_NS);
-        route.contradictedSinceNs = isBelieved ? 0 : route.contradictedSinceNs;
-        return isBelieved;
+        route.contradictedSinceNs = 0;
+        return true;
     }
 
     private void onMissing(Watched topic, String name) {

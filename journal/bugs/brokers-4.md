@@ -1,0 +1,9 @@
+# brokers-4: a split of five brokers was reported as a loss
+
+- **Found by** the outside test of the brokers.
+- **How it showed.** Bins stopped with "has lost records", though every record was in the log.
+- **Cause.** `Routes` took most brokers for the truth, but the controllers were with the other two. It went back to a deposed leader, whose log was short.
+- **Fix.** A lower leader epoch is believed only once every replica of the partition has said it. A reader starts from its landmark's epoch, so a new process does not ask a deposed leader either.
+  A short log or a missing topic is confirmed by every broker that is listed as live.
+- **Cost.** A real loss is reported only when those brokers answer. Until then the bins wait, and the node's log names the brokers. `status` does not.
+- **Test.** `RoutesTest`.
