@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.graph.Rules;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -41,7 +42,9 @@ public record Aggregate<V, A>(
 
     /// Makes a total of each value, and merges those. See [#withMerge].
     public static <V, A> Aggregate<V, A> merging(Codec<A> codec, Function<V, A> totalOf, BinaryOperator<A> merge) {
-        return new Aggregate<>(codec, totalOf, (total, value) -> merge.apply(total, totalOf.apply(value)), merge);
+        // A total may be the value itself, which goes on to other windows and readers, and the merge may change it.
+        Function<V, A> apart = Rules.ofCaller() >= Rules.FOURTH ? totalOf.andThen(Copies.by(codec)) : totalOf;
+        return new Aggregate<>(codec, totalOf, (total, value) -> merge.apply(total, apart.apply(value)), merge);
     }
 
     /// Lets a window that follows a `keyBy` have the results of earlier windows and timers added up by the workers that

@@ -3,6 +3,7 @@ package dev.tidewater.api;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tidewater.api.graph.Edition;
+import dev.tidewater.api.graph.Rules;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,17 +30,31 @@ final class AvroCodec<T> implements Codec<T> {
     private final DatumReader<T> reader;
     private final Schema schema;
     private final SpecificData writing;
-    private final boolean exact = Edition.ofCaller() != Edition.FIRST;
+    private final GenericData model;
+    private final Edition edition;
+    private final int rules;
+    /// A job of the first edition may have stored what an exact reader refuses.
+    private final boolean readsExactly;
     private final AvroNesting nesting;
 
     AvroCodec(Schema schema, GenericData model) {
+        this(schema, model, Edition.ofCaller(), Rules.ofCaller(), false);
+    }
+
+    private AvroCodec(Schema schema, GenericData model, Edition edition, int rules, boolean isSource) {
+        this.model = model;
+        this.edition = edition;
+        this.rules = rules;
+        readsExactly = edition != Edition.FIRST || (isSource && rules >= Rules.FOURTH);
         this.schema = schema;
         StringBuilder logical = new StringBuilder();
         describeLogicalTypes(schema, "", new HashSet<>(), logical);
         logicalTypes = logical.toString();
         type = "avro<%s, %016x%s>"
                 .formatted(
-                        schema.getFullName(), SchemaNormalization.parsingFingerprint64(schema), exact ? logical : "");
+                        schema.getFullName(),
+                        SchemaNormalization.parsingFingerprint64(schema),
+                        edition != Edition.FIRST ? logical : "");
         nesting = new AvroNesting(schema);
         reader = Erasure.erase(model.createDatumReader(schema));
         writing = model instanceof SpecificData specific ? specific : SpecificData.get();
@@ -104,22 +119,39 @@ final class AvroCodec<T> implements Codec<T> {
 
     @Override
     public Form storedForm() {
-        return Form.of(exact ? type : type + logicalTypes);
+        return Form.of(edition != Edition.FIRST ? type : type + logicalTypes);
+    }
+
+    @Override
+    public Codec<T> forUse(Use use) {
+        boolean differs = edition == Edition.FIRST && readsExactly != (use == Use.SOURCE && rules >= Rules.FOURTH);
+        return differs ? new AvroCodec<>(schema, model, edition, rules, use == Use.SOURCE) : this;
     }
 
     @Override
     public void encode(T value, ByteWriter out) {
         byte[] bytes = AvroNesting.withStack(() -> write(value));
-        if (!exact) {
+        if (rules >= Rules.FOURTH) {
+            checkReadable(bytes);
+        } else if (edition == Edition.FIRST) {
             nesting.check(bytes, 0, bytes.length);
         }
         out.putBytes(bytes);
     }
 
+    /// A map may have one key as a `String` and as a `Utf8`, and a `Utf8` may hold any bytes.
+    private void checkReadable(byte[] bytes) {
+        try {
+            AvroBytes.check(schema, bytes, 0, bytes.length);
+        } catch (IOException e) {
+            throw new IllegalArgumentException("the value could not be read again: " + e.getMessage(), e);
+        }
+    }
+
     private byte[] write(T value) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try {
-            new AvroWriter<T>(schema, writing, exact)
+            new AvroWriter<T>(schema, writing, edition, rules)
                     .write(value, EncoderFactory.get().directBinaryEncoder(bytes, null));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -129,7 +161,7 @@ final class AvroCodec<T> implements Codec<T> {
 
     @Override
     public T decode(byte[] bytes, int offset, int length) {
-        if (!exact) {
+        if (!readsExactly) {
             nesting.check(bytes, offset, length);
         }
         return AvroNesting.withStack(() -> read(bytes, offset, length));
@@ -138,7 +170,7 @@ final class AvroCodec<T> implements Codec<T> {
     private T read(byte[] bytes, int offset, int length) {
         BinaryDecoder in = DecoderFactory.get().binaryDecoder(bytes, offset, length, null);
         try {
-            if (exact) {
+            if (readsExactly) {
                 AvroBytes.check(schema, bytes, offset, length);
             }
             T value = reader.read(null, in);
@@ -147,7 +179,7 @@ final class AvroCodec<T> implements Codec<T> {
             }
             return value;
         } catch (IOException | AvroRuntimeException | IllegalArgumentException e) {
-            if (!exact) {
+            if (!readsExactly) {
                 throw e instanceof IllegalArgumentException own
                         ? own
                         : new IllegalArgumentException("not an " + type + ": " + e, e);

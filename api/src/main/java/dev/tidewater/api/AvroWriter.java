@@ -1,26 +1,38 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.graph.Edition;
+import dev.tidewater.api.graph.Rules;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import org.apache.avro.Conversion;
+import org.apache.avro.Conversions;
+import org.apache.avro.LogicalType;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericContainer;
 import org.apache.avro.io.Encoder;
 import org.apache.avro.specific.SpecificData;
 import org.apache.avro.specific.SpecificDatumWriter;
+import org.apache.avro.util.Utf8;
+import org.jspecify.annotations.Nullable;
 
 /// Writes one Avro value, with map entries in order.
 final class AvroWriter<T> extends SpecificDatumWriter<T> {
     /// Whether to refuse what Avro would change to make it fit, such as a `Long` that is too large for an `int` field.
     private final boolean exact;
 
+    /// Whether that goes for logical types and all kinds of text too.
+    private final boolean thorough;
+
     private int depth;
 
-    AvroWriter(Schema schema, SpecificData model, boolean exact) {
+    AvroWriter(Schema schema, SpecificData model, Edition edition, int rules) {
         super(schema, model);
-        this.exact = exact;
+        thorough = rules >= Rules.FOURTH;
+        exact = thorough || edition != Edition.FIRST;
     }
 
     @Override
@@ -51,8 +63,28 @@ final class AvroWriter<T> extends SpecificDatumWriter<T> {
     protected void writeString(Object datum, Encoder out) throws IOException {
         if (exact && datum instanceof String text) {
             PlainCodecs.checkWhole(text);
+        } else if (thorough && !(datum instanceof Utf8)) {
+            PlainCodecs.checkWhole(datum.toString());
         }
         super.writeString(datum, out);
+    }
+
+    /// A time loses the digits that its logical type has no room for.
+    @Override
+    protected <C> Object convert(
+            Schema schema, LogicalType type, @Nullable Conversion<C> conversion, @Nullable Object datum) {
+        Object raw = super.convert(schema, type, conversion, datum);
+        if (thorough && conversion != null && datum != null) {
+            Object back = Conversions.convertToLogicalType(
+                    raw instanceof ByteBuffer bytes ? bytes.duplicate() : raw, schema, type, conversion);
+            if (!(datum instanceof BigDecimal decimal
+                    ? decimal.compareTo((BigDecimal) back) == 0
+                    : datum.equals(back))) {
+                throw new IllegalArgumentException(
+                        "%s does not fit an Avro %s, and would become %s".formatted(datum, type.getName(), back));
+            }
+        }
+        return raw;
     }
 
     /// Avro takes a record's fields by their places, and as much of a fixed as it has room for.

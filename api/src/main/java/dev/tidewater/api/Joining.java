@@ -1,9 +1,11 @@
 package dev.tidewater.api;
 
 import dev.tidewater.api.graph.OwnTimers;
+import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.graph.Settled;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /// Pairs each value with those that the other side still holds, and then holds it for the join's interval. A timer's
@@ -12,11 +14,18 @@ final class Joining<K, L, R> implements KeyedFunction<K, Either<L, R>, Joined<L,
     private final Shelf<L> lefts;
     private final Shelf<R> rights;
     private final long withinMs;
+    /// A value is in many pairs, and what reads one may change it.
+    private final UnaryOperator<L> copyOfLeft;
+
+    private final UnaryOperator<R> copyOfRight;
 
     Joining(Codec<L> left, Codec<R> right, long withinMs) {
         this.lefts = new Shelf<>("left", left);
         this.rights = new Shelf<>("right", right);
         this.withinMs = withinMs;
+        boolean copies = Rules.ofCaller() >= Rules.FOURTH;
+        this.copyOfLeft = copies ? Copies.by(left) : UnaryOperator.identity();
+        this.copyOfRight = copies ? Copies.by(right) : UnaryOperator.identity();
     }
 
     @Override
@@ -35,11 +44,11 @@ final class Joining<K, L, R> implements KeyedFunction<K, Either<L, R>, Joined<L,
         switch (either) {
             case Either.Left<L, R>(L left) -> {
                 context.setTimer(untilMs, lefts.add(context, left));
-                rights.forEach(context, right -> context.emit(new Joined<>(left, right)));
+                rights.forEach(context, right -> context.emit(new Joined<>(copyOfLeft.apply(left), right)));
             }
             case Either.Right<L, R>(R right) -> {
                 context.setTimer(untilMs, ~rights.add(context, right));
-                lefts.forEach(context, left -> context.emit(new Joined<>(left, right)));
+                lefts.forEach(context, left -> context.emit(new Joined<>(left, copyOfRight.apply(right))));
             }
         }
     }

@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import dev.tidewater.api.graph.Edition;
+import dev.tidewater.api.graph.Rules;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -21,7 +22,9 @@ record ProtobufCodec<T extends Message>(Descriptor message, Parser<T> parser, Ed
                 prototype.getDescriptorForType(),
                 Erasure.erase(prototype.getParserForType()),
                 edition,
-                edition == Edition.FIRST ? ProtobufLimits.NONE : ProtobufLimits.of(prototype.getDescriptorForType()));
+                edition == Edition.FIRST && Rules.ofCaller() < Rules.FOURTH
+                        ? ProtobufLimits.NONE
+                        : ProtobufLimits.of(prototype.getDescriptorForType()));
     }
 
     @Override

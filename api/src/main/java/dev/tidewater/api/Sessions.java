@@ -2,20 +2,25 @@ package dev.tidewater.api;
 
 import dev.tidewater.api.graph.Edition;
 import dev.tidewater.api.graph.OwnTimers;
+import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.graph.Settled;
 import java.util.List;
 import java.util.Map;
 
 /// Session windows. A session has a timer, which is set again if the session has grown by the time that it fires.
 ///
-/// A session stores the gap that its end was worked out with, so an upgrade's new gap holds for it too. In the first
-/// edition it does not, and the gap must stay.
+/// A session stores how long after its last value its end is, so an upgrade's longer gap holds for it too. A shorter
+/// one
+/// never brings that end forward, since no timer would send the session then. In the first edition the gap must stay.
 final class Sessions<K, V, A> implements KeyedFunction<K, V, Windowed<A>>, Settled, OwnTimers {
     /// @param endMs a timer fires for it by then
     private record Session<A>(long startMs, long endMs, long gapMs, A total) {}
 
     private final long gapMs;
     private final boolean storesGap = Edition.ofCaller() != Edition.FIRST;
+    /// By the earlier rules an end did move forward, and the key's next event sent the session.
+    private final boolean keepsEnds = Rules.ofCaller() >= Rules.FOURTH;
+
     private final Aggregate<V, A> aggregate;
     private final ValueState<Session<A>> open;
 
@@ -66,7 +71,11 @@ final class Sessions<K, V, A> implements KeyedFunction<K, V, Windowed<A>>, Settl
             }
             context.put(
                     open,
-                    new Session<>(session.startMs, endMs, gapMs, aggregate.add().apply(session.total, value)));
+                    new Session<>(
+                            session.startMs,
+                            endMs,
+                            keepsEnds ? endMs - nowMs : gapMs,
+                            aggregate.add().apply(session.total, value)));
         }
     }
 
@@ -91,7 +100,8 @@ final class Sessions<K, V, A> implements KeyedFunction<K, V, Windowed<A>>, Settl
 
     /// By this version's gap.
     private long endOf(Session<A> session) {
-        return session.endMs - session.gapMs + gapMs;
+        long endMs = session.endMs - session.gapMs + gapMs;
+        return keepsEnds ? Math.max(endMs, session.endMs) : endMs;
     }
 
     private void emit(Session<A> session, Context<K, Windowed<A>> context) {

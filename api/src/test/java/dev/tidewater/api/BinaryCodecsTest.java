@@ -7,12 +7,15 @@ import com.google.protobuf.ListValue;
 import com.google.protobuf.StringValue;
 import com.google.protobuf.Timestamp;
 import com.google.protobuf.Value;
+import dev.tidewater.api.graph.Rules;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Map;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.util.Utf8;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,6 +56,26 @@ class BinaryCodecsTest {
         assertThat(avro("\"float\"", 0.1)).isEqualTo(0.1f);
         assertThat(avro("\"double\"", Float.NaN)).isEqualTo(Double.NaN);
         assertThat(avro("\"string\"", "🚚?")).hasToString("🚚?");
+    }
+
+    @Test
+    void avroWritesOnlyWhatItCanReadBack() {
+        String map = "{\"type\": \"map\", \"values\": \"int\"}";
+        refused(() -> written(map, Map.of("a", 1, new Utf8("a"), 2)), "a key twice");
+        refused(() -> written("\"string\"", new Utf8(new byte[] {(byte) 0xe9})), "not UTF-8");
+        refused(() -> written("\"string\"", new StringBuilder("a\ud800")), "surrogate");
+        assertThat(Rules.during(3, () -> written(map, Map.of("a", 1, new Utf8("a"), 2))))
+                .hasSize(8);
+    }
+
+    @Test
+    void avroCutsNoDigitsOffALogicalType() {
+        String millis = "{\"type\": \"long\", \"logicalType\": \"timestamp-millis\"}";
+        Instant fine = Instant.ofEpochSecond(1, 123_456_789);
+        refused(() -> avro(millis, fine), "does not fit an Avro timestamp-millis");
+        refused(() -> avro("[\"null\", " + millis + "]", fine), "does not fit an Avro timestamp-millis");
+        assertThat(avro(millis, Instant.ofEpochMilli(1123))).isEqualTo(1123L);
+        assertThat(Rules.during(3, () -> avro(millis, fine))).isEqualTo(1123L);
     }
 
     @Test
@@ -118,10 +141,13 @@ class BinaryCodecsTest {
 
     /// What comes back of a record's only field.
     private static Object avro(String type, Object field) {
+        return Codecs.decode(Codecs.avro(schemaOf(type)), written(type, field)).get(0);
+    }
+
+    private static byte[] written(String type, Object field) {
         GenericRecord record = new GenericData.Record(schemaOf(type));
         record.put(0, field);
-        Codec<GenericRecord> codec = Codecs.avro(record.getSchema());
-        return Codecs.decode(codec, Codecs.encode(codec, record)).get(0);
+        return Codecs.encode(Codecs.avro(record.getSchema()), record);
     }
 
     private static <T> T decode(Codec<T> codec, String hex) {

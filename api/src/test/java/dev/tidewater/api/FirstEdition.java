@@ -1,6 +1,7 @@
 package dev.tidewater.api;
 
 import dev.tidewater.api.graph.Edition;
+import dev.tidewater.api.graph.Rules;
 import java.lang.reflect.Proxy;
 import java.util.function.Supplier;
 
@@ -9,10 +10,14 @@ final class FirstEdition {
     private FirstEdition() {}
 
     static <T> T make(Supplier<T> code) {
+        return under(1, code);
+    }
+
+    static <T> T under(int rules, Supplier<T> code) {
         ClassLoader jar = new ClassLoader(FirstEdition.class.getClassLoader()) {};
         Edition.FIRST.assignTo(jar);
         Supplier<T> inJar =
                 Erasure.erase(Proxy.newProxyInstance(jar, new Class<?>[] {Supplier.class}, (_, _, _) -> code.get()));
-        return inJar.get();
+        return Rules.during(rules, inJar);
     }
 }

@@ -123,7 +123,10 @@ class JsonTest {
         for (Class<?> type : Samples.TYPES) {
             Object value = new Samples(seed).of(type);
             Codec<Object> codec = Erasure.erase(Codecs.json(type));
-            assertThat(codec.forUse(Use.KEY).storedForm().flaws()).isEmpty();
+            // Only Containers has linked fields, one set and one map, which no key may.
+            assertThat(codec.forUse(Use.KEY).storedForm().flaws())
+                    .hasSize(type == Samples.Containers.class ? 2 : 0)
+                    .allMatch(flaw -> flaw.text().contains("would be different keys"));
             byte[] bytes = Codecs.encode(codec, value);
             Object back = Codecs.decode(codec, bytes);
             assertThat(Samples.contents(back)).isEqualTo(Samples.contents(value));

@@ -113,7 +113,7 @@ enum Arrangement {
 
     /// The JDK does not tell, but a copy shows it.
     @SuppressWarnings({"unchecked", "NonApiType"})
-    private static boolean isByAccess(LinkedHashMap<?, ?> map) {
+    static boolean isByAccess(LinkedHashMap<?, ?> map) {
         var copy = (LinkedHashMap<Object, Object>) map.clone();
         copy.clear();
         List.of(0, 1, 0).forEach(key -> copy.put(key, key));

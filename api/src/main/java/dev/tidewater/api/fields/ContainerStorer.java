@@ -21,12 +21,15 @@ import org.jspecify.annotations.Nullable;
 /// @param keyType of the elements or keys
 /// @param values null for a collection
 /// @param own makes the declared class, if no [Arrangement] can stand in for it
+/// @param isExact whether it takes only [KnownContainers]
 record ContainerStorer(
         Class<?> declared,
         Class<?> keyType,
         Slot keys,
         @Nullable Slot values,
-        @Nullable Constructor<?> own) implements Storer {
+        @Nullable Constructor<?> own,
+        boolean isExact)
+        implements Storer {
     @SuppressWarnings("ArrayRecordComponent") // Never compared as a whole.
     private record Item(@Nullable Object key, byte[] bytes) {}
 
@@ -41,7 +44,7 @@ record ContainerStorer(
         }
         JavaType keyType = type.isMapLikeType() ? type.getKeyType() : type.getContentType();
         Slot values = type.isMapLikeType() ? storers.slotFor(type.getContentType()) : null;
-        return new ContainerStorer(raw, keyType.getRawClass(), storers.slotFor(keyType), values, own);
+        return new ContainerStorer(raw, keyType.getRawClass(), storers.slotFor(keyType), values, own, storers.isExact);
     }
 
     private static boolean hasOwnFields(Class<?> type) {
@@ -51,10 +54,7 @@ record ContainerStorer(
 
     /// Such as a `LinkedHashMap` that drops its eldest entry, which a plain one would not go on doing.
     private static boolean altersAJdkClass(Class<?> type) {
-        Class<?> base = type;
-        while (!Storers.isOfJdk(base)) {
-            base = base.getSuperclass();
-        }
+        Class<?> base = Storers.jdkBaseOf(type);
         return base != type && base != Object.class && !Modifier.isAbstract(base.getModifiers());
     }
 
@@ -62,6 +62,13 @@ record ContainerStorer(
         Class<?> type = container.getClass();
         if (own == null ? altersAJdkClass(type) && !Arrangement.isStandIn(container) : type != declared) {
             throw Storers.notDeclared(container, declared);
+        }
+        if (isExact
+                && !(own == null ? KnownContainers.isArranged(container) : KnownContainers.isRemade(container, own))) {
+            throw new IllegalArgumentException(
+                    ("a %s cannot be stored, since it may have a bound or an order that would be lost:"
+                                    + " use an ArrayList, ArrayDeque, PriorityQueue, or a hashed, linked or tree set or map")
+                            .formatted(type.getName()));
         }
         if (own == null) {
             return Arrangement.of(container, keyType.isEnum());

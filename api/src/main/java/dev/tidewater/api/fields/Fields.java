@@ -2,30 +2,81 @@ package dev.tidewater.api.fields;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Form;
+import dev.tidewater.api.graph.Rules;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /// Stores objects of one class so that they come back as they were: every field, each number's class and scale, and
 /// each collection's order. JSON has no way to say some of that.
 public final class Fields {
-    private final Slot root;
+    /// What every stored value begins with, and no JSON does.
+    public static final byte FIRST_BYTE = 1;
 
-    public Fields(Class<?> type) {
-        Storers storers = new Storers();
-        root = storers.slotFor(storers.types.constructType(type));
+    private final Slot root;
+    /// Writes as the rules before the fourth did: it drops more fields, and takes any collection.
+    private final Slot earlier;
+
+    private final boolean isExact;
+
+    /// @param rules the number of the [Rules] by which it writes. It reads what any have written.
+    public Fields(Class<?> type, int rules) {
+        root = new Storers(true).slotFor(type);
+        earlier = new Storers(false).slotFor(type);
+        isExact = rules >= Rules.FOURTH;
     }
 
+    /// The same by any rules. A flaw that only the later ones find is tolerated.
     public Form form() {
-        return Form.around("fields", root.form(new HashSet<>()));
+        Form form = root.form(new HashSet<>());
+        List<Form.Flaw> refused = earlier.form(new HashSet<>()).flaws();
+        return Form.around("fields", withoutFlaws(form))
+                .with(refused)
+                .with(form.flaws().stream()
+                        .filter(flaw -> !refused.contains(flaw))
+                        .map(flaw -> new Form.Flaw(flaw.text(), true))
+                        .toList());
+    }
+
+    private static Form withoutFlaws(Form form) {
+        Map<String, Form.Part> parts = new TreeMap<>(form.parts());
+        parts.replaceAll((_, part) -> new Form.Part(part.label(), withoutFlaws(part.form()), part.addition()));
+        return new Form(form.kind(), parts, form.id(), List.of());
     }
 
     /// Appends a value.
     ///
     /// @throws IllegalArgumentException if the value would not come back as it is
     public void write(Object value, ByteWriter out) {
-        root.write(Objects.requireNonNull(value), out, 0);
+        int from = out.length();
+        (isExact ? root : earlier).write(Objects.requireNonNull(value), out, 0);
+        if (isExact) {
+            checkComesBack(value, out, from);
+        }
+    }
+
+    /// Reading runs the job's code: records' constructors, and the comparisons of sets and maps.
+    private void checkComesBack(Object value, ByteWriter out, int from) {
+        int length = out.length() - from;
+        ByteWriter again = new ByteWriter();
+        root.write(read(out.array(), from, length), again, 0);
+        boolean isSame = again.length() == length;
+        for (int i = 0; isSame && i < length; i++) {
+            byte given = out.array()[from + i];
+            // A constructor may wrap a set or map that has no order, which hides that its stand-in has none.
+            isSame = given == again.array()[i]
+                    || (given == Arrangement.NONE.tag && again.array()[i] == Arrangement.INSERTED.tag);
+        }
+        if (!isSame) {
+            throw new IllegalArgumentException(
+                    ("this %s would come back changed. A record's constructor runs at each read,"
+                                    + " so it must leave its own values as they are, and a set's elements must stay apart")
+                            .formatted(value.getClass().getSimpleName()));
+        }
     }
 
     public Object read(byte[] bytes, int offset, int length) {

@@ -57,6 +57,12 @@ public final class Instances {
         }
     }
 
+    /// An object of a class that is no record, as its constructor with no arguments makes it, or else a blank one.
+    public static Object spare(Class<?> type) {
+        Constructor<?> constructor = constructorOf(type);
+        return make(constructor == null ? blankConstructorOf(type) : constructor);
+    }
+
     /// Calls a constructor.
     ///
     /// @throws IllegalArgumentException if the constructor throws an exception. An `Error` stays one.

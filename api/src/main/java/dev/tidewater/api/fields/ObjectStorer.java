@@ -32,8 +32,10 @@ final class ObjectStorer implements Storer {
     private final Class<?> type;
     private final Constructor<?> constructor;
     private final Map<String, Member> members;
+    private final List<Field> dropped;
 
-    private ObjectStorer(Class<?> type, Constructor<?> constructor, Map<String, Member> members) {
+    private ObjectStorer(Class<?> type, Constructor<?> constructor, Map<String, Member> members, List<Field> dropped) {
+        this.dropped = dropped;
         this.type = type;
         this.constructor = constructor;
         this.members = members;
@@ -48,6 +50,7 @@ final class ObjectStorer implements Storer {
                 : List.of();
         Constructor<?> constructor = Instances.constructorOf(raw);
         Map<String, Member> members = new TreeMap<>();
+        List<Member> ignored = new ArrayList<>();
         for (JavaType owner = type; owner != null; owner = owner.getSuperClass()) {
             for (Field field : instanceFields(owner.getRawClass())) {
                 if (field.isSynthetic()) {
@@ -68,7 +71,11 @@ final class ObjectStorer implements Storer {
                     continue;
                 }
                 JavaType fieldType = storers.types.resolveMemberType(field.getGenericType(), owner.getBindings());
-                if (field.isAnnotationPresent(JsonIgnore.class) && isOnlyAHelper(fieldType)) {
+                if (field.isAnnotationPresent(JsonIgnore.class) && wasDropped(fieldType)) {
+                    if (storers.isExact) {
+                        ignored.add(new Member(
+                                field, storers.slotFor(field, fieldType), components.indexOf(field.getName())));
+                    }
                     continue;
                 }
                 Member member =
@@ -79,7 +86,14 @@ final class ObjectStorer implements Storer {
                 }
             }
         }
-        return new ObjectStorer(raw, constructor == null ? Instances.blankConstructorOf(raw) : constructor, members);
+        List<Field> dropped = new ArrayList<>();
+        for (Member member : ignored) {
+            if (member.slot.isUnstorable() || members.putIfAbsent(Storers.nameOf(member.field), member) != null) {
+                dropped.add(member.field);
+            }
+        }
+        return new ObjectStorer(
+                raw, constructor == null ? Instances.blankConstructorOf(raw) : constructor, members, dropped);
     }
 
     static List<Field> instanceFields(Class<?> type) {
@@ -88,8 +102,10 @@ final class ObjectStorer implements Storer {
         return fields;
     }
 
-    /// A field that is kept out of the JSON is still part of the state, unless it is something like a logger or a lock.
-    private static boolean isOnlyAHelper(JavaType type) {
+    /// The earlier rules took a field of such a type with `@JsonIgnore` for a logger or a lock. A job that has one
+    /// which
+    /// cannot be stored goes on without it.
+    private static boolean wasDropped(JavaType type) {
         Class<?> raw = type.getRawClass();
         boolean isData = Scalar.of(raw) != null || raw.isEnum() || type.isContainerType() || raw == Optional.class;
         return !isData && (Storers.isOfJdk(raw) || (type.isAbstract() && !raw.isSealed()));
@@ -155,7 +171,15 @@ final class ObjectStorer implements Storer {
                         runsInitializers && Instances.mayLack(type, member.field.getName(), member.field.getType())
                                 ? Form.Addition.IN_STATE
                                 : Form.Addition.NOWHERE)));
-        return new Form("object", parts, null, flawsOfDefaults(parts));
+        return new Form("object", parts, null, flawsOfDefaults(parts))
+                .with(dropped.stream().map(this::flawOfDropped).toList());
+    }
+
+    private Form.Flaw flawOfDropped(Field field) {
+        return new Form.Flaw(
+                "field '%s' of %s cannot be stored, and @JsonIgnore has no say in state: make it transient or static"
+                        .formatted(field.getName(), type.getSimpleName()),
+                false);
     }
 
     /// What a class starts its fields with, such as a set with a comparator, would make it refuse every value.

@@ -122,6 +122,23 @@ record Scalar(Class<?> declared, BiConsumer<Object, ByteWriter> writer, Function
         return BY_NAME.get(simpleName);
     }
 
+    /// The same, but refusing a malformed `Locale`, which no language tag stands for.
+    Scalar exact() {
+        return declared != Locale.class
+                ? this
+                : new Scalar(
+                        declared,
+                        (value, out) -> {
+                            if (!Locale.forLanguageTag(((Locale) value).toLanguageTag())
+                                    .equals(value)) {
+                                throw new IllegalArgumentException("the locale '" + value
+                                        + "' has no language tag: make it with Locale.forLanguageTag");
+                            }
+                            write(value, out, 0);
+                        },
+                        reader);
+    }
+
     @Override
     public void write(Object value, ByteWriter out, int depth) {
         writer.accept(value, out);

@@ -17,6 +17,10 @@ final class Slot {
         storer = filling;
     }
 
+    boolean isUnstorable() {
+        return storer instanceof Unstorable;
+    }
+
     void write(@Nullable Object value, ByteWriter out, int depth) {
         out.putByte(value == null ? 0 : 1);
         if (value != null) {

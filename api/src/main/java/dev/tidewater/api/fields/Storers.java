@@ -22,6 +22,17 @@ final class Storers {
     /// The field whose type is being gone through.
     private @Nullable Field field;
 
+    /// Whether it writes by the fourth [dev.tidewater.api.graph.Rules] or later ones.
+    final boolean isExact;
+
+    Storers(boolean isExact) {
+        this.isExact = isExact;
+    }
+
+    Slot slotFor(Class<?> type) {
+        return slotFor(types.constructType(type));
+    }
+
     Slot slotFor(Field holder, JavaType type) {
         Field outer = field;
         field = holder;
@@ -46,7 +57,7 @@ final class Storers {
         Class<?> raw = type.getRawClass();
         Scalar scalar = Scalar.of(raw);
         if (scalar != null) {
-            return scalar;
+            return isExact ? scalar.exact() : scalar;
         } else if (raw.isEnum()) {
             return new EnumStorer(raw);
         } else if (raw.isArray()) {
@@ -56,10 +67,9 @@ final class Storers {
         } else if (raw == Map.Entry.class) {
             return new EntryStorer(slotFor(type.containedTypeOrUnknown(0)), slotFor(type.containedTypeOrUnknown(1)));
         } else if (JsonNode.class.isAssignableFrom(raw)) {
-            return new TreeStorer(raw, slotFor(types.constructType(Object.class)));
+            return new TreeStorer(raw, slotFor(Object.class));
         } else if (List.of(Object.class, Number.class, CharSequence.class).contains(raw)) {
-            return new AnyStorer(
-                    raw, slotFor(types.constructType(Collection.class)), slotFor(types.constructType(Map.class)));
+            return new AnyStorer(raw, slotFor(Collection.class), slotFor(Map.class), isExact);
         } else if (type.isContainerType()) {
             return ContainerStorer.of(type, this);
         } else if (isOfJdk(raw)) {
@@ -75,6 +85,11 @@ final class Storers {
 
     static boolean isOfJdk(Class<?> type) {
         return type.getModule().isNamed() && type.getModule().getName().startsWith("java.");
+    }
+
+    /// The class itself, or its nearest superclass, that is the JDK's.
+    static Class<?> jdkBaseOf(Class<?> type) {
+        return isOfJdk(type) ? type : jdkBaseOf(type.getSuperclass());
     }
 
     /// What a field or constant is stored as. Giving the old name in `@JsonProperty` lets a new version rename it.

@@ -17,6 +17,16 @@ public final class CodecFlaws {
         return List.copyOf(flaws.found);
     }
 
+    /// Refuses a job that has yet to be created, for which no flaw is tolerated.
+    ///
+    /// @throws IllegalArgumentException if it has any
+    public static void refuseAny(Graph graph) {
+        List<String> texts = in(graph).stream().map(Form.Flaw::text).toList();
+        if (!texts.isEmpty()) {
+            throw new IllegalArgumentException(String.join("; ", texts));
+        }
+    }
+
     private void visit(Node node) {
         switch (node) {
             case Node.Source source -> {

@@ -36,7 +36,7 @@ final class FormComparison {
         index(old, comparison.oldTypes);
         index(next, comparison.nextTypes);
         comparison.compare("", old, next, place == Place.STATE);
-        return comparison.obstacles;
+        return comparison.obstacles.stream().distinct().toList();
     }
 
     private static void index(Form form, Map<String, Form> types) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /// All about a graph that its stored state and topics depend on, as plain data that can be kept as JSON.
 ///
-/// @param flaws of its codecs, which only a job of the first [Edition] can have
+/// @param flaws of its codecs, which only a job that an earlier release created can have
 public record GraphShape(int version, String job, List<Stage> stages, List<String> flaws) {
     public static final int VERSION = 2;
 

@@ -18,7 +18,6 @@ import com.fasterxml.jackson.databind.module.SimpleDeserializers;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.ArrayType;
 import com.fasterxml.jackson.databind.util.ClassUtil;
-import dev.tidewater.api.graph.Edition;
 import java.io.IOException;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
@@ -33,7 +32,8 @@ import java.util.Set;
 final class ExactInput extends SimpleModule {
     private static final Set<Class<?>> CHECKED = Set.of(byte.class, boolean.class, float.class, double.class);
 
-    ExactInput() {
+    /// @param isThorough false for the second and third rules, which check fewer arrays and classes
+    ExactInput(boolean isThorough) {
         setDeserializers(new SimpleDeserializers(Map.of(Number.class, new AnyNumber())));
         setDeserializerModifier(new BeanDeserializerModifier() {
             @Override
@@ -42,7 +42,7 @@ final class ExactInput extends SimpleModule {
                 Class<?> primitive = ClassUtil.primitiveType(type.getBeanClass());
                 return primitive != null && CHECKED.contains(primitive)
                         ? new Checked(standard)
-                        : PresentPrimitives.around(standard, type);
+                        : isThorough ? PresentPrimitives.around(standard) : EarlierPrimitives.around(standard, type);
             }
 
             @Override
@@ -51,9 +51,10 @@ final class ExactInput extends SimpleModule {
                     ArrayType type,
                     BeanDescription description,
                     JsonDeserializer<?> standard) {
-                return type.hasRawClass(double[].class) || type.hasRawClass(float[].class)
-                        ? new Reals(standard)
-                        : standard;
+                Class<?> element = type.getContentType().getRawClass();
+                boolean isChecked =
+                        isThorough ? CHECKED.contains(element) : element == double.class || element == float.class;
+                return isChecked ? new Elements(standard) : standard;
             }
 
             @Override
@@ -117,19 +118,19 @@ final class ExactInput extends SimpleModule {
         }
 
         private static String nameOf(Enum<?> constant) {
-            return Mappers.of(Edition.CURRENT).valueToTree(constant).asText();
+            return Mappers.SECOND.valueToTree(constant).asText();
         }
     }
 
-    /// Reads an array of `double` or `float` one by one, so that each is checked.
-    private static final class Reals extends DelegatingDeserializer {
-        Reals(JsonDeserializer<?> standard) {
+    /// Reads an array of primitives one by one, so that each is checked.
+    private static final class Elements extends DelegatingDeserializer {
+        Elements(JsonDeserializer<?> standard) {
             super(standard);
         }
 
         @Override
         protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
-            return new Reals(standard);
+            return new Elements(standard);
         }
 
         @Override
@@ -139,13 +140,13 @@ final class ExactInput extends SimpleModule {
             }
             Class<?> element = handledType().getComponentType();
             JsonDeserializer<Object> each = context.findRootValueDeserializer(context.constructType(element));
-            List<Object> reals = new ArrayList<>();
+            List<Object> elements = new ArrayList<>();
             while (json.nextToken() != JsonToken.END_ARRAY) {
-                reals.add(each.deserialize(json, context));
+                elements.add(each.deserialize(json, context));
             }
-            Object array = Array.newInstance(element, reals.size());
-            for (int i = 0; i < reals.size(); i++) {
-                Array.set(array, i, reals.get(i));
+            Object array = Array.newInstance(element, elements.size());
+            for (int i = 0; i < elements.size(); i++) {
+                Array.set(array, i, elements.get(i));
             }
             return array;
         }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
-import dev.tidewater.api.graph.Edition;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -54,7 +53,7 @@ final class FirstSets extends SimpleModule {
         public void serialize(Set<?> set, JsonGenerator json, SerializerProvider provider) throws IOException {
             List<String> elements = new ArrayList<>();
             for (Object element : set) {
-                elements.add(Mappers.of(Edition.FIRST).writeValueAsString(element));
+                elements.add(Mappers.FIRST.writeValueAsString(element));
             }
             elements.sort(Comparator.naturalOrder());
             json.writeRawValue("[" + String.join(",", elements) + "]");

@@ -20,7 +20,6 @@ import com.fasterxml.jackson.databind.ser.Serializers;
 import com.fasterxml.jackson.databind.ser.std.CollectionSerializer;
 import com.fasterxml.jackson.databind.type.CollectionType;
 import dev.tidewater.api.Nesting;
-import dev.tidewater.api.graph.Edition;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -121,7 +120,7 @@ final class FixedOrder extends SimpleModule {
             List<String> texts = new ArrayList<>();
             for (Object element : set) {
                 ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-                try (JsonGenerator apart = Mappers.of(Edition.CURRENT).createGenerator(bytes)) {
+                try (JsonGenerator apart = Mappers.SECOND.createGenerator(bytes)) {
                     super.serializeContents(Collections.singletonList(element), apart, provider);
                 }
                 texts.add(bytes.toString(UTF_8));

@@ -12,6 +12,7 @@ import dev.tidewater.api.Unreadable;
 import dev.tidewater.api.Use;
 import dev.tidewater.api.fields.Fields;
 import dev.tidewater.api.graph.Edition;
+import dev.tidewater.api.graph.Rules;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -21,7 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /// JSON whose bytes depend on the value alone. What only the job reads back is stored as [Fields] instead.
 public final class JsonCodec<T> implements Codec<T> {
-    private record Variant(Edition edition, @Nullable Use use) {}
+    private record Variant(
+            Edition edition, int rules, @Nullable Use use) {
+        Variant with(Use other) {
+            return new Variant(edition, rules, other);
+        }
+    }
 
     /// Describing a class is slow, and a function may ask for a codec on every call.
     private static final ClassValue<Map<Variant, Codec<?>>> MADE = new ClassValue<>() {
@@ -32,7 +38,8 @@ public final class JsonCodec<T> implements Codec<T> {
     };
 
     private final Class<T> valueClass;
-    private final Edition edition;
+    private final Variant variant;
+    private final boolean hasFirstWords;
     private final Form form;
     private final ObjectReader reader;
     private final ObjectWriter writer;
@@ -41,34 +48,57 @@ public final class JsonCodec<T> implements Codec<T> {
     private final List<String> losses;
 
     public static <T> Codec<T> of(Class<T> valueClass) {
-        return of(valueClass, Edition.ofCaller(), null);
+        return of(valueClass, new Variant(Edition.ofCaller(), Rules.ofCaller(), null));
     }
 
     @SuppressWarnings("unchecked")
-    private static <T> Codec<T> of(Class<T> valueClass, Edition edition, @Nullable Use use) {
+    private static <T> Codec<T> of(Class<T> valueClass, Variant variant) {
         Map<Variant, Codec<?>> made = MADE.get(valueClass);
-        Variant variant = new Variant(edition, use);
         if (!made.containsKey(variant)) {
             made.putIfAbsent(
                     variant,
-                    use == Use.STORED && edition == Edition.CURRENT
-                            ? new Stored<>(valueClass, new Fields(valueClass))
-                            : new JsonCodec<>(valueClass, edition, use));
+                    variant.use == Use.STORED ? stored(valueClass, variant) : new JsonCodec<>(valueClass, variant));
         }
         return (Codec<T>) requireNonNull(made.get(variant));
     }
 
-    private JsonCodec(Class<T> valueClass, Edition edition, @Nullable Use use) {
+    /// A job of the first edition keeps to JSON for a class that [Fields] cannot store.
+    private static <T> Codec<T> stored(Class<T> valueClass, Variant variant) {
+        Codec<T> fields =
+                new FieldsCodec<>(new Fields(valueClass, variant.rules), use -> of(valueClass, variant.with(use)));
+        if (variant.edition == Edition.CURRENT) {
+            return fields;
+        }
+        Codec<T> json = new JsonCodec<>(valueClass, variant);
+        return fields.storedForm().flaws().isEmpty()
+                ? new FirstStoredCodec<>(json, fields, variant.rules >= Rules.FOURTH)
+                : json;
+    }
+
+    private JsonCodec(Class<T> valueClass, Variant variant) {
         this.valueClass = valueClass;
-        this.edition = edition;
-        ObjectMapper mapper = Mappers.of(edition);
+        this.variant = variant;
+        boolean isFirst = variant.edition == Edition.FIRST;
+        ObjectMapper original = isFirst ? Mappers.FIRST : Mappers.SECOND;
         // What Jackson caches while it is asked about odd types changes how it treats them later.
-        ObjectMapper asked = mapper.copy();
-        JsonFlaws flaws = new JsonFlaws(asked, edition);
-        form = JsonForms.of(valueClass, asked, flaws, use).with(flaws.in(use));
-        losses = use == null && edition == Edition.CURRENT ? flaws.losses() : List.of();
+        ObjectMapper asked = original.copy();
+        JsonFlaws flaws = new JsonFlaws(asked, variant.edition);
+        form = JsonForms.of(valueClass, asked, flaws, variant.use).with(flaws.in(variant.use));
+        losses = variant.use == null && !isFirst ? flaws.losses() : List.of();
+        boolean isFourth = variant.rules >= Rules.FOURTH && (!isFirst || mayLeaveFirst(valueClass, variant));
+        ObjectMapper mapper = isFourth ? Mappers.FOURTH : original;
+        hasFirstWords = isFirst && !isFourth;
         reader = mapper.readerFor(valueClass);
         writer = mapper.writerFor(valueClass);
+    }
+
+    /// Sources and sinks may, if their class suits a new job. Bytes that may be a key's or stored must stay.
+    private static boolean mayLeaveFirst(Class<?> valueClass, Variant variant) {
+        return (variant.use == Use.SOURCE || variant.use == Use.SINK)
+                && of(valueClass, new Variant(Edition.CURRENT, variant.rules, variant.use))
+                        .storedForm()
+                        .flaws()
+                        .isEmpty();
     }
 
     @Override
@@ -83,7 +113,7 @@ public final class JsonCodec<T> implements Codec<T> {
 
     @Override
     public Codec<T> forUse(Use use) {
-        return of(valueClass, edition, use);
+        return of(valueClass, variant.with(use));
     }
 
     @Override
@@ -94,7 +124,7 @@ public final class JsonCodec<T> implements Codec<T> {
         try {
             out.putBytes(writer.writeValueAsBytes(value));
         } catch (IOException e) {
-            if (edition == Edition.FIRST) {
+            if (hasFirstWords) {
                 throw new UncheckedIOException(e);
             }
             throw new IllegalArgumentException("cannot be written as JSON: " + JsonReasons.of(e), e);
@@ -107,7 +137,7 @@ public final class JsonCodec<T> implements Codec<T> {
         try {
             value = reader.readValue(bytes, offset, length);
         } catch (IOException e) {
-            if (edition == Edition.FIRST) {
+            if (hasFirstWords) {
                 // A job may catch this and send its words on, which a replay must then repeat.
                 throw new IllegalArgumentException("not the expected JSON: " + e.getMessage(), e);
             }
@@ -117,33 +147,5 @@ public final class JsonCodec<T> implements Codec<T> {
             throw new IllegalArgumentException("the JSON value is null");
         }
         return value;
-    }
-
-    private record Stored<T>(Class<T> valueClass, Fields fields) implements Codec<T> {
-        @Override
-        public String type() {
-            return storedForm().toString();
-        }
-
-        @Override
-        public Form storedForm() {
-            return fields.form();
-        }
-
-        @Override
-        public Codec<T> forUse(Use use) {
-            return of(valueClass, Edition.CURRENT, use);
-        }
-
-        @Override
-        public void encode(T value, ByteWriter out) {
-            fields.write(value, out);
-        }
-
-        @Override
-        @SuppressWarnings("unchecked") // The class may be primitive, which cannot cast.
-        public T decode(byte[] bytes, int offset, int length) {
-            return (T) fields.read(bytes, offset, length);
-        }
     }
 }

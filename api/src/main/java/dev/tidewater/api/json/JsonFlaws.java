@@ -26,7 +26,11 @@ import dev.tidewater.api.graph.Edition;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +44,8 @@ final class JsonFlaws {
     private final Set<String> inWriting = new TreeSet<>();
     private final Set<String> unwritten = new TreeSet<>();
     private final Set<String> inKeeping = new TreeSet<>();
+    /// Always tolerated, since mending one changes the bytes of a job's keys.
+    private final Set<String> inKeys = new TreeSet<>();
 
     JsonFlaws(ObjectMapper mapper, Edition edition) {
         this.mapper = mapper;
@@ -54,9 +60,11 @@ final class JsonFlaws {
             case SINK -> Stream.of(inWriting);
             case KEY, STORED -> Stream.of(inReading, inWriting, unwritten, inKeeping);
         };
-        return kinds.flatMap(Set::stream)
-                .distinct()
-                .map(text -> new Form.Flaw(text, edition == Edition.FIRST))
+        return Stream.concat(
+                        kinds.flatMap(Set::stream)
+                                .distinct()
+                                .map(text -> new Form.Flaw(text, edition == Edition.FIRST)),
+                        inKeys.stream().filter(_ -> use == Use.KEY).map(text -> new Form.Flaw(text, true)))
                 .toList();
     }
 
@@ -100,6 +108,12 @@ final class JsonFlaws {
         if (edition == Edition.FIRST
                 && (type.hasRawClass(LinkedHashSet.class) || type.hasRawClass(LinkedHashMap.class))) {
             inKeeping.add("the JSON of a job that Tidewater 0.1.0 created sorts a %s: use a list".formatted(name));
+        }
+        boolean isLinked = (type.isTypeOrSubTypeOf(SequencedSet.class) && !type.isTypeOrSubTypeOf(SortedSet.class))
+                || (type.isTypeOrSubTypeOf(SequencedMap.class) && !type.isTypeOrSubTypeOf(SortedMap.class));
+        if (isLinked && edition != Edition.FIRST) {
+            inKeys.add("equal values of %s may differ in order, and would be different keys: declare a Set, Map or List"
+                    .formatted(name));
         }
         if (!isLibrary(type.getRawClass()) && !type.isContainerType()) {
             inspectFields(type, reader, writer);

@@ -19,43 +19,45 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import dev.tidewater.api.Nesting;
-import dev.tidewater.api.graph.Edition;
 import java.io.IOException;
 import java.util.Locale;
 
-/// Jackson's settings in each [Edition].
+/// Jackson's settings under each of the [dev.tidewater.api.graph.Rules].
 final class Mappers {
     /// Jobs replay their input with this, so what it accepts and gives must never change.
-    private static final ObjectMapper FIRST = common(new JsonFactory())
+    static final ObjectMapper FIRST = common(new JsonFactory())
             .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
             .addModule(new FirstSets())
             .build();
 
-    private static final ObjectMapper CURRENT = common(JsonFactory.builder()
-                    .streamReadConstraints(StreamReadConstraints.builder()
-                            .maxNestingDepth(Nesting.LIMIT)
-                            .build())
-                    .streamWriteConstraints(StreamWriteConstraints.builder()
-                            .maxNestingDepth(Nesting.LIMIT)
-                            .build())
-                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                    .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-                    .build())
-            .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-            .defaultLeniency(false)
-            .withCoercionConfigDefaults(all -> all.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
-            .addModule(new Jdk8Module())
-            .addModule(new FixedOrder())
-            .addModule(new SimpleModule("names").addKeySerializer(String.class, new WholeNames()))
-            .addModule(new Times())
-            .addModule(new ExactInput())
+    /// That of the second and third rules, which must not change either.
+    static final ObjectMapper SECOND = strict().addModule(new ExactInput(false)).build();
+
+    static final ObjectMapper FOURTH = strict().addModule(new ExactInput(true))
+            .addModule(WholeMaps.module())
             .build();
 
     private Mappers() {}
 
-    static ObjectMapper of(Edition edition) {
-        return edition == Edition.FIRST ? FIRST : CURRENT;
+    private static JsonMapper.Builder strict() {
+        return common(JsonFactory.builder()
+                        .streamReadConstraints(StreamReadConstraints.builder()
+                                .maxNestingDepth(Nesting.LIMIT)
+                                .build())
+                        .streamWriteConstraints(StreamWriteConstraints.builder()
+                                .maxNestingDepth(Nesting.LIMIT)
+                                .build())
+                        .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                        .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+                        .build())
+                .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+                .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+                .defaultLeniency(false)
+                .withCoercionConfigDefaults(all -> all.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
+                .addModule(new Jdk8Module())
+                .addModule(new FixedOrder())
+                .addModule(new SimpleModule("names").addKeySerializer(String.class, new WholeNames()))
+                .addModule(new Times());
     }
 
     /// Jackson writes half of a surrogate pair in a map's key, but does not read it back.

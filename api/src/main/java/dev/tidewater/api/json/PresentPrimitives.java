@@ -1,73 +1,52 @@
 package dev.tidewater.api.json;
 
-import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
-import com.fasterxml.jackson.databind.deser.BeanDeserializer;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
+import com.fasterxml.jackson.databind.deser.BuilderBasedDeserializer;
+import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
-import com.fasterxml.jackson.databind.introspect.AnnotatedField;
-import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
-import com.fasterxml.jackson.databind.util.ClassUtil;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import dev.tidewater.api.fields.Instances;
 import java.io.IOException;
-import java.lang.reflect.Constructor;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 
-/// Refuses an object that lacks a primitive field of its class, as Jackson does only for a constructor's arguments. A
-/// misspelled amount would read as 0. A field is exempt if the class gives it another default, or leaves defaults out.
+/// Refuses an object that lacks a primitive property of its class, as Jackson does only for a constructor's arguments.
+/// A misspelled amount would read as 0. A property is exempt if the class gives it another default, or leaves defaults
+/// out.
 final class PresentPrimitives extends DelegatingDeserializer {
-    private final List<String> required;
+    private final PrimitiveFields fields;
 
-    private PresentPrimitives(JsonDeserializer<?> standard, List<String> required) {
+    private PresentPrimitives(JsonDeserializer<?> standard, PrimitiveFields fields) {
         super(standard);
-        this.required = required;
+        this.fields = fields;
     }
 
-    static JsonDeserializer<?> around(JsonDeserializer<?> standard, BeanDescription type) {
-        Constructor<?> constructor =
-                type.getBeanClass().isRecord() ? null : Instances.constructorOf(type.getBeanClass());
-        if (!(standard instanceof BeanDeserializer bean)
-                || constructor == null
-                || type.getType().isAbstract()) {
+    static JsonDeserializer<?> around(JsonDeserializer<?> standard) {
+        if (!(standard instanceof BeanDeserializerBase bean)
+                || bean.getValueInstantiator().canCreateUsingDelegate()) {
             return standard;
         }
-        Object blank = Instances.make(constructor);
-        JsonInclude.Value ofClass = type.findPropertyInclusion(JsonInclude.Value.empty());
-        List<String> required = new ArrayList<>();
-        for (BeanPropertyDefinition property : type.findProperties()) {
-            AnnotatedField field = property.getField();
-            if (field != null
-                    && field.getRawType().isPrimitive()
-                    && bean.hasProperty(property.getName())
-                    && !property.getPrimaryMember().hasAnnotation(JsonAlias.class)
-                    && ofClass.withOverrides(property.findInclusion()).getValueInclusion()
-                            != JsonInclude.Include.NON_DEFAULT) {
-                field.fixAccess(true);
-                if (field.getValue(blank).equals(ClassUtil.defaultValue(field.getRawType()))) {
-                    required.add(property.getName());
-                }
-            }
-        }
-        return required.isEmpty() ? standard : new PresentPrimitives(standard, required);
+        PrimitiveFields fields = new PrimitiveFields(
+                bean.handledType(),
+                bean::properties,
+                bean.getValueInstantiator().canCreateFromObjectWith());
+        return fields.isEmpty() ? standard : new PresentPrimitives(standard, fields);
     }
 
     @Override
     protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
-        return new PresentPrimitives(standard, required);
+        return new PresentPrimitives(standard, fields);
     }
 
-    /// Its fields then lie among those of another object.
     @Override
-    @SuppressWarnings("unchecked")
     public JsonDeserializer<Object> unwrappingDeserializer(NameTransformer names) {
-        return (JsonDeserializer<Object>) getDelegatee().unwrappingDeserializer(names);
+        return new PresentPrimitives(getDelegatee().unwrappingDeserializer(names), fields);
     }
 
     @Override
@@ -77,18 +56,36 @@ final class PresentPrimitives extends DelegatingDeserializer {
                 && !json.hasToken(JsonToken.END_OBJECT)) {
             return super.deserialize(json, context);
         }
-        List<String> missing = new ArrayList<>(required);
+        BeanDeserializerBase bean = (BeanDeserializerBase) getDelegatee();
+        Set<String> given = new HashSet<>();
         TokenBuffer copy = context.bufferForInputBuffering(json);
         copy.writeStartObject();
         JsonToken token = json.hasToken(JsonToken.START_OBJECT) ? json.nextToken() : json.currentToken();
         for (; token == JsonToken.FIELD_NAME; token = json.nextToken()) {
-            missing.remove(json.currentName());
+            SettableBeanProperty property = bean.findProperty(json.currentName());
+            given.add(property == null ? json.currentName() : property.getName());
             copy.copyCurrentStructure(json);
         }
         copy.writeEndObject();
-        if (!missing.isEmpty()) {
-            context.reportInputMismatch(this, "%s is missing, which a primitive field cannot be", missing.getFirst());
+        Object value = super.deserialize(copy.asParserOnFirstToken(), context);
+        for (SettableBeanProperty property : (Iterable<SettableBeanProperty>) bean::properties) {
+            if (fields.has(property) && !given.contains(property.getName()) && !isExempt(property, value, context)) {
+                context.reportInputMismatch(
+                        this, "%s is missing, which a primitive field cannot be", property.getName());
+            }
         }
-        return super.deserialize(copy.asParserOnFirstToken(), context);
+        return value;
+    }
+
+    private boolean isExempt(SettableBeanProperty property, Object value, DeserializationContext context) {
+        Object holder = getDelegatee() instanceof BuilderBasedDeserializer ? Instances.spare(handledType()) : value;
+        if (fields.hasDefault(property, holder)) {
+            return true;
+        }
+        JsonInclude.Value inclusion = context.getConfig()
+                .introspectClassAnnotations(value.getClass())
+                .findPropertyInclusion(JsonInclude.Value.empty())
+                .withOverrides(context.getAnnotationIntrospector().findPropertyInclusion(property.getMember()));
+        return inclusion.getValueInclusion() == JsonInclude.Include.NON_DEFAULT;
     }
 }

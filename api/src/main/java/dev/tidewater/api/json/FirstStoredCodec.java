@@ -1,0 +1,42 @@
+package dev.tidewater.api.json;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Form;
+import dev.tidewater.api.Use;
+import dev.tidewater.api.fields.Fields;
+import java.util.Map;
+import java.util.TreeMap;
+
+/// State and values between stages in a job of the first edition, which began by storing them as JSON. It reads both
+/// that and [Fields], so a value changes over when it is next put.
+record FirstStoredCodec<T>(Codec<T> json, Codec<T> fields, boolean writesFields) implements Codec<T> {
+    @Override
+    public String type() {
+        return json.type();
+    }
+
+    /// An upgrade has to fit both kinds of bytes.
+    @Override
+    public Form storedForm() {
+        Form form = json.storedForm();
+        Map<String, Form.Part> parts = new TreeMap<>(form.parts());
+        parts.put("fields", new Form.Part("", fields.storedForm(), Form.Addition.WITHIN_A_STAGE));
+        return new Form(form.kind(), parts, form.id(), form.flaws());
+    }
+
+    @Override
+    public Codec<T> forUse(Use use) {
+        return json.forUse(use);
+    }
+
+    @Override
+    public void encode(T value, ByteWriter out) {
+        (writesFields ? fields : json).encode(value, out);
+    }
+
+    @Override
+    public T decode(byte[] bytes, int offset, int length) {
+        return (length > 0 && bytes[offset] == Fields.FIRST_BYTE ? fields : json).decode(bytes, offset, length);
+    }
+}

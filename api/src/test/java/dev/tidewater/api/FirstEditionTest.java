@@ -1,0 +1,99 @@
+package dev.tidewater.api;
+
+import static dev.tidewater.api.Jobs.holding;
+import static dev.tidewater.api.Jobs.obstacles;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.protobuf.StringValue;
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.Rules;
+import dev.tidewater.testing.KnownBug;
+import java.util.Calendar;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/// With the fourth rules a job of 0.1.0 leaves its lossy codecs, and keeps what it has stored.
+class FirstEditionTest {
+    static final class Mean {
+        public long sum;
+        private long count;
+        public LinkedHashSet<String> recent = new LinkedHashSet<>();
+    }
+
+    @Test
+    void stateChangesOverWhenItIsNextPut() {
+        Codec<Mean> before = codec(3, Mean.class, Use.STORED);
+        Codec<Mean> after = codec(Rules.FOURTH, Mean.class, Use.STORED);
+        Mean mean = Codecs.decode(after, "{\"recent\":[\"b\"],\"sum\":60}".getBytes(UTF_8));
+        mean.count = 3;
+        mean.recent.add("a");
+        for (Codec<Mean> reader : List.of(after, before)) {
+            Mean back = Codecs.decode(reader, Codecs.encode(after, mean));
+            assertThat(back.sum / back.count).isEqualTo(20);
+            assertThat(back.recent).containsExactly("b", "a");
+        }
+        assertThat(Codecs.encode(before, mean)).asString(UTF_8).isEqualTo("{\"recent\":[\"a\",\"b\"],\"sum\":60}");
+    }
+
+    static final class Renamed {
+        public long sum;
+
+        @SuppressWarnings("UnusedVariable")
+        private long number;
+
+        public LinkedHashSet<String> recent = new LinkedHashSet<>();
+    }
+
+    @Test
+    void anUpgradeMustFitTheFieldsToo() {
+        Graph old = FirstEdition.under(3, () -> holding(Codecs.json(Mean.class)));
+        assertThat(obstacles(old, FirstEdition.under(Rules.FOURTH, () -> holding(Codecs.json(Mean.class)))))
+                .isEmpty();
+        assertThat(obstacles(old, FirstEdition.under(Rules.FOURTH, () -> holding(Codecs.json(Renamed.class)))))
+                .anyMatch(obstacle -> obstacle.contains("has lost count"));
+    }
+
+    record Level(byte level, LinkedHashSet<String> recent) {}
+
+    @Test
+    void sourcesAndSinksBecomeExactAndKeysKeepTheirBytes() {
+        byte[] tooHigh = "{\"level\":200}".getBytes(UTF_8);
+        assertThat(Codecs.decode(codec(3, Level.class, Use.SOURCE), tooHigh).level)
+                .isEqualTo((byte) -56);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Codecs.decode(codec(Rules.FOURTH, Level.class, Use.SOURCE), tooHigh));
+        Level level = new Level((byte) 1, new LinkedHashSet<>(List.of("b", "a")));
+        assertThat(Codecs.encode(codec(Rules.FOURTH, Level.class, Use.SINK), level))
+                .asString(UTF_8)
+                .contains("[\"b\",\"a\"]");
+        assertThat(Codecs.encode(codec(Rules.FOURTH, Level.class, Use.KEY), level))
+                .asString(UTF_8)
+                .contains("[\"a\",\"b\"]");
+        Codec<StringValue> text =
+                FirstEdition.under(Rules.FOURTH, () -> Codecs.protobuf(StringValue.getDefaultInstance()));
+        assertThatIllegalArgumentException().isThrownBy(() -> Codecs.encode(text, StringValue.of("\ud800")));
+    }
+
+    static final class Dated {
+        public Calendar since;
+        private long count;
+    }
+
+    @Test
+    @KnownBug(id = "K1-9", failsWith = "the private count")
+    void aClassThatHasToStayJsonLosesNothing() {
+        Codec<Dated> codec = codec(Rules.FOURTH, Dated.class, Use.STORED);
+        Dated dated = new Dated();
+        dated.count = 3;
+        assertThat(Codecs.decode(codec, Codecs.encode(codec, dated)).count)
+                .as("the private count")
+                .isEqualTo(3);
+    }
+
+    private static <T> Codec<T> codec(int rules, Class<T> type, Use use) {
+        return FirstEdition.under(rules, () -> Codecs.json(type)).forUse(use);
+    }
+}

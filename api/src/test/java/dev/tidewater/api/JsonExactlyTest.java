@@ -1,0 +1,183 @@
+package dev.tidewater.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonPOJOBuilder;
+import dev.tidewater.api.graph.Rules;
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.LongSupplier;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// JSON makes up no value and drops none, however a class takes its properties.
+class JsonExactlyTest {
+    static class Aliased implements LongSupplier {
+        @JsonAlias("amount")
+        public long cents;
+
+        @Override
+        @JsonIgnore
+        public long getAsLong() {
+            return cents;
+        }
+    }
+
+    static final class PartlyCreated extends Aliased {
+        public final boolean isNamed;
+
+        @JsonCreator
+        PartlyCreated(@JsonProperty("shop") String shop) {
+            isNamed = shop != null;
+        }
+    }
+
+    @JsonDeserialize(builder = Built.Builder.class)
+    record Built(long cents, int count) implements LongSupplier {
+        @JsonPOJOBuilder(withPrefix = "")
+        static final class Builder {
+            private long cents;
+            private int count = 1;
+
+            public Builder cents(long given) {
+                cents = given;
+                return this;
+            }
+
+            public Builder count(int given) {
+                count = given;
+                return this;
+            }
+
+            public Built build() {
+                return new Built(cents, count);
+            }
+        }
+
+        @Override
+        public long getAsLong() {
+            return cents * count;
+        }
+    }
+
+    static final class Prefixed implements LongSupplier {
+        private long mCents;
+        private int mCount = 1;
+
+        public void setCents(long cents) {
+            mCents = cents;
+        }
+
+        public void setCount(int count) {
+            mCount = count;
+        }
+
+        @Override
+        public long getAsLong() {
+            return mCents * mCount;
+        }
+    }
+
+    static final class Outer implements LongSupplier {
+        @JsonUnwrapped
+        public Aliased inner;
+
+        @Override
+        public long getAsLong() {
+            return inner.cents;
+        }
+    }
+
+    static final class InEuros extends Aliased {
+        public void setEuros(long euros) {
+            cents = 100 * euros;
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            classes = {Aliased.class, PartlyCreated.class, Built.class, Prefixed.class, Outer.class, InEuros.class})
+    void aMissingPrimitiveIsRefused(Class<? extends LongSupplier> type) {
+        assertThat(read(type, "{'cents':100}").getAsLong()).isEqualTo(100);
+        assertThat(read(type, "{'cents':0}").getAsLong()).isZero();
+        refused(() -> read(type, "{'sents':100}"), "cents is missing");
+        assertThat(Rules.during(3, () -> read(type, "{'sents':100}")).getAsLong())
+                .isZero();
+    }
+
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    static final class Sparse extends Aliased {}
+
+    record Without(@JsonIgnoreProperties("cents") Aliased inner) {}
+
+    @Test
+    void aPrimitiveMayComeByItsAliasOrBeLeftOutOnPurpose() {
+        assertThat(read(Aliased.class, "{'amount':7}").cents).isEqualTo(7);
+        assertThat(read(PartlyCreated.class, "{'amount':7,'shop':'a'}").cents).isEqualTo(7);
+        assertThat(read(Sparse.class, "{}").cents).isZero();
+        assertThat(read(Without.class, "{'inner':{}}").inner.cents).isZero();
+    }
+
+    static final class Real {
+        public double value;
+    }
+
+    @Test
+    void anArraysElementsAreNotBentToFit() {
+        refused(() -> read(byte[].class, "[200]"), "200 is no byte");
+        refused(() -> read(boolean[].class, "[7]"), "7 is no boolean");
+        refused(() -> read(Real.class, "{'value':1e999}"), "is no double");
+        assertThat(read(byte[].class, "[-56,127]")).containsExactly(-56, 127);
+        assertThat(read(byte[].class, "'yA=='")).containsExactly(-56);
+        assertThat(Rules.during(3, () -> read(byte[].class, "[200]"))).containsExactly(-56);
+    }
+
+    record Sales(Map<BigDecimal, Long> byPrice, List<Map<BigDecimal, Long>> nested) {}
+
+    @Property(tries = 100, seed = "1")
+    void everyEntryOfAMapIsWritten(@ForAll long seed) {
+        Random random = new Random(seed);
+        Map<BigDecimal, Long> byPrice = new HashMap<>();
+        for (int i = 0; i < 8; i++) {
+            byPrice.put(BigDecimal.valueOf(random.nextInt(3)).setScale(random.nextInt(3)), random.nextLong());
+        }
+        Sales sales = new Sales(byPrice, List.of(byPrice));
+        assertThat(read(Sales.class, write(sales))).isEqualTo(sales);
+    }
+
+    @Test
+    void keysThatCompareAsEqualHaveAFixedOrder() {
+        Sales sales =
+                new Sales(Map.of(new BigDecimal("2.50"), 2L, new BigDecimal("2.5"), 3L, BigDecimal.TEN, 1L), null);
+        assertThat(write(sales)).isEqualTo("{\"byPrice\":{\"2.5\":3,\"2.50\":2,\"10\":1},\"nested\":null}");
+    }
+
+    private static <T> T read(Class<T> type, String json) {
+        return Codecs.decode(
+                Codecs.json(type).forUse(Use.SOURCE), json.replace('\'', '"').getBytes(UTF_8));
+    }
+
+    private static String write(Sales sales) {
+        return new String(Codecs.encode(Codecs.json(Sales.class).forUse(Use.SINK), sales), UTF_8);
+    }
+
+    private static void refused(Runnable attempt, String reason) {
+        assertThatIllegalArgumentException().isThrownBy(attempt::run).withMessageContaining(reason);
+    }
+}
