@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.graph.ProvenMerge;
 import dev.tidewater.api.graph.Rules;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
@@ -23,13 +24,13 @@ public record Aggregate<V, A>(
         this(codec, first, add, null);
     }
 
-    /// Counts the values. It has a merge.
+    /// Counts the values. After a `keyBy`, the workers that send the results of earlier windows and timers count them
+    /// first, so that a key with very many is no burden to its own worker.
     public static <V> Aggregate<V, Long> count() {
-        return Aggregate.<V>sum(_ -> 1).withMerge(Math::addExact);
+        return Aggregate.<V>sum(_ -> 1).withMerge(ProvenMerge.SUM);
     }
 
-    /// Adds up a number from each value. A value that would overflow the sum is rejected. Which one that is depends on
-    /// their order, so it has no merge. If the sum cannot overflow, add `withMerge(Math::addExact)`.
+    /// Adds up a number from each value. A value that would overflow the sum is rejected.
     public static <V> Aggregate<V, Long> sum(ToLongFunction<V> amount) {
         return new Aggregate<>(
                 Codecs.longs(), amount::applyAsLong, (sum, value) -> Math.addExact(sum, amount.applyAsLong(value)));
@@ -40,18 +41,17 @@ public record Aggregate<V, A>(
         return new Aggregate<>(codec, value -> value, combine);
     }
 
-    /// Makes a total of each value, and merges those. See [#withMerge].
+    /// Makes a total of each value, and merges that into the window's. The merge may change and return either total.
     public static <V, A> Aggregate<V, A> merging(Codec<A> codec, Function<V, A> totalOf, BinaryOperator<A> merge) {
         // A total may be the value itself, which goes on to other windows and readers, and the merge may change it.
         Function<V, A> apart = Rules.ofCaller() >= Rules.FOURTH ? totalOf.andThen(Copies.by(codec)) : totalOf;
         return new Aggregate<>(codec, totalOf, (total, value) -> merge.apply(total, apart.apply(value)), merge);
     }
 
-    /// Lets a window that follows a `keyBy` have the results of earlier windows and timers added up by the workers that
-    /// send them, so that a key with very many is no burden to its own worker.
+    /// Changes no result, and workers no longer send totals for a job's own merge. It still reads those that
+    /// Tidewater 0.3.0 has sent.
     ///
-    /// @param both gives the total of two totals' values, and may change and return either. It must not throw, and
-    ///     must give the same bytes as `add` however the values are ordered and grouped. Sums of `double`s do not.
+    /// @param both gives the total of two totals' values, and may change and return either
     public Aggregate<V, A> withMerge(BinaryOperator<A> both) {
         return new Aggregate<>(codec, first, add, both);
     }

@@ -8,6 +8,7 @@ import com.google.protobuf.StringValue;
 import com.google.protobuf.Timestamp;
 import com.google.protobuf.Value;
 import dev.tidewater.api.graph.Rules;
+import java.nio.CharBuffer;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Map;
@@ -63,7 +64,7 @@ class BinaryCodecsTest {
         String map = "{\"type\": \"map\", \"values\": \"int\"}";
         refused(() -> written(map, Map.of("a", 1, new Utf8("a"), 2)), "a key twice");
         refused(() -> written("\"string\"", new Utf8(new byte[] {(byte) 0xe9})), "not UTF-8");
-        refused(() -> written("\"string\"", new StringBuilder("a\ud800")), "surrogate");
+        refused(() -> written("\"string\"", CharBuffer.wrap("a\ud800")), "surrogate");
         assertThat(Rules.during(3, () -> written(map, Map.of("a", 1, new Utf8("a"), 2))))
                 .hasSize(8);
     }

@@ -56,6 +56,26 @@ class FirstEditionTest {
                 .anyMatch(obstacle -> obstacle.contains("has lost count"));
     }
 
+    static final class Packed {
+        private transient long bits;
+
+        public long getBits() {
+            return bits;
+        }
+
+        public void setBits(long bits) {
+            this.bits = bits;
+        }
+    }
+
+    @Test
+    void aTransientFieldThatTheJsonKeptIsStillKept() {
+        Codec<Packed> codec = codec(Rules.FOURTH, Packed.class, Use.STORED);
+        Packed packed = new Packed();
+        packed.setBits(5);
+        assertThat(Codecs.decode(codec, Codecs.encode(codec, packed)).getBits()).isEqualTo(5);
+    }
+
     record Level(byte level, LinkedHashSet<String> recent) {}
 
     @Test

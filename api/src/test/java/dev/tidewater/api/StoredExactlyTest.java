@@ -49,6 +49,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 /// State goes on as a twin does that is never stored, or else is refused. Earlier rules write what they did.
+@SuppressWarnings({"JdkObsolete", "IdentityHashMapBoxing"}) // Jobs use them all the same.
 class StoredExactlyTest {
     record Numbers(Collection<Integer> all) {}
 

@@ -3,7 +3,6 @@ package dev.tidewater.testkit;
 import dev.tidewater.api.graph.Graph;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /// One run of a job under test, with one lane for each source. It keeps its output.
@@ -20,10 +19,6 @@ final class Instance {
     /// From now on, no state is in memory when an event or a timer begins.
     void keepStateCold() {
         reference.runs().forEach(run -> run.cold().turnOn());
-    }
-
-    void observeExchanges(Consumer<ExchangeRecord> observer) {
-        reference.laterStages().observe(observer);
     }
 
     /// Applies an input, and returns what it caused.

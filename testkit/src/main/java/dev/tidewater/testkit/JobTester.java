@@ -6,6 +6,7 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.graph.CodecFlaws;
 import dev.tidewater.api.graph.Combination;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
@@ -21,8 +22,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Whenever output is read, a second run replays the input so far, with its state moved to a new instance of the job
 /// before every input, and each call stopped at its reads of state and made again. If the two runs differ in output or
-/// state, or the job catches such a stop, the read fails with an [AssertionError]. So it does if a merge that
-/// workers would use has thrown on the test's values, or has disagreed with its aggregate's `add`.
+/// state, or the job catches such a stop, the read fails with an [AssertionError].
 ///
 /// The job runs in UTC and `Locale.US`, as on workers.
 ///
@@ -34,7 +34,6 @@ public final class JobTester {
     private final List<Lane> lanes;
     private final Instance live;
     private final Instance replay;
-    private final MergeCheck merges;
     private final Queue<Applied> unreplayed = new ArrayDeque<>();
     private long timeMs;
     private long offset;
@@ -45,12 +44,11 @@ public final class JobTester {
     public JobTester(Supplier<? extends Job> job, Map<String, String> params) {
         Supplier<Graph> graphs = () -> FixedDefaults.during(() -> Flow.graphOf(job.get(), params));
         topology = new Topology(graphs.get());
+        CodecFlaws.refuseAny(topology.graph());
         lanes = new LaneTimes(topology.graph(), 1).sourceLanes();
         live = new Instance(graphs);
         replay = new Instance(graphs);
         replay.keepStateCold();
-        merges = new MergeCheck(topology);
-        live.observeExchanges(merges::see);
     }
 
     public JobTester(Supplier<? extends Job> job) {
@@ -130,7 +128,7 @@ public final class JobTester {
         return topology.roots().stream()
                 .filter(root -> root instanceof Node.Exchange exchange
                         && exchange.name().equals(stage))
-                .map(root -> Combination.at(topology.graph(), root.id()) != null)
+                .map(root -> Combination.provenAt(topology.graph(), root.id()) != null)
                 .findAny()
                 .orElseThrow(() -> new IllegalArgumentException("the job has no stage '" + stage + "'"));
     }
@@ -156,7 +154,6 @@ public final class JobTester {
     }
 
     private void checkReplay() {
-        merges.throwIfFailed();
         // A job that reads the wall clock must see another millisecond the second time.
         long wallMs = System.currentTimeMillis();
         while (System.currentTimeMillis() == wallMs) {

@@ -18,8 +18,6 @@ public final class LaterStages {
 
     private final Map<Lane, Integer> versions = new HashMap<>();
 
-    private Consumer<ExchangeRecord> observer = _ -> {};
-
     private static final class Stage {
         final StageRun run;
         final Queue<ExchangeRecord> waiting = new PriorityQueue<>(ExchangeRecord.ORDER);
@@ -62,12 +60,6 @@ public final class LaterStages {
             throw new IllegalArgumentException("stage " + record.stage() + " takes no record for " + record.timeMs());
         }
         stage.waiting.add(record);
-        observer.accept(record);
-    }
-
-    /// Shows it each record from now on.
-    void observe(Consumer<ExchangeRecord> newObserver) {
-        observer = newObserver;
     }
 
     /// Applies the records before each stage's frontier, and the timers up to and including it. Every record that a

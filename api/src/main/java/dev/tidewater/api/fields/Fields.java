@@ -3,6 +3,7 @@ package dev.tidewater.api.fields;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Form;
 import dev.tidewater.api.graph.Rules;
+import java.lang.reflect.Field;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -22,12 +23,20 @@ public final class Fields {
     private final Slot earlier;
 
     private final boolean isExact;
+    private final List<Field> transients;
 
     /// @param rules the number of the [Rules] by which it writes. It reads what any have written.
     public Fields(Class<?> type, int rules) {
-        root = new Storers(true).slotFor(type);
+        Storers storers = new Storers(true);
+        root = storers.slotFor(type);
+        transients = List.copyOf(storers.transients);
         earlier = new Storers(false).slotFor(type);
         isExact = rules >= Rules.FOURTH;
+    }
+
+    /// The fields that it leaves out, at any depth.
+    public List<Field> transients() {
+        return transients;
     }
 
     /// The same by any rules. A flaw that only the later ones find is tolerated.

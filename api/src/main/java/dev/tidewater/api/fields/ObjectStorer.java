@@ -68,6 +68,7 @@ final class ObjectStorer implements Storer {
                                 "nothing would set its transient field '%s'. Give it a constructor with no arguments"
                                         .formatted(field.getName()));
                     }
+                    storers.transients.add(field);
                     continue;
                 }
                 JavaType fieldType = storers.types.resolveMemberType(field.getGenericType(), owner.getBindings());

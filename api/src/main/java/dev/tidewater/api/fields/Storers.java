@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.lang.reflect.Field;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,9 @@ final class Storers {
 
     /// Whether it writes by the fourth [dev.tidewater.api.graph.Rules] or later ones.
     final boolean isExact;
+
+    /// Those that it has met.
+    final List<Field> transients = new ArrayList<>();
 
     Storers(boolean isExact) {
         this.isExact = isExact;

@@ -32,6 +32,12 @@ public record Combination(
         return null;
     }
 
+    /// The same, if workers send totals for it. Earlier releases did for any merge, so a receiver still takes those.
+    public static @Nullable Combination provenAt(Graph graph, int node) {
+        Combination found = at(graph, node);
+        return found != null && found.operator.aggregate().merge() instanceof ProvenMerge ? found : null;
+    }
+
     private static @Nullable Node onlyReader(Graph graph, int input) {
         List<Node> readers = graph.nodes().stream()
                 .filter(node -> switch (node) {

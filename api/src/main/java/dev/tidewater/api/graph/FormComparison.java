@@ -64,7 +64,8 @@ final class FormComparison {
             String at = pathOf(path, part);
             Form.Part successor = next.parts().get(name);
             if (successor == null) {
-                obstacles.add("%s has lost %s, which stored values may have: put it back".formatted(what, at));
+                obstacles.add("%s has lost %s, which stored values may have: put it back"
+                        .formatted(what, at.isEmpty() ? name : at));
             } else if (!successor.label().equals(part.label()) && hasLabel(next, part.label())) {
                 obstacles.add("%s has moved %s away from %s: put it back".formatted(what, at, name));
             } else {
@@ -73,7 +74,8 @@ final class FormComparison {
         });
         next.parts().forEach((name, part) -> {
             if (!old.parts().containsKey(name)) {
-                checkAddition(pathOf(path, part), part.addition(), mayGrow);
+                String at = pathOf(path, part);
+                checkAddition(at.isEmpty() ? name : at, part.addition(), mayGrow);
             }
         });
     }

@@ -64,15 +64,13 @@ public final class JsonCodec<T> implements Codec<T> {
 
     /// A job of the first edition keeps to JSON for a class that [Fields] cannot store.
     private static <T> Codec<T> stored(Class<T> valueClass, Variant variant) {
-        Codec<T> fields =
+        FieldsCodec<T> fields =
                 new FieldsCodec<>(new Fields(valueClass, variant.rules), use -> of(valueClass, variant.with(use)));
         if (variant.edition == Edition.CURRENT) {
             return fields;
         }
         Codec<T> json = new JsonCodec<>(valueClass, variant);
-        return fields.storedForm().flaws().isEmpty()
-                ? new FirstStoredCodec<>(json, fields, variant.rules >= Rules.FOURTH)
-                : json;
+        return fields.storedForm().flaws().isEmpty() ? FirstStoredCodec.of(json, fields, variant.rules) : json;
     }
 
     private JsonCodec(Class<T> valueClass, Variant variant) {

@@ -10,6 +10,7 @@ import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
+import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.OneBin.Event;
 import java.util.List;
 import java.util.function.Consumer;
@@ -72,9 +73,29 @@ class UpgradedStateTest {
     }
 
     @Test
-    void aShorterGapSplitsOpenSessions() {
+    void aShorterGapLeavesOpenSessionsTheirEnds() {
         OneBin one = new OneBin(0, 1 << 20, sessions(1_000));
         one.upgrade(2, 50, sessions(100));
+        assertThat(run(one, "10 a x", "20 b x", "30 c x", "60 b x", "500 a x", "950 a x", "1100 b x"))
+                .containsExactly(
+                        "1020 b=2 in 20-1020", "1030 c=1 in 30-1030", "1050 a=3 in 10-1050", "1200 b=1 in 1100-1200");
+    }
+
+    @Test
+    void aGapThatGrowsAgainCountsFromTheLastValue() {
+        OneBin one = new OneBin(0, 1 << 20, sessions(1_000));
+        one.upgrade(2, 50, sessions(100));
+        one.upgrade(3, 200, sessions(2_000));
+        assertThat(run(one, "10 a x", "60 a x")).containsExactly("2060 a=2 in 10-2060");
+    }
+
+    @Test
+    void byEarlierRulesAShorterGapSplitsOpenSessions() {
+        OneBin one = new OneBin(0, 1 << 20, sessions(1_000));
+        Rules.during(3, () -> {
+            one.upgrade(2, 50, sessions(100));
+            return one;
+        });
         assertThat(run(one, "10 a x", "20 b x", "30 c x", "60 b x", "500 a x", "950 a x"))
                 .containsExactly(
                         "160 b=2 in 20-160",

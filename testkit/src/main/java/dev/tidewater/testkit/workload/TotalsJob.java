@@ -11,6 +11,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.Windows;
+import dev.tidewater.api.graph.ProvenMerge;
 import java.time.Duration;
 
 /// Has its values combined before two exchanges. It takes the orders of [OperatorsJob]. Totals are sums of hashes, so
@@ -33,7 +34,7 @@ public final class TotalsJob implements Job {
                 }
                 return hash;
             },
-            Long::sum);
+            ProvenMerge.SUM);
 
     @Override
     public String name() {

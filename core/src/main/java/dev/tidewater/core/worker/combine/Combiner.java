@@ -123,7 +123,8 @@ public final class Combiner implements Interceptor {
             Layout layout = runner.layoutAt(output.timeMs);
             Graph graph = layout.graph();
             int to = ((Channel.Exchange) stage.channels().get(output.channel)).stage();
-            known = Optional.ofNullable(Combination.at(graph, layout.stage(to).root()))
+            known = Optional.ofNullable(
+                            Combination.provenAt(graph, layout.stage(to).root()))
                     .map(combination -> new Recipe(version, combination, graph.loader()));
             recipes.put(version, known);
         }

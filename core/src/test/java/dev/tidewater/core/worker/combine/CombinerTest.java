@@ -5,11 +5,13 @@ import static dev.tidewater.core.worker.WorkerRig.SELF;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Aggregate;
+import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.Windows;
+import dev.tidewater.api.graph.ProvenMerge;
 import dev.tidewater.api.guard.Hang;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
@@ -27,9 +29,9 @@ import org.junit.jupiter.api.Test;
 /// that they end in.
 class CombinerTest {
     private static final Aggregate<String, Long> SUM =
-            Aggregate.merging(Codecs.longs(), CombinerTest::digitOf, Long::sum);
+            Aggregate.merging(Codecs.longs(), CombinerTest::digitOf, ProvenMerge.SUM);
 
-    private record Closing(UnaryOperator<String> change, Aggregate<String, Long> aggregate) implements Job {
+    private record Closing(UnaryOperator<String> change, Aggregate<String, ?> aggregate) implements Job {
         @Override
         public String name() {
             return "closing";
@@ -42,8 +44,8 @@ class CombinerTest {
                     .mapWithKey((key, _) -> change.apply(key))
                     .keyBy("together", _ -> "all", Codecs.strings(), Codecs.strings())
                     .window("sum", Windows.tumbling(Duration.ofMillis(10)), aggregate)
-                    .map(sum -> sum.value())
-                    .sink("out", Codecs.longs());
+                    .map(sum -> sum.value().toString())
+                    .sink("out", Codecs.strings());
         }
     }
 
@@ -58,6 +60,23 @@ class CombinerTest {
                 .containsExactly("1/0", "1/1", "1/2", "1/3", "1/4");
     }
 
+    /// Each passes a sender's trial, and may go wrong only when the receiver merges several senders' totals.
+    @Test
+    void withAJobsOwnMergeItLeavesAsItIs() {
+        Codec<Double> doubles = Codecs.mapped(Codecs.longs(), Double::longBitsToDouble, Double::doubleToLongBits);
+        Aggregate<String, Double> rounding = Aggregate.merging(doubles, key -> (double) digitOf(key), Double::sum);
+        Aggregate<String, Long> overflowing =
+                Aggregate.merging(Codecs.longs(), key -> Long.MAX_VALUE / 6, Math::addExact);
+        for (Aggregate<String, ?> aggregate : List.of(rounding, overflowing)) {
+            assertThat(sent(close(rigOf(aggregate)))).containsExactly("1/0", "1/1", "1/2", "1/3", "1/4");
+        }
+    }
+
+    @Test
+    void aCountLeavesAsOneTotal() {
+        assertThat(sent(close(rigOf(Aggregate.count())))).containsExactly("total 5");
+    }
+
     @Test
     void aValueThatItsStageWouldRejectTakesNoOtherWithIt() {
         WorkerRig rig = close(new WorkerRig(new Closing(key -> key.replace('3', 'x'), SUM)));
@@ -68,7 +87,7 @@ class CombinerTest {
 
     @Test
     void aWrongMergeIsReportedAndNotUsed() {
-        WorkerRig rig = close(rigOf(Aggregate.sum(CombinerTest::digitOf).withMerge(Math::max)));
+        WorkerRig rig = close(rigOf(Aggregate.sum(CombinerTest::digitOf).withMerge((ProvenMerge<Long>) Math::max)));
 
         assertThat(sent(rig)).containsExactly("1/0", "1/1", "1/2", "1/3", "1/4");
         assertThat(rig.problems()).singleElement().asString().contains("window 'sum'", "10 with add and 4 with merge");
@@ -104,7 +123,7 @@ class CombinerTest {
                     }
                     return digitOf(key);
                 },
-                Long::sum);
+                ProvenMerge.SUM);
         hanging.add(rigOf(hangs));
         WorkerRig owner = close(hanging.getFirst());
         assertThat(reported).hasSize(1);
@@ -119,7 +138,7 @@ class CombinerTest {
         return Long.parseLong(key.substring(key.length() - 1));
     }
 
-    private static WorkerRig rigOf(Aggregate<String, Long> aggregate) {
+    private static WorkerRig rigOf(Aggregate<String, ?> aggregate) {
         return new WorkerRig(new Closing(key -> key, aggregate));
     }
 

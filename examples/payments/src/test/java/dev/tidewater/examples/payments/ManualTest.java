@@ -185,16 +185,13 @@ class ManualTest {
             pings.window("per-driver", Windows.tumbling(minute), Aggregate.count())
                     .map(Windowed::value)
                     .keyBy("everyone", _ -> "all", Codecs.strings(), Codecs.longs())
-                    .window(
-                            "per-minute",
-                            Windows.tumbling(minute),
-                            Aggregate.merging(Codecs.longs(), n -> n, Long::sum))
-                    .map(total -> total.value() + " pings")
+                    .window("per-minute", Windows.tumbling(minute), Aggregate.count())
+                    .map(total -> total.value() + " drivers")
                     .sink("traffic", Codecs.strings());
         });
         List.of("ana", "ben", "ana").forEach(driver -> tester.send("pings", driver, "here"));
         tester.advance(Duration.ofMinutes(3));
-        assertThat(texts(tester, "traffic")).containsExactly("3 pings");
+        assertThat(texts(tester, "traffic")).containsExactly("2 drivers");
         assertThat(tester.combines("everyone")).isTrue();
     }
 

@@ -4,7 +4,6 @@ import static dev.tidewater.testkit.Jobs.TEXT;
 import static dev.tidewater.testkit.Jobs.seen;
 import static dev.tidewater.testkit.Jobs.tester;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.Codecs;
@@ -17,13 +16,12 @@ import java.util.List;
 import java.util.function.BinaryOperator;
 import org.junit.jupiter.api.Test;
 
-class MergeCheckTest {
+class MergesTest {
     private static final Windows<String> WINDOWS = Windows.tumbling(Duration.ofMillis(10));
 
     @Test
-    void aLawfulMergePassesAndABadValueIsStillRejectedAlone() {
+    void aBadValueIsRejectedAlone() {
         JobTester tester = run(longs(Long::sum), "1", "x", "2", "4");
-        assertThat(tester.combines("all")).isTrue();
         assertThat(seen(tester, "out")).containsExactly("7@10");
         assertThat(tester.rejects()).hasSize(1);
     }
@@ -41,18 +39,19 @@ class MergeCheckTest {
     }
 
     @Test
-    void eachKindOfBadMergeIsCaught() {
-        caught("gave 1 with add and 2 with merge", run(longs((first, _) -> first), "1", "2"));
-        caught("the same values gave", run(longs((a, b) -> (a + b) / 2), "8", "80", "800"));
-        caught("gave 2 with add and 1 with merge", run(Aggregate.<String>count().withMerge(Math::max), "a", "b"));
-        caught("merge threw", run(Aggregate.<String>count().withMerge((a, _) -> a / (a - 1)), "a", "b"));
+    void aJobsOwnMergeTakesTheValuesOneByOneInOrder() {
+        inOrder("1", run(longs((first, _) -> first), "1", "2"));
+        inOrder("422", run(longs((a, b) -> (a + b) / 2), "8", "80", "800"));
+        inOrder("2", run(Aggregate.<String>count().withMerge(Math::max), "a", "b"));
+        inOrder("2", run(Aggregate.<String>count().withMerge((a, _) -> a / (a - 1)), "a", "b"));
         Aggregate<String, Double> rounding =
                 Aggregate.merging(Codecs.mapped(TEXT, Double::valueOf, String::valueOf), Double::valueOf, Double::sum);
-        caught("the same values gave", run(rounding, "0.1", "0.2", "0.3"));
+        inOrder("0.6000000000000001", run(rounding, "0.1", "0.2", "0.3"));
     }
 
     @Test
-    void valuesAreCombinedOnlyIfAWindowWithAMergeIsTheirOnlyReader() {
+    void valuesAreCombinedOnlyIfACountIsTheirOnlyReader() {
+        assertThat(run(Aggregate.count()).combines("all")).isTrue();
         assertThat(run(Aggregate.sum(Long::parseLong)).combines("all")).isFalse();
         assertThat(tester(in -> all(in).sessions("s", Duration.ofMillis(1), Aggregate.count()))
                         .combines("all"))
@@ -88,9 +87,8 @@ class MergeCheckTest {
         return tester;
     }
 
-    private static void caught(String evidence, JobTester tester) {
-        assertThatThrownBy(() -> seen(tester, "out"))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContainingAll("The merge of window 'w'", evidence);
+    private static void inOrder(String total, JobTester tester) {
+        assertThat(tester.combines("all")).isFalse();
+        assertThat(seen(tester, "out")).containsExactly(total + "@10");
     }
 }

@@ -1,0 +1,81 @@
+package dev.tidewater.testkit;
+
+import static dev.tidewater.testkit.Jobs.TEXT;
+import static dev.tidewater.testkit.Jobs.job;
+import static dev.tidewater.testkit.Jobs.seen;
+import static dev.tidewater.testkit.Jobs.tester;
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Aggregate;
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Windowed;
+import dev.tidewater.api.Windows;
+import dev.tidewater.testing.KnownBug;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/// A function that changes a value changes it for no other window, pair or reader.
+class SharedValuesTest {
+    private static final Codec<List<String>> WORDS = Codecs.listOf(TEXT);
+
+    @Test
+    void aMergeMayChangeAValueThatIsItsOwnTotal() {
+        Aggregate<List<String>, List<String>> all = Aggregate.merging(WORDS, words -> words, (total, words) -> {
+            words.addAll(total);
+            return words;
+        });
+        JobTester tester = tester(in -> in.map(SharedValuesTest::listOf)
+                .window("w", Windows.sliding(ofMillis(30), ofMillis(10)), all)
+                .map(Windowed::value));
+        List.of("a", "b", "c").forEach(word -> tester.send("in", "k", word));
+        tester.advanceTo(40);
+        assertThat(seen(tester, "out")).containsExactly("[c, b, a]@10", "[c, b, a]@20", "[c, b, a]@30");
+    }
+
+    @Test
+    void eachPairOfAJoinHasItsOwnValues() {
+        JobTester tester = new JobTester(() -> job(flow -> flow.join(
+                        "j",
+                        TEXT,
+                        flow.source("left", TEXT, TEXT)
+                                .map(SharedValuesTest::listOf)
+                                .byKey(WORDS),
+                        flow.source("right", TEXT, TEXT)
+                                .map(SharedValuesTest::listOf)
+                                .byKey(WORDS),
+                        ofMillis(100))
+                .map(pair -> {
+                    String text = pair.left() + "" + pair.right();
+                    pair.left().clear();
+                    pair.right().clear();
+                    return text;
+                })
+                .sink("out", TEXT)));
+        long timeMs = 0;
+        for (String word : List.of("left a", "left b", "right x", "right y", "left c")) {
+            tester.send(word.split(" ", -1)[0], "k", word.split(" ", -1)[1]);
+            tester.advanceTo(++timeMs);
+        }
+        assertThat(seen(tester, "out"))
+                .containsExactly("[a][x]@2", "[b][x]@2", "[a][y]@3", "[b][y]@3", "[c][x]@4", "[c][y]@4");
+    }
+
+    @Test
+    @KnownBug(id = "jobs-28", failsWith = "[a, first]@0")
+    void eachReaderOfAStreamHasItsOwnValue() {
+        JobTester tester = tester(in -> {
+            var lists = in.map(SharedValuesTest::listOf);
+            lists.map(words -> words.add("first") + "").sink("first", TEXT);
+            return lists;
+        });
+        tester.send("in", "k", "a");
+        assertThat(seen(tester, "out")).containsExactly("[a]@0");
+    }
+
+    private static List<String> listOf(String word) {
+        return new ArrayList<>(List.of(word));
+    }
+}
