@@ -55,6 +55,7 @@ public class Zoo {
         if (args.length > 0) {
             Class<?> edition = Class.forName("dev.tidewater.api.graph.Edition");
             edition.getMethod("assignTo", ClassLoader.class).invoke(edition.getField("FIRST").get(null), Zoo.class.getClassLoader());
+            Class.forName("dev.tidewater.api.graph.Rules").getMethod("assign", int.class, ClassLoader.class).invoke(null, 1, Zoo.class.getClassLoader());
         }
         List<String> inputs = new ArrayList<>(VALUES);
         for (String value : VALUES) {

@@ -31,7 +31,9 @@ final class CaseStorer implements Storer {
         Class<?> raw = type.getRawClass();
         Map<Class<?>, String> names = new LinkedHashMap<>();
         collect(raw, "", names);
-        names.keySet().removeIf(each -> !each.isEnum() && Modifier.isAbstract(each.getModifiers()));
+        names.keySet()
+                .removeIf(each ->
+                        !raw.isAssignableFrom(each) || (!each.isEnum() && Modifier.isAbstract(each.getModifiers())));
         if (names.isEmpty()) {
             return new Unstorable(raw, "its subclasses are unknown. Make it sealed, or list them in @JsonSubTypes");
         }

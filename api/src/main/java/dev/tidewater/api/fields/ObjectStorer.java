@@ -200,7 +200,7 @@ final class ObjectStorer implements Storer {
                 }
             }
             return List.of();
-        } catch (IllegalArgumentException | IllegalAccessException e) {
+        } catch (IllegalArgumentException | IllegalAccessException | AssertionError e) {
             return List.of(new Form.Flaw(e.getMessage() + where, false));
         }
     }

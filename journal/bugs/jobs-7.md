@@ -1,0 +1,8 @@
+# jobs-7: some `@JsonIgnore` fields were dropped from state
+
+- **Found by** the outside test of users' jobs.
+- **How it showed.** A `JsonNode` was null at each read, so three equal reports counted as three changes.
+- **Cause.** An ignored field of an abstract or JDK class was taken for a logger or a lock.
+- **Fix.** Every such field that can be stored is, from rules 4. One that cannot refuses a new job, and an upgrade that brings it.
+- **Cost.** A logger in a new job's state must be `transient`. An existing job goes on without such a field, since rejecting its every put would gain nothing.
+- **Test.** `StoredExactlyTest.ignoredFieldsAreKept` and `aNewFlawRefusesOnlyNewJobs`
