@@ -10,6 +10,9 @@ import java.util.stream.Stream;
 /// A time of day on the clocks of a time zone. When they skip it, it comes as much later as they went forward. When
 /// they show it twice, the first counts.
 public record Daily(LocalTime time, ZoneId zone) {
+    /// A time that passed while nobody led is made up for this long. Any later, and it may fall into the peak.
+    public static final long GRACE_MS = 3_600_000;
+
     /// Reads what [#toString] wrote.
     public static Daily of(String text) {
         String[] parts = text.split(" ", 2);

@@ -32,10 +32,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
@@ -51,6 +55,7 @@ public final class Seeder {
     /// trimmed lane, where it would otherwise replay the lane onto no state.
     private static final long FIRST_OFFSET = 1;
 
+    private static final Duration READ_TIME = Duration.ofSeconds(30);
     private static final Duration POLL = Duration.ofMillis(500);
 
     private final Cluster cluster;
@@ -66,41 +71,70 @@ public final class Seeder {
     }
 
     /// Writes this shard's part of each lane's bins. The first shard then waits for the others', and records them all.
+    /// If it is interrupted, it can be given again, and goes on with the lanes that are left.
     public void seed(Shard shard, Duration patience) throws IOException {
+        seed(shard, patience, () -> {});
+    }
+
+    /// @param onStep is run after each append to Kafka
+    void seed(Shard shard, Duration patience, Runnable onStep) throws IOException {
         if (!stage.topic().equals(FleetJob.TELEMETRY) || layout.spec().format() < Formats.THIRD) {
             throw new UserError("Only a fleet job that this release has created can be seeded.");
         }
         try (StockKafka kafka = new StockKafka(cluster.kafka().clientProperties());
                 CheckpointStore store = cluster.openStore()) {
+            List<LaneId> left = unrecorded(kafka);
             if (shard.index() == 0) {
-                demandUnused(kafka);
-            } else {
-                demandNeverLed(kafka);
+                demandNoInput(kafka);
             }
-            for (int lane = 0; lane < stage.lanes(); lane++) {
-                write(store, new LaneId(stage.index(), lane), shard);
+            // Recording begins only when every shard's files are whole.
+            if (left.size() == stage.lanes()) {
+                for (LaneId lane : left) {
+                    write(store, lane, shard);
+                }
             }
             if (shard.index() == 0) {
-                List<Footing> footings = IntStream.range(0, stage.lanes())
-                        .mapToObj(lane -> await(store, new LaneId(stage.index(), lane), shard.count(), patience))
-                        .toList();
-                demandUnused(kafka);
-                record(kafka, footings);
+                Map<LaneId, Footing> footings = new TreeMap<>();
+                left.forEach(lane -> footings.put(lane, await(store, lane, shard.count(), patience)));
+                footings.keySet().retainAll(unrecorded(kafka));
+                demandNoInput(kafka);
+                record(kafka, footings, onStep);
             }
         }
     }
 
-    private void demandUnused(StockKafka kafka) {
-        demandNeverLed(kafka);
-        if (kafka.totalEnd(kafka.partitions(stage.topic())) > 0) {
-            throw new UserError("The job has input already. Seed it straight after `tidewater create`.");
-        }
-    }
-
-    private void demandNeverLed(StockKafka kafka) {
-        if (kafka.totalEnd(kafka.partitions(layout.clusterLedger().topic())) > 0) {
+    /// Refuses a job that has none left, or that a coordinator has led.
+    private List<LaneId> unrecorded(StockKafka kafka) {
+        Map<Partition, Long> ends =
+                kafka.ends(kafka.partitions(layout.clusterLedger().topic()));
+        List<LaneId> left = IntStream.range(0, stage.lanes())
+                .mapToObj(lane -> new LaneId(stage.index(), lane))
+                .filter(lane -> ends.getOrDefault(layout.ledger(lane), 0L) == 0)
+                .toList();
+        if (left.isEmpty() || ends.getOrDefault(layout.clusterLedger(), 0L) > 0) {
             throw new UserError(
                     "The job has run or has been seeded. Seed it after `tidewater create`, before any coordinator starts.");
+        }
+        return left;
+    }
+
+    /// The first tick of an earlier attempt is none.
+    private void demandNoInput(StockKafka kafka) {
+        kafka.ends(kafka.partitions(stage.topic())).forEach((lane, end) -> {
+            if (end > FIRST_OFFSET || (end > 0 && !hasOnlyItsTick(kafka, lane))) {
+                throw new UserError("The job has input already. Seed it straight after `tidewater create`.");
+            }
+        });
+    }
+
+    private static boolean hasOnlyItsTick(StockKafka kafka, Partition lane) {
+        try (Consumer<byte[], byte[]> consumer = kafka.consumer(Map.of(lane, 0L))) {
+            for (ConsumerRecord<byte[], byte[]> first : consumer.poll(READ_TIME)) {
+                return first.headers().lastHeader(Control.HEADER) != null;
+            }
+            return false;
+        } catch (OffsetOutOfRangeException _) {
+            return true;
         }
     }
 
@@ -162,26 +196,31 @@ public final class Seeder {
         }
     }
 
-    private void record(StockKafka kafka, List<Footing> footings) {
+    private void record(StockKafka kafka, Map<LaneId, Footing> footings, Runnable onStep) {
         try (Producer<byte[], byte[]> producer = kafka.producer("none")) {
-            for (int index = 0; index < footings.size(); index++) {
-                ProducerRecord<byte[], byte[]> tick = new ProducerRecord<>(stage.topic(), index, null, null);
-                tick.headers().add(Control.HEADER, new byte[0]);
-                send(producer, tick);
+            for (Map.Entry<LaneId, Footing> footing : footings.entrySet()) {
+                LaneId lane = footing.getKey();
+                int index = lane.index();
+                if (kafka.totalEnd(List.of(stage.partition(index))) == 0) {
+                    ProducerRecord<byte[], byte[]> tick = new ProducerRecord<>(stage.topic(), index, null, null);
+                    tick.headers().add(Control.HEADER, new byte[0]);
+                    send(producer, tick);
+                    onStep.run();
+                }
                 StockKafka.await(kafka.admin()
                         .deleteRecords(Map.of(
                                 StockKafka.inKafka(stage.partition(index)), RecordsToDelete.beforeOffset(FIRST_OFFSET)))
                         .all());
-                LaneId lane = new LaneId(stage.index(), index);
                 LedgerRecord.Resumed record = new LedgerRecord.Resumed(
                         LedgerRecord.NO_TERM,
-                        footings.get(index),
+                        footing.getValue(),
                         new LaneLedger(layout, lane).fenceOffsets(),
                         List.of(),
                         null);
                 Partition ledger = layout.ledger(lane);
                 byte[] key = Integer.toString(record.format()).getBytes(UTF_8);
                 send(producer, new ProducerRecord<>(ledger.topic(), ledger.index(), key, Json.write(record)));
+                onStep.run();
             }
         }
     }

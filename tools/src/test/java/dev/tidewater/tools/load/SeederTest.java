@@ -66,6 +66,13 @@ class SeederTest {
                 assertThatThrownBy(() -> seeder.seed(new Shard(0, 2), Duration.ZERO))
                         .hasMessageContaining("Shard 1/2 has not written");
                 Unchecked.run(() -> seeder.seed(new Shard(1, 2), PATIENCE));
+                // After the first lane's tick, its record, and the second lane's tick.
+                for (int step = 0; step < 3; step++) {
+                    assertThatThrownBy(() -> seeder.seed(new Shard(0, 2), PATIENCE, () -> {
+                                throw new IllegalStateException("interrupted");
+                            }))
+                            .hasMessage("interrupted");
+                }
                 Unchecked.run(() -> seeder.seed(new Shard(0, 2), PATIENCE));
                 assertThatThrownBy(() -> seeder.seed(Shard.ALL, PATIENCE)).hasMessageContaining("has been seeded");
             });

@@ -61,6 +61,7 @@ public final class Move {
     private final int index;
     private final Step step;
     private final Lane lane;
+    private final Expiry expiry;
     private final Roster roster;
     private final Loads loads;
     private final Clock clock;
@@ -75,7 +76,16 @@ public final class Move {
     private @Nullable Long startedMs;
     private StoredPlan.@Nullable Outcome outcome;
 
-    Move(ClusterLedger ledger, long planId, int index, Lane lane, Roster roster, Loads loads, Clock clock) {
+    Move(
+            ClusterLedger ledger,
+            long planId,
+            int index,
+            Lane lane,
+            Expiry expiry,
+            Roster roster,
+            Loads loads,
+            Clock clock) {
+        this.expiry = expiry;
         this.cluster = ledger.state();
         this.mostAheadMs = SourceTime.mostAheadMs(ledger.layout());
         this.planId = planId;
@@ -267,12 +277,21 @@ public final class Move {
         } else if (!mayAssign && plan.plannedMs() == Tenure.AT_ONCE && sourceLagMs() == 0) {
             enter(Phase.READY, "earlier handoffs to the same worker");
         } else {
-            if (destinationLagMs(to) > 0) {
-                to.burdenUntil(clock.nowMs() + OVERLOAD_MS * bins.size() / Step.MAX_BINS);
-            }
-            lane.assign(bins, to, plan.plannedMs(), new Transfer.Cause(planId, index, requireNonNull(startedMs)));
-            enter(Phase.ASSIGNED, step.from().worker() + " to release the bins");
+            commit(bins, to);
         }
+    }
+
+    private void commit(BinSet bins, Member to) {
+        String expired = isOptional() ? expiry.of(cluster.plan(planId), step, bins.size(), clock.wallMs()) : null;
+        if (expired != null) {
+            rollBack(expired);
+            return;
+        }
+        if (destinationLagMs(to) > 0) {
+            to.burdenUntil(clock.nowMs() + OVERLOAD_MS * bins.size() / Step.MAX_BINS);
+        }
+        lane.assign(bins, to, plan.plannedMs(), new Transfer.Cause(planId, index, requireNonNull(startedMs)));
+        enter(Phase.ASSIGNED, step.from().worker() + " to release the bins");
     }
 
     /// A pause lets the steps under way finish, but one with a named time only waits until it is committed.

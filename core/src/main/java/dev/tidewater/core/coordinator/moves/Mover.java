@@ -108,10 +108,11 @@ public final class Mover {
 
     private SortedMap<Integer, Move> enqueue(StoredPlan plan) {
         SortedMap<Integer, Move> own = new TreeMap<>();
+        Expiry expiry = new Expiry(plan.plan(), roster);
         for (int index = 0; index < plan.plan().steps().size(); index++) {
             if (!plan.outcomes().containsKey(index)) {
                 Lane lane = lanes.apply(plan.plan().steps().get(index).lane());
-                own.put(index, new Move(ledger, plan.id(), index, lane, roster, loads, clock));
+                own.put(index, new Move(ledger, plan.id(), index, lane, expiry, roster, loads, clock));
             }
         }
         queued.addAll(own.values());

@@ -20,8 +20,6 @@ import java.util.concurrent.CompletableFuture;
 public final class Schedules {
     /// How long before its time a day's plan is made, so that it can copy ahead.
     private static final long LEAD_MS = 600_000;
-    /// A time that passed while nobody led is made up for this long. Any later, and it may fall into the peak.
-    private static final long GRACE_MS = 3_600_000;
 
     private static final int MOST = 24;
 
@@ -81,7 +79,7 @@ public final class Schedules {
         return ledger.state().schedules().entrySet().stream()
                 .map(planned -> new Turn(
                         planned.getKey(),
-                        Daily.of(planned.getKey()).nextMs(Math.max(planned.getValue(), wallMs - GRACE_MS))))
+                        Daily.of(planned.getKey()).nextMs(Math.max(planned.getValue(), wallMs - Daily.GRACE_MS))))
                 .filter(turn -> turn.atMs() - LEAD_MS <= wallMs)
                 .findFirst();
     }

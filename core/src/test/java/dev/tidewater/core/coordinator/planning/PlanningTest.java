@@ -194,6 +194,38 @@ class PlanningTest {
     }
 
     @Test
+    void aDaysPlanMovesNothingToAWorkerThatHasGotItsShareMeanwhile() {
+        Rig rig = Rig.running(1, 0);
+        rig.startWriter("w1");
+        rig.run(500);
+        rig.await(rig.leader().schedules().add(dailyAt(rig.clock.wallMs() / 1_000 * 1_000 + 300_000)));
+        rig.run(2_000);
+        BinSet planned = rig.leader().moves().stream()
+                .filter(step -> step.stage() == 0)
+                .map(MoveView::bins)
+                .reduce(BinSet.EMPTY, BinSet::union);
+        rig.await(rig.leader().move(0, BinSet.range(0, 240).minus(planned), "w1", 0, Start.NOW));
+        rig.run(310_000);
+
+        assertThat(rig.leader().status().movesPending()).isZero();
+        assertThat(rig.bins()).allSatisfy(bins -> assertThat(bins).isBetween(112, 136));
+    }
+
+    @Test
+    void aDaysPlanThatWasMadeIsLeftOutIfItsTimeIsMissedByHours() {
+        Rig rig = withAnEmptyWorker();
+        rig.await(rig.leader().schedules().add(dailyAt(rig.clock.wallMs() / 1_000 * 1_000 + 300_000)));
+        rig.run(2_000);
+        assertThat(rig.leader().status().movesPending()).isPositive();
+
+        rig.clock.elapsedMs += 8 * 3_600_000;
+        rig.run(20_000);
+
+        assertThat(rig.leader().status().movesPending()).isZero();
+        assertThat(rig.worker("w2").bins()).isZero();
+    }
+
+    @Test
     void removingAScheduleCancelsItsWaitingPlan() {
         Rig rig = withAnEmptyWorker();
         Daily daily = dailyAt(rig.clock.wallMs() / 1_000 * 1_000 + 10_000);
