@@ -59,7 +59,6 @@ public final class Rewinding implements Invariant {
         NONE
     }
 
-    private boolean demandsAll;
     private final Dice dice;
     private final Counting workload;
     private final Layout layout;
@@ -79,12 +78,6 @@ public final class Rewinding implements Invariant {
         scheduler = new Scheduler(trace);
         world = World.of(layout, Setup.standard(dice.between(2, 3), dice.between(1, 2)), scheduler, dice.split());
         cluster = new Cluster(world);
-    }
-
-    /// Has it demand no repeat for misplaced inputs either, which the engine does not achieve.
-    Rewinding demandingAll() {
-        demandsAll = true;
-        return this;
     }
 
     /// Throws what an invariant, or the code under test, throws.
@@ -290,8 +283,8 @@ public final class Rewinding implements Invariant {
         if (lost.stream().allMatch(isLedger)) {
             output.demand(_ -> true, 1);
         }
-        // A copy that was lost after it had its output is sent again, and gets another time.
-        output.demandNoRepeats("counted", input -> !input.isCopied() || demandsAll);
+        // A copy that was lost after it had its output is sent again, and gets another time (K2-49).
+        output.demandNoRepeats("counted", input -> !input.isCopied());
         output.demandCounts(lostInput);
     }
 

@@ -1,16 +1,21 @@
 package dev.tidewater.sim;
 
 import static dev.tidewater.sim.world.Scheduler.MS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Loss;
+import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.log.Stored;
 import dev.tidewater.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -147,6 +152,32 @@ class AcceptedLossTest {
         scene.acceptLosses();
 
         assertThat(scene.output()).as("output from before the checkpoint").containsExactly("a 1");
+    }
+
+    @Test
+    @KnownBug(id = "K2-49", failsWith = "the outputs of a misplaced event")
+    void aMisplacedEventWhoseCopyIsLostHasOneOutput() {
+        try (Scene wide = new Scene(Setup.standard(2, 1), 2)) {
+            wide.pass(15);
+            byte[] key = IntStream.range(0, 100)
+                    .mapToObj(number -> ("key" + number).getBytes(UTF_8))
+                    .filter(name -> wide.world.layout().stage(0).laneOf(KeyHash.of(name, 0, name.length)) == 0)
+                    .findFirst()
+                    .orElseThrow();
+            long end = wide.source.end();
+            wide.world.input(new LaneId(0, 1)).produce(new Stored.Payload(key, "stray".getBytes(UTF_8), Map.of()));
+            wide.await(() -> !wide.output().isEmpty());
+            wide.world.brokers().goBack(wide.source, end);
+            wide.await(() -> !wide.leader().losses().isEmpty());
+            wide.send(new String(key, UTF_8), "new");
+
+            wide.acceptLosses();
+
+            assertThat(wide.output())
+                    .as("the outputs of a misplaced event")
+                    .filteredOn(output -> output.startsWith("stray"))
+                    .hasSize(1);
+        }
     }
 
     private void send(String... values) {

@@ -19,6 +19,7 @@ class DriftedStandbyTest {
         AtomicInteger tokens = new AtomicInteger();
         try (Scene scene = new Scene(
                 Setup.standard(2, 1).withStandbys(1),
+                1,
                 token -> token.isEmpty() ? "t" + tokens.incrementAndGet() : token)) {
             LaneLedger ledger = scene.watchLedger();
             scene.pass(15);

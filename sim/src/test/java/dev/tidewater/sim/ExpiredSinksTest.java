@@ -84,6 +84,28 @@ class ExpiredSinksTest {
     }
 
     @Test
+    void aBinThatIsStillLoadingNeedsNothingThatOthersHaveSentMeanwhile() {
+        try (Scene scene = new Scene(Setup.standard(3, 1).withStandbys(0))) {
+            scene.pass(15);
+            sendRound(scene);
+            scene.pass(15);
+            Runnable heal =
+                    scene.world.network().cut((_, to) -> scene.world.store().equals(to));
+            scene.cluster.workers().getLast().kill();
+            scene.pass(40);
+            sendRound(scene);
+            scene.pass(15);
+            assertThat(scene.output()).as("some bins wait for the store").hasSizeBetween(KEYS + 1, 2 * KEYS - 1);
+
+            scene.cluster.workers().forEach(WorkerNode::kill);
+            heal.run();
+            stayAway(scene);
+
+            assertThat(scene.output()).containsExactlyInAnyOrderElementsOf(rounds(3));
+        }
+    }
+
+    @Test
     void aJobThatWasKilledWhileIdleGoesOnByItself() {
         try (Scene scene = running(2)) {
             scene.pass(15);

@@ -66,13 +66,18 @@ final class Scene implements AutoCloseable {
 
     /// The text is the count of the key's events.
     Scene(Setup setup) {
-        this(setup, count -> Integer.toString(count.isEmpty() ? 1 : Integer.parseInt(count) + 1));
+        this(setup, 1);
+    }
+
+    /// The same, with more lanes, of which the other methods know only the first.
+    Scene(Setup setup, int lanes) {
+        this(setup, lanes, count -> Integer.toString(count.isEmpty() ? 1 : Integer.parseInt(count) + 1));
     }
 
     /// @param step gives a key's next text from its last, which is empty at first
-    Scene(Setup setup, UnaryOperator<String> step) {
+    Scene(Setup setup, int lanes, UnaryOperator<String> step) {
         Layout layout = new Layout(
-                Flow.graphOf(new Keeping("job", step), Map.of()), new JobSpec(1, 4, 1, 1, "secret", Map.of()));
+                Flow.graphOf(new Keeping("job", step), Map.of()), new JobSpec(lanes, 4, 1, 1, "secret", Map.of()));
         world = World.of(layout, setup, new Scheduler(null), new Dice(1));
         cluster = new Cluster(world);
         source = world.brokers().partition(new Partition("in", 0));

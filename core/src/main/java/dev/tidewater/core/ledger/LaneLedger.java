@@ -162,6 +162,7 @@ public final class LaneLedger {
             case LedgerRecord.Parked parking -> onParked(parking);
             case LedgerRecord.Stopped(long writer) -> onStopped(writer);
             case LedgerRecord.Marked marked -> onMarked(marked);
+            case LedgerRecord.Still still -> onStill(still);
             case Evicted eviction -> onEvicted(eviction);
             case Fenced fenced -> onFenced(fenced);
             case Published publication -> onPublished(publication);
@@ -235,15 +236,26 @@ public final class LaneLedger {
     }
 
     private Verdict onMarked(LedgerRecord.Marked marked) {
-        if (isEvicted(marked.writer())) {
-            return Verdict.IGNORED;
-        }
-        BinSet valid = BinSet.of(marked.mark().bins().stream().filter(bin -> {
-            Tenure head = statuses.get(bin).head();
-            return head != null && head.writer().id() == marked.writer() && head.generation() <= marked.generation();
-        }));
+        BinSet valid = ownedAmong(marked.mark().bins(), marked.writer(), marked.generation());
         marks.add(marked.mark(), valid);
         return valid.isEmpty() ? Verdict.IGNORED : Verdict.NOTED;
+    }
+
+    private Verdict onStill(LedgerRecord.Still still) {
+        BinSet valid = ownedAmong(still.bins(), still.writer(), still.generation());
+        valid.stream().forEach(bin -> cuts.set(bin, lastCut(bin).scannedFrom(still.sinkOffsets())));
+        return valid.isEmpty() ? Verdict.IGNORED : Verdict.NOTED;
+    }
+
+    /// Those that a writer with rights heads, in a generation up to the one given.
+    private BinSet ownedAmong(BinSet bins, long writer, int highest) {
+        if (isEvicted(writer)) {
+            return BinSet.EMPTY;
+        }
+        return BinSet.of(bins.stream().filter(bin -> {
+            Tenure head = statuses.get(bin).head();
+            return head != null && head.writer().id() == writer && head.generation() <= highest;
+        }));
     }
 
     private void setCuts(BinSet named, List<Cut> theirCuts, BinSet valid, BiConsumer<Integer, Cut> setter) {

@@ -77,6 +77,17 @@ public sealed interface LedgerRecord {
         }
     }
 
+    /// All that these bins have sent to the sinks before some offsets is counted by their cuts and marks. It counts
+    /// like a [Marked].
+    record Still(long writer, int generation, BinSet bins, List<Long> sinkOffsets) implements LedgerRecord, Versioned {
+        public static final int FORMAT = Formats.FOURTH;
+
+        @Override
+        public int format() {
+            return FORMAT;
+        }
+    }
+
     /// Takes all rights from a writer. Its tenures last until it is fenced.
     record Evicted(long term, long writer, String reason) implements LedgerRecord {}
 

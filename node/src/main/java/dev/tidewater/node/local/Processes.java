@@ -13,6 +13,7 @@ import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.ConfigFile;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
+import dev.tidewater.node.worker.WorkerNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -155,6 +156,12 @@ final class Processes {
                 terminate(running, role == Role.WORKER ? WORKER_STOP : OTHER_STOP);
             }
         }
+        nodes.stream()
+                .filter(node -> Files.exists(directory.data(node).resolve(WorkerNode.UNRECORDED_FILE)))
+                .forEach(
+                        node -> progress.accept(
+                                node
+                                        + " could not record where its output ends. Start the job again before its sinks' records expire."));
     }
 
     /// Asks, and after `patience` insists. Every node survives being killed.

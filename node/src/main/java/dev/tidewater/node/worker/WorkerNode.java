@@ -14,20 +14,28 @@ import dev.tidewater.node.config.Token;
 import dev.tidewater.node.link.LinkClient;
 import dev.tidewater.state.StateHost;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /// A running worker. Its threads last as long as the process.
 public final class WorkerNode {
+    /// Is left in its directory if it has stopped without recording where its output ends.
+    public static final String UNRECORDED_FILE = "unrecorded";
+
     private final String name;
+    private final Path data;
     private final Cluster cluster;
     private final List<EventLoop> loops;
 
     /// @param data holds its cache
     public WorkerNode(String name, Cluster cluster, Path data, Restart restart) throws IOException {
+        this.data = data;
+        Files.deleteIfExists(data.resolve(UNRECORDED_FILE));
         this.name = name;
         this.cluster = cluster;
         Config config = cluster.config();
@@ -106,6 +114,12 @@ public final class WorkerNode {
 
     /// Hands its bins over if it can, and returns when the process may end.
     public void leave() {
-        new Departure(name, loops, cluster).run(cluster.config().get(Setting.LEAVE_TIMEOUT));
+        if (!new Departure(name, loops, cluster).run(cluster.config().get(Setting.LEAVE_TIMEOUT))) {
+            try {
+                Files.writeString(data.resolve(UNRECORDED_FILE), "");
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
     }
 }

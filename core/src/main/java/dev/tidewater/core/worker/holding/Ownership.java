@@ -126,6 +126,11 @@ public final class Ownership {
         }
     }
 
+    /// How many records a channel has been sent, in this tenure and the earlier ones.
+    public long sent(int channel) {
+        return next[channel];
+    }
+
     /// No earlier than all that has been sent.
     public long timeMs() {
         return timeMs;

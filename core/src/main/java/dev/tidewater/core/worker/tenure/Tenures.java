@@ -58,6 +58,7 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
     private final ControlAppender controls;
     private final BinLoader loader;
     private final LaneHoldings holdings;
+    private final Stillness stillness;
     private final List<Handoff> handoffs = new ArrayList<>();
     private final List<SinkScan> scans = new ArrayList<>();
     /// The bins whose scan has begun, until their tenure starts.
@@ -83,6 +84,7 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
         this.controls = controls;
         this.loader = loader;
         this.holdings = holdings;
+        this.stillness = new Stillness(context, stage.sinks(id.index()), ledger, controls);
     }
 
     /// Brings the holdings of some bins into line with the ledger.
@@ -245,6 +247,7 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
     /// Moves on the scans and the checks that tenures wait for. Scans are bulk work, like the replay. Checks get a
     /// slice of their own, as events do, since the output of fresh events waits for nothing else.
     public boolean advanceScans() {
+        stillness.advance(holdings.all());
         boolean worked = !(starts.isEmpty() && queued.isEmpty())
                 && advanceChecks(context.settings().sliceItems());
         for (int i = scans.size() - 1; i >= 0; i--) {

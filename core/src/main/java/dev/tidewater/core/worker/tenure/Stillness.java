@@ -1,0 +1,89 @@
+package dev.tidewater.core.worker.tenure;
+
+import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.worker.context.ControlAppender;
+import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.holding.Ownership;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// Records that a writer's bins have sent nothing while they load, replay or are stopped. Such bins get neither
+/// marks nor checkpoints, so a takeover would otherwise need all that others have appended to their sinks
+/// meanwhile.
+final class Stillness {
+    private static final int MARKS_PER_LOOK = 5;
+
+    private final WriterContext context;
+    private final List<Partition> sinks;
+    private final LaneLedger ledger;
+    private final ControlAppender controls;
+    private long lookedMs;
+    /// They are asked for before the bins are looked at, so that no later output can lie before them.
+    private @Nullable CompletableFuture<List<Long>> sinkEnds;
+
+    Stillness(WriterContext context, List<Partition> sinks, LaneLedger ledger, ControlAppender controls) {
+        this.context = context;
+        this.sinks = sinks;
+        this.ledger = ledger;
+        this.controls = controls;
+        this.lookedMs = context.clock().nowMs();
+    }
+
+    void advance(Collection<Holding> holdings) {
+        if (sinkEnds != null && sinkEnds.isDone()) {
+            if (!sinkEnds.isCompletedExceptionally()) {
+                record(holdings, sinkEnds.resultNow());
+            }
+            sinkEnds = null;
+        }
+        long nowMs = context.clock().nowMs();
+        if (sinkEnds == null
+                && nowMs - lookedMs >= MARKS_PER_LOOK * context.settings().markMs()) {
+            lookedMs = nowMs;
+            if (ledger.format() >= LedgerRecord.Still.FORMAT
+                    && holdings.stream().anyMatch(this::isStill)) {
+                sinkEnds = context.log().endOffsets(sinks);
+            }
+        }
+    }
+
+    private void record(Collection<Holding> holdings, List<Long> ends) {
+        BinSet bins = BinSet.of(holdings.stream()
+                .filter(this::isStill)
+                .mapToInt(holding -> holding.number)
+                .filter(bin -> !ledger.lastCut(bin).scannedFrom(ends).equals(ledger.lastCut(bin))));
+        if (!bins.isEmpty()) {
+            controls.record(new LedgerRecord.Still(context.writer().id(), ledger.generation(), bins, ends));
+        }
+    }
+
+    /// Whether it is not sending, though it has the right to, and the ledger counts all that it has sent.
+    private boolean isStill(Holding holding) {
+        Ownership own = holding.ownership();
+        Holding.Copy copy = holding.copy();
+        if (!holding.isAssigned() || (own != null && copy != null && own.isLevelWith(copy))) {
+            return false;
+        }
+        int bin = holding.number;
+        Tenure head = ledger.status(bin).head();
+        Cut cut = ledger.cut(bin);
+        return head != null
+                && head.writer().id() == context.writer().id()
+                && cut != null
+                && (own == null
+                        || IntStream.range(0, sinks.size())
+                                .allMatch(sink -> own.sent(sink)
+                                        <= Math.max(
+                                                cut.ordinals().get(sink),
+                                                ledger.marks().records(bin, sink))));
+    }
+}
