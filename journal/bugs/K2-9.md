@@ -1,0 +1,18 @@
+# K2-9: a job that is killed, and left beyond its sinks' retention, repeats output
+
+**Open** for the seconds before the kill, where no exact answer exists. Known from the manual, and shown by the outside test of the clients' record.
+
+- **How it showed.** The job waited for `accept-loss`, and then sent 5,299 of 5,720 outputs again.
+- **Cause.** The acceptance dropped all cuts and marks, though only the sinks had expired.
+- **What is fixed.** `Resumed` keeps them, and names the offsets that have expired (format 4). The same run then repeated 732 outputs. A job that was idle for some seconds before
+  the kill goes on by itself, through the marks of [core-8](core-8.md).
+- **Why the rest cannot be.** Take two runs that are killed after the same mark. In one, a batch of bin 1 reached the sink, and in the other a batch of bin 2. Once it has expired,
+  the ledgers, the store and the sink's offsets are the same in both. Whatever is sent then is a repeat in one run, or leaves a gap in the other.
+
+  | Thought through | Fails because |
+  |---|---|
+  | Record each batch before it is sent | A kill can come between the two. |
+  | Write output and its count in a transaction | It is exact, but is the design that Tidewater exists to avoid: all output would wait for a commit. |
+  | Keep sinks for ever, and have the leader trim them | Their retention is their owners' to set. |
+
+- **Tests.** `ExpiredSinksTest.acceptingAnExpiryRepeatsNothingThatWasMarked` and `aJobThatWasKilledWhileIdleGoesOnByItself`. `acceptingAnExpiryRepeatsNothingAtAll` is expected to fail.
