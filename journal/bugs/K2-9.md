@@ -5,7 +5,7 @@
 - **How it showed.** The job waited for `accept-loss`, and then sent 5,299 of 5,720 outputs again.
 - **Cause.** The acceptance dropped all cuts and marks, though only the sinks had expired.
 - **What is fixed.** `Resumed` keeps them, and names the offsets that have expired (format 4). The same run then repeated 732 outputs. A job that was idle for some seconds before
-  the kill goes on by itself, through the marks of [core-8](core-8.md).
+  the kill goes on by itself. It did before too, unless others had appended to its sinks since its last mark ([core-8](core-8.md)).
 - **Why the rest cannot be.** Take two runs that are killed after the same mark. In one, a batch of bin 1 reached the sink, and in the other a batch of bin 2. Once it has expired,
   the ledgers, the store and the sink's offsets are the same in both. Whatever is sent then is a repeat in one run, or leaves a gap in the other.
 
@@ -15,4 +15,4 @@
   | Write output and its count in a transaction | It is exact, but is the design that Tidewater exists to avoid: all output would wait for a commit. |
   | Keep sinks for ever, and have the leader trim them | Their retention is their owners' to set. |
 
-- **Tests.** `ExpiredSinksTest.acceptingAnExpiryRepeatsNothingThatWasMarked` and `aJobThatWasKilledWhileIdleGoesOnByItself`. `acceptingAnExpiryRepeatsNothingAtAll` is expected to fail.
+- **Tests.** `ExpiredSinksTest.acceptingAnExpiryRepeatsNothingThatWasMarked`. `acceptingAnExpiryRepeatsNothingAtAll` is expected to fail.
