@@ -25,6 +25,7 @@ import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import org.apache.avro.specific.SpecificData;
 import org.apache.kafka.common.utils.Time;
 import org.slf4j.spi.SLF4JServiceProvider;
 
@@ -95,6 +96,8 @@ public final class CuriousJob implements Job {
                 Codec<Int32Value> codec = Codecs.protobuf(Int32Value.getDefaultInstance());
                 yield Codecs.decode(codec, Codecs.encode(codec, Int32Value.of(5))).getValue();
             }
+            case "avro-class" -> SpecificData.get().getClass(new Speed().getSchema()) == Speed.class;
+            case "message-hash" -> Int32Value.of(5).hashCode();
             case "byte" -> Codecs.decode(Codecs.json(Byte.class), "200".getBytes());
             case "version" -> getClass().getPackage().getImplementationVersion();
             case "place" -> "%s %.1f".formatted(ZoneId.systemDefault(), 1.5);

@@ -13,6 +13,7 @@ import org.apache.avro.Conversions;
 import org.apache.avro.LogicalType;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericContainer;
+import org.apache.avro.generic.GenericFixed;
 import org.apache.avro.io.Encoder;
 import org.apache.avro.specific.SpecificData;
 import org.apache.avro.specific.SpecificDatumWriter;
@@ -54,6 +55,12 @@ final class AvroWriter<T> extends SpecificDatumWriter<T> {
             if (datum instanceof GenericContainer given && !given.getSchema().equals(schema)) {
                 checkAlike(schema, given.getSchema());
             }
+        }
+        if (thorough
+                && schema.getType() == Schema.Type.FIXED
+                && datum instanceof GenericFixed fixed
+                && fixed.bytes().length != schema.getFixedSize()) {
+            throw new IllegalArgumentException("%d bytes do not fit %s".formatted(fixed.bytes().length, schema));
         }
         super.writeWithoutConversion(schema, datum, out);
         depth = before;

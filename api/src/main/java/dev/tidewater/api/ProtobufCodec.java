@@ -11,20 +11,37 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /// Standard Protobuf, with map entries in order.
-record ProtobufCodec<T extends Message>(Descriptor message, Parser<T> parser, Edition edition, ProtobufLimits limits)
+///
+/// @param rules the number of its [Rules]
+/// @param refusesExtensions since the job reads the bytes back
+record ProtobufCodec<T extends Message>(
+        Descriptor message,
+        Parser<T> parser,
+        Edition edition,
+        int rules,
+        ProtobufLimits limits,
+        boolean refusesExtensions)
         implements Codec<T> {
     ProtobufCodec(T prototype) {
-        this(prototype, Edition.ofCaller());
+        this(prototype, Edition.ofCaller(), Rules.ofCaller());
     }
 
-    private ProtobufCodec(T prototype, Edition edition) {
+    private ProtobufCodec(T prototype, Edition edition, int rules) {
         this(
                 prototype.getDescriptorForType(),
                 Erasure.erase(prototype.getParserForType()),
                 edition,
-                edition == Edition.FIRST && Rules.ofCaller() < Rules.FOURTH
+                rules,
+                edition == Edition.FIRST && rules < Rules.FOURTH
                         ? ProtobufLimits.NONE
-                        : ProtobufLimits.of(prototype.getDescriptorForType()));
+                        : ProtobufLimits.of(prototype.getDescriptorForType()),
+                false);
+    }
+
+    @Override
+    public Codec<T> forUse(Use use) {
+        boolean isReadBack = use == Use.STORED || use == Use.KEY;
+        return new ProtobufCodec<>(message, parser, edition, rules, limits, isReadBack && rules >= Rules.FOURTH);
     }
 
     @Override
@@ -40,6 +57,9 @@ record ProtobufCodec<T extends Message>(Descriptor message, Parser<T> parser, Ed
     @Override
     public void encode(T value, ByteWriter out) {
         limits.checkBeforeWriting(value);
+        if (refusesExtensions) {
+            limits.checkNoExtension(value);
+        }
         int size = value.getSerializedSize();
         int at = out.reserve(size);
         CodedOutputStream stream = CodedOutputStream.newInstance(out.array(), at, size);

@@ -44,6 +44,12 @@ final class ProtobufForms {
             case ENUM -> formOf(field.getEnumType());
             default -> Form.of(field.getType().name().toLowerCase(Locale.ROOT));
         };
+        // These decide whether a 0 is written, and how a list is.
+        if (field.isPacked()) {
+            form = Form.around("packed", form);
+        } else if (field.hasPresence() && field.getJavaType() != FieldDescriptor.JavaType.MESSAGE) {
+            form = Form.around("with presence", form);
+        }
         OneofDescriptor oneof = field.getRealContainingOneof();
         if (field.isRepeated() || field.isRequired()) {
             form = Form.around(field.isMapField() ? "map" : field.isRepeated() ? "repeated" : "required", form);

@@ -10,8 +10,8 @@ import java.util.Set;
 /// Refuses the messages that Protobuf writes without complaint but does not read back: it puts `?` for half of a
 /// surrogate pair, and its parser stops at 100 levels. Walking a message is slow, so most are cleared by their type or
 /// their bytes.
-record ProtobufLimits(boolean hasText, boolean isRecursive) {
-    static final ProtobufLimits NONE = new ProtobufLimits(false, false);
+record ProtobufLimits(boolean hasText, boolean isRecursive, boolean isExtendable) {
+    static final ProtobufLimits NONE = new ProtobufLimits(false, false, false);
     private static final int MAX_DEPTH = 100;
 
     static ProtobufLimits of(Descriptor message) {
@@ -21,7 +21,7 @@ record ProtobufLimits(boolean hasText, boolean isRecursive) {
         boolean hasText = reached.stream()
                 .flatMap(type -> type.getFields().stream())
                 .anyMatch(field -> field.getJavaType() == FieldDescriptor.JavaType.STRING);
-        return new ProtobufLimits(hasText, isRecursive);
+        return new ProtobufLimits(hasText, isRecursive, reached.stream().anyMatch(Descriptor::isExtendable));
     }
 
     /// Returns whether it meets a type that it is still inside of.
@@ -42,6 +42,22 @@ record ProtobufLimits(boolean hasText, boolean isRecursive) {
     void checkBeforeWriting(Message message) {
         if (isRecursive) {
             walk(message, 0);
+        }
+    }
+
+    /// For bytes that the job reads back. The parser knows no extensions, so it would take them for unknown fields.
+    void checkNoExtension(Object value) {
+        if (isExtendable && value instanceof List<?> list) {
+            list.forEach(this::checkNoExtension);
+        } else if (isExtendable && value instanceof Message message) {
+            message.getAllFields().forEach((field, inner) -> {
+                if (field.isExtension()) {
+                    throw new IllegalArgumentException(
+                            "the extension %s would not come back: keep it in a field, or store the message's bytes and parse them with its registry"
+                                    .formatted(field.getFullName()));
+                }
+                checkNoExtension(inner);
+            });
         }
     }
 

@@ -3,6 +3,9 @@ package dev.tidewater.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.google.protobuf.DescriptorProtos.FeatureSet;
+import com.google.protobuf.DescriptorProtos.FieldOptions;
+import com.google.protobuf.JavaFeaturesProto;
 import com.google.protobuf.ListValue;
 import com.google.protobuf.StringValue;
 import com.google.protobuf.Timestamp;
@@ -77,6 +80,31 @@ class BinaryCodecsTest {
         refused(() -> avro("[\"null\", " + millis + "]", fine), "does not fit an Avro timestamp-millis");
         assertThat(avro(millis, Instant.ofEpochMilli(1123))).isEqualTo(1123L);
         assertThat(Rules.during(3, () -> avro(millis, fine))).isEqualTo(1123L);
+    }
+
+    @Test
+    void avroCutsNoBytesOffAFixed() {
+        String type = "{\"type\": \"fixed\", \"name\": \"F\", \"size\": 4}";
+        Schema four = new Schema.Parser().parse(type);
+        refused(() -> written(type, new GenericData.Fixed(four, new byte[6])), "6 bytes do not fit");
+        assertThat(written(type, new GenericData.Fixed(four, new byte[4]))).hasSize(4);
+    }
+
+    @Test
+    void protobufStoresNoExtension() {
+        FeatureSet features = FeatureSet.newBuilder()
+                .setExtension(JavaFeaturesProto.java_, JavaFeaturesProto.JavaFeatures.getDefaultInstance())
+                .build();
+        FieldOptions nested = FieldOptions.newBuilder().setFeatures(features).build();
+        Codec<FieldOptions> codec = Codecs.protobuf(FieldOptions.getDefaultInstance());
+        refused(() -> Codecs.encode(codec.forUse(Use.STORED), nested), "the extension pb.java would not come back");
+        assertThat(Codecs.encode(codec.forUse(Use.SINK), nested)).isEqualTo(nested.toByteArray());
+        assertThat(Codecs.encode(Rules.during(3, () -> Codecs.protobuf(nested)).forUse(Use.STORED), nested))
+                .isEqualTo(nested.toByteArray());
+        assertThat(Codecs.encode(
+                        codec.forUse(Use.STORED),
+                        FieldOptions.newBuilder().setLazy(true).build()))
+                .hasSize(2);
     }
 
     @Test

@@ -156,6 +156,33 @@ class UpgradeMeaningTest {
         sameBytesOrRefused(Kind.SALE, TurnedKind.SALE);
     }
 
+    @Test
+    void aProtobufKeysFieldsAreWrittenAsBefore() throws DescriptorValidationException {
+        for (var label :
+                List.of(FieldDescriptorProto.Label.LABEL_OPTIONAL, FieldDescriptorProto.Label.LABEL_REPEATED)) {
+            Graph old = holding(new MapState<>("s", floors("proto3", label), TEXT));
+            assertThat(obstacles(old, holding(new MapState<>("s", floors("proto3", label), TEXT))))
+                    .isEmpty();
+            assertThat(obstacles(old, holding(new MapState<>("s", floors("proto2", label), TEXT))))
+                    .hasSize(1);
+        }
+    }
+
+    /// In proto2 a 0 is written, and a list is not packed.
+    private static Codec<?> floors(String syntax, FieldDescriptorProto.Label label)
+            throws DescriptorValidationException {
+        DescriptorProto.Builder bay = DescriptorProto.newBuilder().setName("Bay");
+        bay.addFieldBuilder()
+                .setName("floor")
+                .setNumber(1)
+                .setLabel(label)
+                .setType(FieldDescriptorProto.Type.TYPE_INT32);
+        return codecOf(FileDescriptorProto.newBuilder()
+                .setSyntax(syntax)
+                .addMessageType(bay)
+                .build());
+    }
+
     record Account(String id) {}
 
     @SuppressWarnings("UnusedVariable")
@@ -285,6 +312,10 @@ class UpgradeMeaningTest {
                 .addMessageType(entry)
                 .addEnumType(kind)
                 .build();
+        return codecOf(file);
+    }
+
+    private static Codec<?> codecOf(FileDescriptorProto file) throws DescriptorValidationException {
         return Codecs.protobuf(DynamicMessage.getDefaultInstance(FileDescriptor.buildFrom(file, new FileDescriptor[0])
                 .getMessageTypes()
                 .getFirst()));

@@ -1,6 +1,10 @@
 package dev.tidewater.node.job;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.tidewater.api.Codecs;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.jar.JarEntry;
@@ -11,6 +15,9 @@ import java.util.jar.JarFile;
 /// The API's codecs take and give the types of Protobuf, Jackson and Avro, so they and the job must see one copy of
 /// those. That is the engine's, unless the jar has its own of any of them. The job then gets its own copy of the codecs
 /// too, linked against the jar's libraries, as they are in its tests. The engine sees codecs only as a `Codec`.
+///
+/// A jar that merely uses Avro or Protobuf gets copies too. Avro keeps classes by their names in static fields, which
+/// would give one version another's, and Protobuf has to pass through [DescriptorRewriter].
 final class ClassHomes {
     enum Home {
         /// The engine's very class, or the JDK's.
@@ -33,10 +40,21 @@ final class ClassHomes {
         this.jar = jar;
         this.engine = engine;
         hasOwnFormats = jar.stream()
-                .map(JarEntry::getName)
-                .anyMatch(path -> path.endsWith(".class")
-                        && isFormat(path.replace('/', '.'))
-                        && engine.getResource(path) != null);
+                .filter(entry -> entry.getName().endsWith(".class"))
+                .anyMatch(entry -> replacesAFormat(entry.getName()) || usesAvroOrProtobuf(entry));
+    }
+
+    private boolean replacesAFormat(String path) {
+        return isFormat(path.replace('/', '.')) && engine.getResource(path) != null;
+    }
+
+    private boolean usesAvroOrProtobuf(JarEntry entry) {
+        try (InputStream in = jar.getInputStream(entry)) {
+            String constants = new String(in.readAllBytes(), ISO_8859_1);
+            return constants.contains("org/apache/avro/") || constants.contains("com/google/protobuf/");
+        } catch (IOException e) {
+            throw new LinkageError(entry.getName() + " cannot be read: " + e.getMessage(), e);
+        }
     }
 
     Home of(String name) {

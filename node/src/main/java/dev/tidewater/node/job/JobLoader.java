@@ -10,7 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// Loads one jar of a job. The jar's classes and resources come before the engine's, as they do in the job's tests,
-/// except for the API: see [ClassHomes]. Its classes pass through [OrderRewriter] and [CatchRewriter].
+/// except for the API: see [ClassHomes]. Its classes pass through [OrderRewriter], [DescriptorRewriter] and
+/// [CatchRewriter].
 final class JobLoader extends JarLoader {
     private static final String SERVICES = "META-INF/services/";
 
@@ -48,7 +49,7 @@ final class JobLoader extends JarLoader {
 
     @Override
     byte[] rewrite(byte[] classFile) {
-        return CatchRewriter.rewrite(OrderRewriter.rewrite(classFile));
+        return CatchRewriter.rewrite(DescriptorRewriter.rewrite(OrderRewriter.rewrite(classFile)));
     }
 
     @Override

@@ -92,6 +92,19 @@ class HostingTest {
     }
 
     @Test
+    void avroFindsEachVersionsOwnClasses() {
+        assertThat(ask(load(Hosting.ISOLATED), "avro-class")).isEqualTo("true");
+        assertThat(ask(load(Hosting.ISOLATED), "avro-class")).isEqualTo("true");
+    }
+
+    /// Generated code mixes in the descriptor, each field's number and value, and the unknown fields, which give 0.
+    @Test
+    void aMessagesHashFollowsFromItsNameAndContents() {
+        int hash = 29 * (53 * (37 * (19 * 41 + "google.protobuf.Int32Value".hashCode()) + 1) + 5);
+        assertThat(ask(load(Hosting.ISOLATED), "message-hash")).isEqualTo("" + hash);
+    }
+
+    @Test
     void theMachinesZoneAndLocaleDoNotShow() {
         JobEnvironment before = JobEnvironment.current();
         new JobEnvironment("Asia/Tokyo", Locale.GERMANY, Locale.GERMANY, Locale.GERMANY).install();
