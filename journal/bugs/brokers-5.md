@@ -5,4 +5,4 @@
 - **Cause.** A broker that joined lost its disk's trust until it was in sync, which took leaders, which took trust.
 - **Fix.** Trust is gone: see [brokers-2](brokers-2.md). The four wait, and name the fifth and `go-on-without 4`. After that command every partition gets a leader.
 - **Cost.** They do not go on by themselves.
-- **Test.** `LostDiskTest.twoUnmountedDisksWaitAndAnOperatorCanGoOnWithoutAnAbsentBroker`, with three brokers. The script, with five, now gives the command and looks for every record.
+- **Test.** `LostDiskTest.twoBrokersWaitForTheThirdUntilAnOperatorGoesOnWithoutIt`, with three brokers. The script, with five, now gives the command and looks for every record.

@@ -97,7 +97,7 @@ final class Admission {
         if (view.live().contains(members.self())) {
             throw new NotYet("The cluster still counts on an earlier process of this broker.");
         }
-        keepLack();
+        keepLack(members.peer(leader).reached().judge(members.self(), members.voters(), door.report()));
         format(view.clusterId());
         // The marker would have Kafka count on this disk, which may have lost records since.
         disk.forgetCleanShutdown();
@@ -127,18 +127,23 @@ final class Admission {
         return copied;
     }
 
-    /// Formatting would make an empty folder look like any other.
-    private void keepLack() throws IOException {
-        String lack = disk.lack();
-        if (lack != null && !formatted) {
+    /// Formatting would make an empty folder look like any other, and Kafka an old one.
+    private void keepLack(Report own) throws IOException {
+        String lack = own.lack();
+        if (lack != null && disk.caughtUp().lack().isEmpty()) {
             disk.caughtUp().deny(lack.equals(Report.EMPTY) ? "was empty, and has not caught up" : lack);
         }
     }
 
     private boolean startCold() throws NotYet, IOException, InterruptedException {
-        ColdStart.Go go = ColdStart.decide(members.self(), members.voters(), reports());
+        NavigableMap<Integer, Report> reports = reports();
+        int longest =
+                ColdStart.decide(members.self(), members.voters(), reports).longest();
+        Reached reached = members.peer(longest).reached();
+        reports.replaceAll((id, report) -> reached.judge(id, members.voters(), report));
+        ColdStart.Go go = ColdStart.decide(members.self(), members.voters(), reports);
         if (!ColdStart.isNew(go.reports())) {
-            keepLack();
+            keepLack(requireNonNull(reports.get(members.self())));
         }
         format(go.clusterId().orElseGet(() -> Uuid.randomUuid().toString()));
         List<Partition> mine = members.peer(go.longest()).partitions().stream()

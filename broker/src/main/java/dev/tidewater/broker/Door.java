@@ -140,6 +140,7 @@ final class Door implements Closeable {
                 wire.sendJson(report());
             }
             case PARTITIONS -> wire.sendJson(disk.metadata().partitions());
+            case REACHED -> wire.sendJson(new Reached(disk.metadata().reached()));
             case ENDS -> wire.sendJson(disk.ends(question.partitions()));
             case BATCHES -> {
                 if (!hasPeers) {

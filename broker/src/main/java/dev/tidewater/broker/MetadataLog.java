@@ -10,14 +10,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.metadata.BrokerRegistrationChangeRecord;
 import org.apache.kafka.common.metadata.PartitionChangeRecord;
 import org.apache.kafka.common.metadata.PartitionRecord;
+import org.apache.kafka.common.metadata.RegisterBrokerRecord;
 import org.apache.kafka.common.metadata.RemoveTopicRecord;
 import org.apache.kafka.common.metadata.TopicRecord;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.metadata.BrokerRegistrationFencingChange;
 import org.apache.kafka.metadata.MetadataRecordSerde;
 import org.apache.kafka.raft.ElectionState;
 import org.apache.kafka.raft.FileQuorumStateStore;
@@ -59,39 +64,62 @@ record MetadataLog(LogFiles files) {
 
     List<Partition> partitions() throws IOException {
         Map<Uuid, TopicReplicas> topics = new HashMap<>();
-        long from = 0;
-        Optional<SnapshotPath> snapshot = snapshot();
-        if (snapshot.isPresent()) {
-            from = snapshot.get().snapshotId().offset();
-            try (Batches batches = LogFiles.open(snapshot.get().path(), 0)) {
-                for (MemoryRecords one = batches.next(); one != null; one = batches.next()) {
-                    apply(one, topics);
-                }
-            }
-        }
-        files.read(from, one -> apply(one, topics));
+        read(message -> apply(message, topics));
         List<Partition> all = new ArrayList<>();
         topics.forEach((id, topic) -> topic.byNumber.forEach(
                 (number, replicas) -> all.add(new Partition(topic.name, id.toString(), number, replicas))));
         return all;
     }
 
-    private static void apply(MemoryRecords one, Map<Uuid, TopicReplicas> topics) {
-        if (one.firstBatch().isControlBatch()) {
-            return;
-        }
-        for (Record each : one.records()) {
-            switch (MetadataRecordSerde.INSTANCE
-                    .read(new ByteBufferAccessor(each.value()), each.valueSize())
-                    .message()) {
-                case TopicRecord made -> topics.put(made.topicId(), new TopicReplicas(made.name(), new TreeMap<>()));
-                case RemoveTopicRecord removed -> topics.remove(removed.topicId());
-                case PartitionRecord made -> place(topics, made.topicId(), made.partitionId(), made.replicas());
-                case PartitionChangeRecord change
-                when change.replicas() != null ->
-                    place(topics, change.topicId(), change.partitionId(), change.replicas());
+    /// For each broker, an offset that its own copy is known to have held. A broker's epoch is the offset of its
+    /// registration, and Kafka unfences it only once it has read that.
+    Map<Integer, Long> reached() throws IOException {
+        Map<Integer, Long> reached = new TreeMap<>();
+        read(message -> {
+            switch (message) {
+                case RegisterBrokerRecord known
+                when !known.fenced() -> reached.put(known.brokerId(), known.brokerEpoch());
+                case BrokerRegistrationChangeRecord change
+                when change.fenced() == BrokerRegistrationFencingChange.UNFENCE.value() ->
+                    reached.put(change.brokerId(), change.brokerEpoch());
                 default -> {}
             }
+        });
+        return reached;
+    }
+
+    private void read(Consumer<ApiMessage> visitor) throws IOException {
+        long from = 0;
+        Optional<SnapshotPath> snapshot = snapshot();
+        if (snapshot.isPresent()) {
+            from = snapshot.get().snapshotId().offset();
+            try (Batches batches = LogFiles.open(snapshot.get().path(), 0)) {
+                for (MemoryRecords one = batches.next(); one != null; one = batches.next()) {
+                    visit(one, visitor);
+                }
+            }
+        }
+        files.read(from, one -> visit(one, visitor));
+    }
+
+    private static void visit(MemoryRecords one, Consumer<ApiMessage> visitor) {
+        if (!one.firstBatch().isControlBatch()) {
+            for (Record each : one.records()) {
+                visitor.accept(MetadataRecordSerde.INSTANCE
+                        .read(new ByteBufferAccessor(each.value()), each.valueSize())
+                        .message());
+            }
+        }
+    }
+
+    private static void apply(ApiMessage message, Map<Uuid, TopicReplicas> topics) {
+        switch (message) {
+            case TopicRecord made -> topics.put(made.topicId(), new TopicReplicas(made.name(), new TreeMap<>()));
+            case RemoveTopicRecord removed -> topics.remove(removed.topicId());
+            case PartitionRecord made -> place(topics, made.topicId(), made.partitionId(), made.replicas());
+            case PartitionChangeRecord change
+            when change.replicas() != null -> place(topics, change.topicId(), change.partitionId(), change.replicas());
+            default -> {}
         }
     }
 

@@ -1,11 +1,13 @@
 package dev.tidewater.broker;
 
 import dev.tidewater.broker.Question.Kind;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Gatherers;
 
@@ -36,6 +38,14 @@ record Peer(InetSocketAddress door) {
     /// Every partition that its metadata names.
     List<Partition> partitions() throws IOException {
         return List.of(ask(new Question(Kind.PARTITIONS, List.of(), 0), READING, Partition[].class));
+    }
+
+    Reached reached() throws IOException {
+        try {
+            return ask(new Question(Kind.REACHED, List.of(), 0), READING, Reached.class);
+        } catch (EOFException earlierRelease) {
+            return new Reached(Map.of());
+        }
     }
 
     List<LogEnd> ends(List<Partition> partitions) throws IOException {

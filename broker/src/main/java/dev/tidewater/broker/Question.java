@@ -13,7 +13,8 @@ record Question(Kind kind, List<Partition> partitions, long offset, Set<Integer>
         PARTITIONS,
         ENDS,
         BATCHES,
-        WAIVE
+        WAIVE,
+        REACHED
     }
 
     Question(Kind kind, List<Partition> partitions, long offset) {

@@ -86,6 +86,8 @@ class LostDiskTest {
         await(() -> size(2) == size(1)
                 && size(2) == size(0)
                 && !LocalBroker.isLacking(brokers.broker(1).dir()));
+        long emptiedAt = new Peer(doors().get(1)).report().metadata().offset();
+        await(() -> new Peer(doors().get(2)).report().metadata().offset() >= emptiedAt);
         IntStream.range(0, 3).forEach(brokers::kill);
         Utils.delete(data(0).toFile());
         Utils.delete(data(1).toFile());
@@ -93,39 +95,26 @@ class LostDiskTest {
         brokers.launch(0);
         brokers.launch(1);
         assertThat(reasonToWait(1)).contains("[2] do not answer");
+        brokers.launch(2);
+        reasonToWait(2, "broker 0 is empty. The disk of broker 1 is older");
+        await(() -> Waivers.send(doors(), Set.of(0, 1)).size() == 3);
         brokers.startStopped();
         write();
         assertThat(read()).isEqualTo(acknowledged);
     }
 
     @Test
-    void twoUnmountedDisksWaitAndAnOperatorCanGoOnWithoutAnAbsentBroker() throws Exception {
+    void twoBrokersWaitForTheThirdUntilAnOperatorGoesOnWithoutIt() throws Exception {
         write();
-        brokers.kill(2);
-        write();
-        brokers.kill(0);
-        brokers.kill(1);
-        for (int id : List.of(0, 1)) {
-            Files.move(data(id), dir.resolve("unmounted-" + id));
-        }
-        IntStream.range(0, 3).forEach(brokers::launch);
-        reasonToWait(2, "broker 0 is empty. The disk of broker 1 is empty");
-
         IntStream.range(0, 3).forEach(brokers::kill);
-        for (int id : List.of(0, 1)) {
-            Utils.delete(data(id).toFile());
-            Files.move(dir.resolve("unmounted-" + id), data(id));
-            brokers.launch(id);
-        }
-        reasonToWait(0, "go-on-without 2'");
-        List<InetSocketAddress> doors = brokers.broker(0).cluster().stream()
-                .map(each -> new InetSocketAddress(each.host(), each.controllerPort()))
-                .toList();
-        await(() -> Waivers.send(doors, Set.of(2)).size() == 2 || brokers.isListening(0));
-        await(() -> brokers.isListening(0) && brokers.isListening(1));
+        brokers.launch(1);
+        brokers.launch(2);
+        reasonToWait(1, "go-on-without 0'");
+        await(() -> Waivers.send(doors(), Set.of(0)).size() == 2);
+        await(() -> brokers.isListening(1) && brokers.isListening(2));
         write();
         assertThat(read()).isEqualTo(acknowledged);
-        await(() -> new Peer(doors.get(0)).report().waived().isEmpty());
+        await(() -> new Peer(doors().get(1)).report().waived().isEmpty());
     }
 
     @Test
@@ -149,6 +138,12 @@ class LostDiskTest {
         }
         write();
         assertThat(read()).filteredOn(value -> !value.equals("hasty")).isEqualTo(acknowledged);
+    }
+
+    private List<InetSocketAddress> doors() {
+        return brokers.broker(0).cluster().stream()
+                .map(each -> new InetSocketAddress(each.host(), each.controllerPort()))
+                .toList();
     }
 
     private String reasonToWait(int id) throws Exception {

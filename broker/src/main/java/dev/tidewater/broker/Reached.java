@@ -1,0 +1,22 @@
+package dev.tidewater.broker;
+
+import java.util.Map;
+
+/// What one broker's metadata proves of the others' disks.
+///
+/// @param offsets see [MetadataLog#reached]
+record Reached(Map<Integer, Long> offsets) {
+    /// The report, with a lack if its disk is older than that. Only a controller syncs its copy of the metadata.
+    Report judge(int broker, int voters, Report report) {
+        boolean isOld = broker < voters && report.metadata().offset() <= offsets.getOrDefault(broker, -1L);
+        return isOld && report.lack() == null
+                ? new Report(
+                        report.clusterId(),
+                        report.running(),
+                        "is older than the one that it last ran on",
+                        report.metadata(),
+                        report.election(),
+                        report.waived())
+                : report;
+    }
+}
