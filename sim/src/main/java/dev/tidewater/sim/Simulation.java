@@ -35,6 +35,7 @@ import dev.tidewater.sim.invariant.PlansAreObeyed;
 import dev.tidewater.sim.invariant.Progress;
 import dev.tidewater.sim.invariant.SchedulesRunOnce;
 import dev.tidewater.sim.invariant.StepsAccountForReleases;
+import dev.tidewater.sim.invariant.StraysKeepTheirTime;
 import dev.tidewater.sim.invariant.SummariesAreTrue;
 import dev.tidewater.sim.invariant.TenuresTile;
 import dev.tidewater.sim.invariant.TotalsAwaitTheirFormat;
@@ -133,6 +134,7 @@ public final class Simulation {
         Ledgers ledgers = new Ledgers(layout, world.brokers(), scheduler);
         OutputEqualsReference outputs = new OutputEqualsReference(layout, world.brokers());
         ForwardsHaveNoGap forwards = new ForwardsHaveNoGap(layout, world.brokers());
+        StraysKeepTheirTime.watch(layout, world.brokers());
         Counter counter = new Counter();
         TotalsAwaitTheirFormat totals = new TotalsAwaitTheirFormat(layout, world.brokers());
         LossesAreTrue.watch(world);
@@ -149,7 +151,7 @@ public final class Simulation {
         ledgers.watch(new CheckpointsCoverTheirPast(layout, world.brokers(), ledgers));
         ledgers.watch(new DiskIsOnlyACache(ledgers, world.store()));
         ledgers.watch(new CheckpointsKeepTheirFormat(ledgers, world.store()));
-        HandoffRecords handoffs = new HandoffRecords(layout, world.brokers());
+        HandoffRecords handoffs = new HandoffRecords(layout, world.brokers(), outputs);
         cluster.tap(new FrontiersStopAtHandoffs(handoffs, ledgers)::onMessage);
         StepsAccountForReleases steps = new StepsAccountForReleases(layout);
         ledgers.watch(steps);

@@ -34,8 +34,13 @@ public final class Reference {
 
     /// Applies a lane's next record. How lanes are interleaved changes only how much waits in memory.
     public void accept(Lane lane, Input input) {
+        accept(lane, input, Signal.NONE);
+    }
+
+    /// See [SourceLane#accept(Input, Signal)].
+    public void accept(Lane lane, Input input, Signal signal) {
         SourceLane source = source(lane);
-        source.accept(input);
+        source.accept(input, signal);
         if (times.advance(lane, source.timeMs())) {
             laterStages.advance(times);
         }

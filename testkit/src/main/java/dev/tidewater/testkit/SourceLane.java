@@ -1,16 +1,27 @@
 package dev.tidewater.testkit;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.graph.Rules;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Consumer;
 
 /// The reference run of one source lane. Lanes share nothing, so each may have a thread or a machine of its own.
 public final class SourceLane {
     private static final int PAGE_BITS = 14;
+
+    @SuppressWarnings("ArrayRecordComponent") // Compared only by the queue.
+    private record Waiting(long timeMs, byte[] cause, Input input) {}
 
     private final Lane lane;
     private final int lanes;
@@ -23,7 +34,14 @@ public final class SourceLane {
     /// The last offset that each bin has taken from each bridged partition, under the origin of offset 0.
     private final Map<Input.Origin, Long> bridged = new HashMap<>();
 
-    private long timeMs = Long.MIN_VALUE;
+    private final LaneClock clock = new LaneClock();
+
+    /// Events whose time has not come.
+    private final Queue<Waiting> waiting = new PriorityQueue<>(
+            Comparator.comparingLong(Waiting::timeMs).thenComparing(Waiting::cause, Arrays::compareUnsigned));
+
+    private boolean awaitsStrays;
+    private long lateMs;
     private long lastOffset = -1;
     private int version;
 
@@ -50,19 +68,73 @@ public final class SourceLane {
 
     /// Applies the lane's next record. All the output of this stage that it causes is given before this returns.
     public void accept(Input input) {
+        accept(input, Signal.NONE);
+    }
+
+    /// The same in a cluster's lane, after [#awaitStrays]. An event may then wait for a later record.
+    public void accept(Input input, Signal signal) {
         if (input.offset() <= lastOffset) {
             throw new IllegalArgumentException("offset " + input.offset() + " follows " + lastOffset + " in " + lane);
         }
         lastOffset = input.offset();
-        timeMs = Math.max(timeMs, input.timestampMs());
-        run.fireThrough(timeMs);
         byte[] key = input.key();
-        if (key != null && key.length > 0 && partitioner.laneOf(key, lanes) != lane.index()) {
+        boolean isKeyed = key != null && key.length > 0;
+        boolean isMisplaced = key != null && isKeyed && partitioner.laneOf(key, lanes) != lane.index();
+        clock.accept(
+                input.timestampMs(),
+                signal,
+                isKeyed,
+                isMisplaced
+                        && awaitsStrays
+                        && run.rules(requireNonNull(key), Math.max(clock.stampMs(), input.timestampMs()))
+                                >= Rules.FOURTH);
+        long timeMs = clock.timeMs();
+        while (!waiting.isEmpty() && waiting.element().timeMs() <= timeMs) {
+            Waiting due = waiting.remove();
+            run.fireThrough(due.timeMs());
+            run.apply(due.timeMs(), due.cause(), due.input().key(), due.input().value());
+        }
+        run.fireThrough(timeMs);
+        lateMs = 0;
+        if (key != null && isMisplaced) {
             // A key that does not decode is rejected where it is found, so that its reject does not wait for a copy.
             run.checkKey(timeMs, Causes.ofEvent(lane, input.offset()), key, input.value());
         } else if (isEvent(input)) {
-            run.apply(timeMs, Causes.ofEvent(lane, input.offset()), key, input.value());
+            Input.Origin place = requireNonNullElse(input.origin(), new Input.Origin(lane, input.offset()));
+            long ownMs = input.origin() == null ? clock.stampMs() : timeMs;
+            if (signal instanceof Signal.Dated(long datedMs)) {
+                ownMs = datedMs;
+                lateMs = Math.max(0, timeMs - datedMs);
+            }
+            if (isKeyed && ownMs > timeMs) {
+                waiting.add(new Waiting(ownMs, Causes.ofEvent(place.lane(), place.offset()), input));
+            } else {
+                run.apply(timeMs, Causes.ofEvent(lane, input.offset()), key, input.value());
+            }
         }
+    }
+
+    /// Has it wait for the copies of misplaced records as a cluster's lane does. It must come before the first record.
+    ///
+    /// @param trialEvents after how many events it stops waiting if there have been none, or 0 not to wait at first
+    public void awaitStrays(int trialEvents) {
+        awaitsStrays = true;
+        clock.beginTrial(trialEvents);
+    }
+
+    /// Whether only frontier records move its time.
+    public boolean waits() {
+        return clock.waits();
+    }
+
+    /// The own time of the last record, unless that is a copy.
+    public long stampMs() {
+        return clock.stampMs();
+    }
+
+    /// How long after its own time the last record counted, if it is a dated copy.
+    public long lateMs() {
+        return lateMs;
     }
 
     /// Has it begin with some state. It must come before the first record.
@@ -86,7 +158,7 @@ public final class SourceLane {
     public void upgrade(int number, long atMs, Graph graph) {
         if (number > version) {
             version = number;
-            run.upgrade(_ -> true, Math.max(atMs, timeMs + 1), graph);
+            run.upgrade(_ -> true, Math.max(atMs, timeMs() + 1), graph);
         }
     }
 
@@ -113,9 +185,9 @@ public final class SourceLane {
         return first;
     }
 
-    /// The largest timestamp so far, or `Long.MIN_VALUE` before the first record.
+    /// The largest timestamp so far unless it [#waits], or `Long.MIN_VALUE` before the first record.
     public long timeMs() {
-        return timeMs;
+        return clock.timeMs();
     }
 
     StageRun run() {

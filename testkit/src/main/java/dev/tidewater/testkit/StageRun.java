@@ -71,6 +71,11 @@ final class StageRun {
         return topology;
     }
 
+    /// The number of the rules for a key at a time.
+    int rules(byte[] key, long timeMs) {
+        return versionFor(key, timeMs).graph().rules();
+    }
+
     /// The source or exchange of this stage, in the version that handles a key at a time.
     Node root(byte[] key, long timeMs) {
         return versionFor(key, timeMs).roots().get(lane.stage());

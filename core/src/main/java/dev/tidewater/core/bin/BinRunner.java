@@ -3,6 +3,7 @@ package dev.tidewater.core.bin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
@@ -34,10 +35,12 @@ public final class BinRunner {
     private final Signer signer;
     private final int forwardChannel;
     private final Stage home;
+    private final boolean mayHaveStrays;
     private final Committer committer;
     private final DueRunner dueRunner;
 
     private final ByteWriter scratch = new ByteWriter();
+    private final ByteWriter keptCause = new ByteWriter();
     private final ExchangeValue exchanged = new ExchangeValue();
     private final Slice entry = new Slice();
     private final Consumer<ByteWriter> eventCause;
@@ -54,6 +57,7 @@ public final class BinRunner {
         this.dueRunner = new DueRunner(stage.index(), programs, committer);
         this.forwardChannel = stage.channels().size() - 1;
         this.home = stage.channels().getLast() instanceof Channel.Forward(int to) ? layout.stage(to) : stage;
+        this.mayHaveStrays = layout.mayHaveStrays(stage);
         this.eventCause = out -> Entries.writeEventCause(out, lane, committer.offset);
         setFormat(layout.spec().format());
     }
@@ -117,11 +121,56 @@ public final class BinRunner {
         } else if (stage.kind() == Stage.Kind.EXCHANGE) {
             buffer(bin, record, timeMs);
         } else if (number == Stage.HOUSEKEEPING_BIN && !homeOf(record).equals(lane)) {
-            return forward(bin, record, timeMs);
+            return forward(bin, record, timeMs, 0);
         } else {
             return event(bin, record, timeMs, false);
         }
         return true;
+    }
+
+    /// Whether a record other than a control record makes its lane wait: it is misplaced, or the copy of one that was.
+    public boolean showsStrays(LogRecord record, long stampMs) {
+        if (!mayHaveStrays || isKeyless(record.key())) {
+            return false;
+        }
+        if (!isAtHome(record)) {
+            return rulesAt(stampMs) >= Rules.FOURTH;
+        }
+        Origin origin = originOf(record);
+        return origin != null && origin.timeMs() != 0;
+    }
+
+    /// Like [#apply], in a source's lane that waits. A misplaced record is forwarded at once, or lanes would wait for
+    /// each other. An event is kept until the lane reaches its time, which is `stampMs` unless it is a copy.
+    public boolean applyOrKeep(Bin bin, int number, LogRecord record, long timeMs, long stampMs) {
+        if (isKeyless(record.key())) {
+            return apply(bin, number, record, timeMs);
+        }
+        committer.offset = record.offset();
+        if (!isAtHome(record)) {
+            return forward(bin, record, timeMs, stampMs);
+        }
+        Origin copied = originOf(record);
+        Origin place = copied != null ? copied : new Origin(lane, record.offset(), stampMs);
+        if (place.timeMs() <= timeMs) {
+            return event(bin, record, timeMs, false); // The lane had come this far before it began to wait.
+        }
+        if (copied != null) {
+            if (!bin.isFirstCopy(copied)) {
+                return true;
+            }
+            bin.noteCopy(copied);
+        }
+        keptCause.truncate(0);
+        Entries.writeEventCause(keptCause, place.lane(), place.offset());
+        keep(bin, place.timeMs(), entry.set(keptCause), record.key(), record.value());
+        return true;
+    }
+
+    private void keep(Bin bin, long timeMs, Slice cause, Slice key, Slice value) {
+        scratch.truncate(0);
+        Entries.writeRecord(scratch, cause, key, value);
+        bin.agenda.add(timeMs, entry.set(scratch));
     }
 
     /// What the event that was applied last counts as in a slice of work.
@@ -263,7 +312,8 @@ public final class BinRunner {
         return new LaneId(home.index(), home.laneOf(record.keyHash()));
     }
 
-    private boolean forward(Bin bin, LogRecord record, long timeMs) {
+    /// @param ownMs the time that the copy is to count at, or 0 for that of its arrival
+    private boolean forward(Bin bin, LogRecord record, long timeMs, long ownMs) {
         Slice key = record.key();
         Slice value = record.value();
         step.begin(bin, timeMs, key);
@@ -280,7 +330,7 @@ public final class BinRunner {
             committer.reject(bin, timeMs, record, rejection);
             return true;
         }
-        new Origin(lane, rewinds.originOffset(lane.index(), record.offset()))
+        new Origin(lane, rewinds.originOffset(lane.index(), record.offset()), ownMs)
                 .write(scratch, signer, homeOf(record), key, value);
         committer.forward(bin, forwardChannel, timeMs, record, scratch);
         return true;
@@ -295,9 +345,7 @@ public final class BinRunner {
             return;
         }
         if (exchanged.timeMs >= frontierMs) {
-            scratch.truncate(0);
-            Entries.writeRecord(scratch, exchanged.cause, record.key(), exchanged.content);
-            bin.agenda.add(exchanged.timeMs, entry.set(scratch));
+            keep(bin, exchanged.timeMs, exchanged.cause, record.key(), exchanged.content);
         }
     }
 

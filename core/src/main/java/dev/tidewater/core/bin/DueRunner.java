@@ -130,6 +130,7 @@ final class DueRunner {
     private void begin(Bin bin, long timeMs) {
         step.begin(bin, timeMs, entry.key);
         step.cause = entryCause;
+        step.isOfAgenda = true;
     }
 
     private void produce(Bin bin, Moment moment, byte[] output) {

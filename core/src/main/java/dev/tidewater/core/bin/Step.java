@@ -39,6 +39,9 @@ final class Step {
     /// Whether the input is run ahead of its turn, to no effect. How it fails then says nothing about its real run.
     boolean isRehearsal;
 
+    /// Whether it has waited in the agenda. An event that has is ordered like a record of an exchange.
+    boolean isOfAgenda;
+
     /// Whether it runs although its key may have timers due. It is cleared if one of them turns out to matter.
     boolean ignoresTimers;
     /// Whether it is a timer that runs early, although its key may have an earlier window to close.
@@ -64,6 +67,7 @@ final class Step {
         timeMs = time;
         keyBytes.set(inputKey.array(), inputKey.offset(), inputKey.length());
         sentToExchanges = 0;
+        isOfAgenda = false;
         isCold = false;
         coldExpected = 0;
     }
@@ -82,7 +86,9 @@ final class Step {
 
     /// Goes back to where [#begin] left it.
     void undo() {
+        boolean wasOfAgenda = isOfAgenda;
         begin(bin(), timeMs, keyBytes);
+        isOfAgenda = wasOfAgenda;
     }
 
     /// Gives back the memory that a failed input's effects have taken.

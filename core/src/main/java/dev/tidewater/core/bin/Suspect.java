@@ -34,6 +34,7 @@ public final class Suspect {
     private final int stage;
     private final byte[] cause;
     private final byte[] key;
+    private final boolean isOfAgenda;
 
     Failure failure;
     /// The cells of the copy that met it last, once all that comes before it for its key had run.
@@ -42,12 +43,13 @@ public final class Suspect {
 
     boolean isRetryDue;
 
-    Suspect(int stage, int bin, InputId id, byte[] cause, byte[] key, Failure failure) {
+    Suspect(int stage, int bin, InputId id, byte[] cause, byte[] key, boolean isOfAgenda, Failure failure) {
         this.stage = stage;
         this.bin = bin;
         this.id = id;
         this.cause = cause;
         this.key = key;
+        this.isOfAgenda = isOfAgenda;
         this.failure = failure;
         this.keyId = keyIdOf(key);
     }
@@ -78,8 +80,9 @@ public final class Suspect {
         return cause[0] == TIMER && causeStage() == stage;
     }
 
+    /// Whether it is an event that applies where it lies in the lane.
     public boolean isEvent() {
-        return cause[0] != TIMER && causeStage() == stage;
+        return cause[0] != TIMER && causeStage() == stage && !isOfAgenda;
     }
 
     /// The operator whose timer it is.

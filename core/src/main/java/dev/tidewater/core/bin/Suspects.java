@@ -145,7 +145,14 @@ public final class Suspects {
                 && !(failure.thrown() instanceof LimitExceeded || failure.thrown() instanceof VirtualMachineError);
         Suspect suspect = waiting.computeIfAbsent(
                 idOfStep(),
-                id -> new Suspect(stage.index(), binOfStep(), id, cause.toArray(), step.keyBytes.toArray(), failure));
+                id -> new Suspect(
+                        stage.index(),
+                        binOfStep(),
+                        id,
+                        cause.toArray(),
+                        step.keyBytes.toArray(),
+                        step.isOfAgenda,
+                        failure));
         suspect.failure = failure;
         watch(suspect.bin, step.timeMs);
         return holdUp(suspect);

@@ -3,6 +3,7 @@ package dev.tidewater.core.ledger;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.state.CheckpointId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /// @param landmark the last batch of the lane that had been fetched, or null if that is not known
 /// @param rejects for a bridge, how many its bin had sent, which is all of its state; null if that is not known
 /// @param takenMs when it was captured, by the log's clock, or 0 if that is not known
+/// @param order the lane's at that offset, or null if it is the one that the lane began with
 public record Checkpoint(
         CheckpointId id,
         long offset,
@@ -24,13 +26,14 @@ public record Checkpoint(
         List<JobVersion> versions,
         @Nullable Landmark landmark,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long rejects,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long takenMs) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long takenMs,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SourceOrder order) {
     public Checkpoint(CheckpointId id, long offset, long timeMs, List<Long> sinkOffsets, List<JobVersion> versions) {
-        this(id, offset, timeMs, sinkOffsets, versions, null, null, 0);
+        this(id, offset, timeMs, sinkOffsets, versions, null, null, 0, null);
     }
 
     /// The same state, at other places in logs that have gone back.
     public Checkpoint with(long newOffset, List<Long> newSinkOffsets, @Nullable Landmark newLandmark) {
-        return new Checkpoint(id, newOffset, timeMs, newSinkOffsets, versions, newLandmark, rejects, takenMs);
+        return new Checkpoint(id, newOffset, timeMs, newSinkOffsets, versions, newLandmark, rejects, takenMs, order);
     }
 }

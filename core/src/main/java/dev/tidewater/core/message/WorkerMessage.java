@@ -6,6 +6,7 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Site;
+import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.SuspectFile;
 import java.util.List;
@@ -137,12 +138,26 @@ public sealed interface WorkerMessage {
     /// Goes to the leader when something in it has changed, and in full every second.
     ///
     /// @param writer its id; null from an earlier release
+    /// @param orders of the lanes of sources that it sends for
     record Frontiers(
             List<Frontier> frontiers,
             List<Want> wants,
-            @Nullable Long writer) implements WorkerMessage {}
+            @Nullable Long writer,
+            List<Order> orders) implements WorkerMessage {
+        /// Releases before the fourth format send no orders.
+        public Frontiers {
+            orders = Objects.requireNonNullElse(orders, List.of());
+        }
 
-    /// A fact: all that these bins send to stage `exchange` with a time before `timeMs` is acknowledged.
+        public Frontiers(List<Frontier> frontiers, List<Want> wants, @Nullable Long writer) {
+            this(frontiers, wants, writer, List.of());
+        }
+    }
+
+    record Order(LaneId lane, SourceOrder order) {}
+
+    /// A fact: all that these bins send to stage `exchange` with a time before `timeMs` is acknowledged. For their
+    /// own stage, that is the copies of misplaced records.
     record Frontier(int exchange, LaneId lane, BinSet bins, long timeMs) {}
 
     /// Stage `exchange` has a record or timer waiting for its frontier to pass `timeMs`.

@@ -1,5 +1,6 @@
 package dev.tidewater.core.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.core.log.Partition;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,8 @@ import java.util.Map;
 /// @param secret signs forwards and handoffs, so that no producer can forge them
 /// @param startOffsets for each topic that existed before the job, where the job starts in each partition
 /// @param format the one of the [Formats] that the job started at. Rules that only new jobs follow go by it.
+/// @param trialEvents after how many events a source's lane stops being [SourceOrder.Mode#UNPROVEN] by itself, or 0 if
+///     it begins independent
 public record JobSpec(
         int lanes,
         int bins,
@@ -20,7 +23,21 @@ public record JobSpec(
         int exchangeBins,
         String secret,
         Map<String, List<Long>> startOffsets,
-        int format) {
+        int format,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int trialEvents) {
+    /// A source's lanes keep so many events waiting at most, each, while it has had no misplaced record.
+    public static final int TRIAL_EVENTS = 100_000;
+
+    public JobSpec(
+            int lanes,
+            int bins,
+            int exchangeLanes,
+            int exchangeBins,
+            String secret,
+            Map<String, List<Long>> startOffsets,
+            int format) {
+        this(lanes, bins, exchangeLanes, exchangeBins, secret, startOffsets, format, 0);
+    }
     /// For a new job.
     public JobSpec(
             int lanes,
@@ -48,6 +65,10 @@ public record JobSpec(
     /// Whether the logical time of bridged records follows their own timestamps, and not those of their copies.
     public boolean hasSourceTime() {
         return format > Formats.FIRST;
+    }
+
+    public JobSpec withTrial(int events) {
+        return new JobSpec(lanes, bins, exchangeLanes, exchangeBins, secret, startOffsets, format, events);
     }
 
     public long startOffset(Partition partition) {

@@ -100,6 +100,13 @@ public final class Layout {
                 && source.bridgedTopic() != null;
     }
 
+    /// Whether producers write to a stage's lanes, and can pick a wrong one.
+    public boolean mayHaveStrays(Stage stage) {
+        return stage.lanes() > 1
+                && graph.nodes().get(stage.root()) instanceof Node.Source source
+                && source.bridgedTopic() == null;
+    }
+
     /// The topics whose partitions Tidewater does not place keys by, so that more may be added: bridged ones and sinks.
     public Set<String> growingTopics() {
         Set<String> names = new HashSet<>(spec.startOffsets().keySet());

@@ -21,7 +21,7 @@ public sealed interface Control {
         private static final byte[] HEADER_BYTES = HEADER.getBytes(UTF_8);
     }
 
-    /// Every record with a time before `timeMs` is earlier in this exchange lane.
+    /// Every record with a time before `timeMs` is earlier in this lane.
     record Frontier(long timeMs) implements Control {
         private static final int KIND = 1;
     }
@@ -39,6 +39,16 @@ public sealed interface Control {
         private static final int KIND_WITH_RULES = 4;
     }
 
+    /// The source has had a misplaced record, so this lane waits for frontier records from here on.
+    record Await() implements Control {
+        private static final int KIND = 5;
+    }
+
+    /// The source has proven itself, so this lane stops waiting, unless it has met a misplaced record.
+    record Proceed() implements Control {
+        private static final int KIND = 6;
+    }
+
     /// Whether a lane's record is one of these, and not input.
     static boolean isIn(LogRecord record) {
         return record.key().isNull() && record.header(Tick.HEADER_BYTES) != null;
@@ -48,6 +58,10 @@ public sealed interface Control {
         ByteWriter out = new ByteWriter();
         switch (this) {
             case Tick _ -> {}
+            case Await _, Proceed _ -> {
+                out.putByte(this instanceof Await ? Await.KIND : Proceed.KIND);
+                out.putVarint(0);
+            }
             case Frontier(long timeMs) -> {
                 out.putByte(Frontier.KIND);
                 out.putVarint(timeMs);
@@ -87,6 +101,8 @@ public sealed interface Control {
         long timeMs = in.getVarint();
         return switch (kind) {
             case Frontier.KIND -> new Frontier(timeMs);
+            case Await.KIND -> new Await();
+            case Proceed.KIND -> new Proceed();
             case Handoff.KIND -> {
                 int generation = (int) in.getVarint();
                 yield new Handoff(BinSet.parse(new String(in.getSized(none).toArray(), UTF_8)), generation, timeMs);

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /// Where a forwarded record was found. As a header: a version byte, varints and a signature.
 ///
 /// @param lane for a bridge, its stage and the bridged topic's partition
-/// @param timeMs the record's [SourceTime], or 0
+/// @param timeMs the record's [SourceTime], or a misplaced record's own time, or 0
 public record Origin(LaneId lane, long offset, long timeMs) {
     public static final String HEADER = "tidewater.origin";
 

@@ -151,7 +151,13 @@ public final class JobCreation {
                 config.find(Setting.EXCHANGE_BINS).orElse(Math.max(exchangeLanes, bins / BINS_PER_EXCHANGE_BIN));
         try {
             return new JobSpec(
-                    lanes, bins, exchangeLanes, exchangeBins, Token.random().reveal(), starts);
+                            lanes,
+                            bins,
+                            exchangeLanes,
+                            exchangeBins,
+                            Token.random().reveal(),
+                            starts)
+                    .withTrial(JobSpec.TRIAL_EVENTS);
         } catch (IllegalArgumentException e) {
             throw new UserError(String.valueOf(e.getMessage()), e);
         }

@@ -18,7 +18,10 @@ public final class FrontiersStopAtHandoffs implements Invariant {
     /// Takes in a message between a writer and a coordinator.
     public void onMessage(Writer writer, Object message) {
         if (message instanceof WorkerMessage.Frontiers report) {
-            report.frontiers().forEach(frontier -> check(writer, frontier));
+            // Forwards have the time at which they are read, which lags their own. StraysKeepTheirTime checks those.
+            report.frontiers().stream()
+                    .filter(frontier -> frontier.exchange() != frontier.lane().stage())
+                    .forEach(frontier -> check(writer, frontier));
         }
     }
 

@@ -3,7 +3,6 @@ package dev.tidewater.sim.invariant;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
-import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.sim.invariant.Invariant.Bin;
@@ -22,10 +21,12 @@ public final class HandoffRecords {
 
     private final Layout layout;
     private final Signer signer;
+    private final OutputEqualsReference outputs;
     private final Map<LaneId, Long> untouchedMs = new HashMap<>();
     private final Map<Term, Landing> landings = new HashMap<>();
 
-    public HandoffRecords(Layout layout, Brokers brokers) {
+    public HandoffRecords(Layout layout, Brokers brokers, OutputEqualsReference outputs) {
+        this.outputs = outputs;
         this.layout = layout;
         this.signer = new Signer(layout.spec());
         for (LaneId lane : layout.lanes()) {
@@ -36,9 +37,11 @@ public final class HandoffRecords {
 
     private void onInput(LaneId lane, Stored stored) {
         Control control = stored.payload().control(signer, lane);
-        long byRecordMs = layout.stage(lane.stage()).kind() != Stage.Kind.EXCHANGE
-                ? stored.timeMs(layout, signer, lane) + 1
-                : control instanceof Control.Frontier(long timeMs) ? timeMs : 0;
+        long byRecordMs = switch (layout.stage(lane.stage()).kind()) {
+            case SOURCE -> outputs.source(lane).timeMs() + 1;
+            case BRIDGE -> stored.timestampMs() + 1;
+            case EXCHANGE -> control instanceof Control.Frontier(long timeMs) ? timeMs : 0;
+        };
         long nowMs = untouchedMs.merge(lane, byRecordMs, Math::max);
         if (control instanceof Control.Handoff(var bins, int generation, long timeMs)) {
             Landing landing = new Landing(timeMs == Tenure.AT_ONCE ? nowMs : timeMs, nowMs, stored.timestampMs());

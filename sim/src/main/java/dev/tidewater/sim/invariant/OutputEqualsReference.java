@@ -24,6 +24,8 @@ import dev.tidewater.testkit.Input;
 import dev.tidewater.testkit.Lane;
 import dev.tidewater.testkit.Output;
 import dev.tidewater.testkit.Reference;
+import dev.tidewater.testkit.Signal;
+import dev.tidewater.testkit.SourceLane;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -77,6 +79,9 @@ public final class OutputEqualsReference implements Invariant {
     private Reference newReference(Consumer<Output> onOutput) {
         Reference run = new Reference(layout.graph(), layout.spec().lanes(), OutputEqualsReference::home, onOutput);
         run.follow(decisions);
+        run.times().sourceLanes().stream()
+                .filter(lane -> layout.mayHaveStrays(layout.stage(lane.stage())))
+                .forEach(lane -> run.source(lane).awaitStrays(layout.spec().trialEvents()));
         exchangeUpgrades.forEach(upgrade -> upgrade.accept(run));
         inputs.forEach(input -> input.accept(run));
         return run;
@@ -166,12 +171,30 @@ public final class OutputEqualsReference implements Invariant {
         if (payload.key() != null || !input.control()) {
             total = -1;
         }
-        feed(run -> run.accept(laneOf(lane), input));
+        Signal signal = layout.mayHaveStrays(layout.stage(lane.stage()))
+                ? signalOf(payload.control(signer, lane), origin)
+                : Signal.NONE;
+        feed(run -> run.accept(laneOf(lane), input, signal));
         if (payload.control(signer, lane) instanceof Control.Upgrade(JobVersion version)) {
             Graph graph = Editions.of(layout, version);
             feed(run -> run.source(laneOf(lane)).upgrade(version.number(), version.fromMs(), graph));
             total = -1;
         }
+    }
+
+    private static Signal signalOf(@Nullable Control control, @Nullable Origin origin) {
+        return switch (control) {
+            case Control.Frontier frontier -> new Signal.Frontier(frontier.timeMs());
+            case Control.Await _ -> new Signal.Await();
+            case Control.Proceed _ -> new Signal.Proceed();
+            case null, default ->
+                origin == null || origin.timeMs() == 0 ? Signal.NONE : new Signal.Dated(origin.timeMs());
+        };
+    }
+
+    /// The reference run of a source's lane, which has taken all of its records.
+    public SourceLane source(LaneId lane) {
+        return reference.source(laneOf(lane));
     }
 
     private void expect(Output output) {
@@ -215,7 +238,10 @@ public final class OutputEqualsReference implements Invariant {
         if (total < 0) {
             total = 0;
             Reference whole = newReference(_ -> total++);
-            whole.times().sourceLanes().forEach(lane -> whole.accept(lane, Input.tick(Long.MAX_VALUE, END_OF_TIME_MS)));
+            whole.times()
+                    .sourceLanes()
+                    .forEach(lane -> whole.accept(
+                            lane, Input.tick(Long.MAX_VALUE, END_OF_TIME_MS), new Signal.Frontier(END_OF_TIME_MS)));
         }
         return total
                 - matched

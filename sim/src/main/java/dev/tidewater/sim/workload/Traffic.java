@@ -82,7 +82,19 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
                 drawn.startOffsets(),
                 dice.chance(0.7) ? Formats.NEWEST : drawn.format());
         return new Traffic(
-                new Layout(any.layout.graph(), spec), any.values, 200, dice.between(50, 200), any.oddShare, 0.002);
+                new Layout(any.layout.graph(), onTrial(spec)),
+                any.values,
+                200,
+                dice.between(50, 200),
+                any.oddShare,
+                0.002);
+    }
+
+    /// A new job's lanes begin unproven. The length of that goes with the shape, so that a short one is met too.
+    private static JobSpec onTrial(JobSpec spec) {
+        return spec.format() < Formats.FOURTH
+                ? spec
+                : spec.withTrial(spec.exchangeLanes() == 1 ? JobSpec.TRIAL_EVENTS : spec.bins());
     }
 
     private static Traffic draw(Dice dice, Graph graph, @Nullable String bridged, Values values) {
@@ -98,7 +110,7 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
                 dice.oneOf(Formats.FIRST, Formats.NEWEST));
         boolean busy = dice.chance(BUSY_SHARE);
         return new Traffic(
-                new Layout(graph, spec),
+                new Layout(graph, onTrial(spec)),
                 values,
                 busy ? 300 : dice.oneOf(1, 3, 10, 30),
                 (int) (busy ? dice.scale(150, 600) : dice.scale(3, 80)),

@@ -13,6 +13,8 @@ public record Finding(Kind kind, long timeMs, String where, String detail) {
         DOUBLED,
         REORDERED,
         ALTERED,
+        /// A misplaced record that has counted at another time than its own.
+        MISTIMED,
         /// A record that the reference does not produce.
         SURPLUS,
         /// The right record, with a header that gives another position.

@@ -17,7 +17,8 @@ import java.util.zip.CRC32C;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
-/// Checks that every record which belongs in one lane, but was written elsewhere, has a copy there: unchanged, and
+/// Checks that every record which belongs in one lane, but was written elsewhere, has a copy there: unchanged, dated,
+/// and
 /// the first copies from each origin in order. The first pass took the copies as the events, and would not miss one.
 ///
 /// A bridged topic may have lost records since they were copied, to compaction or retention. Their copies stand alone.
@@ -33,6 +34,10 @@ final class ForwardCheck {
         @Nullable
         Finding fault;
 
+        /// The first copy that lacks its original's time.
+        @Nullable
+        Finding misdated;
+
         Debt(Stage stage, int partition, Strays strays) {
             this.strays = strays;
             isBridged = stage.kind() == Stage.Kind.BRIDGE;
@@ -44,7 +49,8 @@ final class ForwardCheck {
             return fault == null && strays.peek() != null;
         }
 
-        void onCopy(long origin, ConsumerRecord<byte[], byte[]> copy) {
+        void onCopy(Origin signed, ConsumerRecord<byte[], byte[]> copy) {
+            long origin = signed.offset();
             Notes.Stray due = strays.peek();
             if (origin <= lastCopied || (due == null && origin >= strays.end())) {
                 return;
@@ -63,6 +69,10 @@ final class ForwardCheck {
             } else if (digest(copy) != due.digest()) {
                 fault = finding(Kind.ALTERED, origin, copy, "differs from its copy");
             } else {
+                long givenMs = signed.timeMs() == 0 ? copy.timestamp() : signed.timeMs();
+                if (due.timeMs() != 0 && givenMs != due.timeMs() && misdated == null) {
+                    misdated = mistimed(from, origin, due.timeMs(), givenMs, copy);
+                }
                 lastCopied = origin;
                 strays.advance();
                 copied++;
@@ -83,6 +93,9 @@ final class ForwardCheck {
         }
 
         void judge() {
+            if (misdated != null) {
+                scope.verdict().add(misdated);
+            }
             Notes.Stray due = strays.peek();
             if (fault != null) {
                 scope.verdict().add(fault);
@@ -112,6 +125,14 @@ final class ForwardCheck {
         this.partition = scope.layout().stage(lane.stage()).partition(lane.index());
         this.end = end;
         this.holdsCopies = holdsCopies;
+    }
+
+    static Finding mistimed(Partition from, long offset, long ownMs, long countedMs, ConsumerRecord<?, ?> copy) {
+        return new Finding(
+                Kind.MISTIMED,
+                ownMs,
+                new Partition(copy.topic(), copy.partition()) + ", offset " + copy.offset(),
+                "offset %d of %s has the time %d, but has counted at %d".formatted(offset, from, ownMs, countedMs));
     }
 
     static long digest(ConsumerRecord<byte[], byte[]> record) {
@@ -176,7 +197,7 @@ final class ForwardCheck {
                     // A partition may have been added since the ends were fixed.
                     if (origin != null && (record.offset() < end || debts.containsKey(origin.lane()))) {
                         requireNonNull(debts.get(origin.lane()), "a signed copy from an unknown lane")
-                                .onCopy(origin.offset(), record);
+                                .onCopy(origin, record);
                     }
                 }
                 if (cursor.position() < end) {

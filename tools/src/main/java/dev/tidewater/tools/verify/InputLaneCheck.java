@@ -13,6 +13,7 @@ import dev.tidewater.core.wire.SourceTime;
 import dev.tidewater.testkit.Input;
 import dev.tidewater.testkit.Lane;
 import dev.tidewater.testkit.Output;
+import dev.tidewater.testkit.Signal;
 import dev.tidewater.testkit.SourceLane;
 import java.util.Arrays;
 import java.util.List;
@@ -36,10 +37,12 @@ final class InputLaneCheck {
     private final @Nullable BridgeRejects rejects;
 
     private final boolean hasSourceTime;
+    private final boolean mayHaveStrays;
 
     private long timeMs;
     private long inputs;
     private boolean holdsCopies;
+    private boolean hasLateCopy;
     private @Nullable Output lastReject;
 
     private InputLaneCheck(
@@ -54,6 +57,7 @@ final class InputLaneCheck {
         partition = stage.partition(lane.index());
         marks = new Marks(scope.layout(), lane);
         hasSourceTime = scope.layout().hasSourceTime(stage);
+        mayHaveStrays = scope.layout().mayHaveStrays(stage);
         reference = stage.kind() == Stage.Kind.BRIDGE
                 ? null
                 : new SourceLane(
@@ -64,6 +68,9 @@ final class InputLaneCheck {
                         this::onOutput,
                         notes::exchange);
         if (reference != null) {
+            if (mayHaveStrays) {
+                reference.awaitStrays(scope.layout().spec().trialEvents());
+            }
             reference.follow(RecordedDecisions.of(scope, List.of(lane)));
             Optional.ofNullable(scope.starts().get(lane)).ifPresent(reference::startFrom);
         }
@@ -124,7 +131,7 @@ final class InputLaneCheck {
         Control control = marks.control(record);
         Origin origin = marks.origin(record);
         long stampMs = hasSourceTime ? SourceTime.of(control, origin, record.timestamp()) : record.timestamp();
-        timeMs = Math.max(timeMs, stampMs);
+        timeMs = reference != null && reference.waits() ? timeMs : Math.max(timeMs, stampMs);
         if (control instanceof Control.Handoff handoff) {
             outputs.tenures().onHandoff(handoff, timeMs + 1);
         }
@@ -137,19 +144,35 @@ final class InputLaneCheck {
         }
         if (reference != null) {
             lastReject = null;
-            reference.accept(new Input(
-                    record.offset(),
-                    stampMs,
-                    key,
-                    record.value(),
-                    control != null,
-                    origin == null
-                            ? null
-                            : new Input.Origin(
-                                    new Lane(
-                                            origin.lane().stage(), origin.lane().index()),
-                                    origin.offset(),
-                                    Homes.bin(scope.layout().stage(lane.stage()), lane.index(), key))));
+            reference.accept(
+                    new Input(
+                            record.offset(),
+                            stampMs,
+                            key,
+                            record.value(),
+                            control != null,
+                            origin == null
+                                    ? null
+                                    : new Input.Origin(
+                                            new Lane(
+                                                    origin.lane().stage(),
+                                                    origin.lane().index()),
+                                            origin.offset(),
+                                            Homes.bin(scope.layout().stage(lane.stage()), lane.index(), key))),
+                    mayHaveStrays ? Marks.signalOf(control, origin) : Signal.NONE);
+            timeMs = reference.timeMs();
+            if (origin != null && reference.lateMs() > 0 && !hasLateCopy) {
+                hasLateCopy = true;
+                scope.verdict()
+                        .add(ForwardCheck.mistimed(
+                                scope.layout()
+                                        .stage(lane.stage())
+                                        .partition(origin.lane().index()),
+                                origin.offset(),
+                                origin.timeMs(),
+                                timeMs,
+                                record));
+            }
             if (control instanceof Control.Upgrade(JobVersion version)) {
                 reference.upgrade(version.number(), version.fromMs(), scope.graphOf(version));
             }
@@ -172,7 +195,12 @@ final class InputLaneCheck {
         if (record.key().length + (record.value() == null ? 0 : record.value().length) > Topic.MAX_FORWARD_BYTES) {
             expectReject(record);
         } else {
-            notes.stray(homeOf(record), new Notes.Stray(record.offset(), ForwardCheck.digest(record)));
+            notes.stray(
+                    homeOf(record),
+                    new Notes.Stray(
+                            record.offset(),
+                            ForwardCheck.digest(record),
+                            reference != null && mayHaveStrays ? reference.stampMs() : 0));
         }
     }
 

@@ -6,6 +6,7 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
+import dev.tidewater.testkit.Signal;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,16 @@ record Marks(LaneId lane, Signer signer) {
         return record.key() == null && record.headers().lastHeader(Control.HEADER) != null
                 ? Control.read(Slice.of(record.value()), signer, lane)
                 : null;
+    }
+
+    static Signal signalOf(@Nullable Control control, @Nullable Origin origin) {
+        return switch (control) {
+            case Control.Frontier frontier -> new Signal.Frontier(frontier.timeMs());
+            case Control.Await _ -> new Signal.Await();
+            case Control.Proceed _ -> new Signal.Proceed();
+            case null, default ->
+                origin == null || origin.timeMs() == 0 ? Signal.NONE : new Signal.Dated(origin.timeMs());
+        };
     }
 
     @Nullable

@@ -22,7 +22,13 @@ final class Notes {
     private static final int BODY = 5;
 
     /// A record that must be copied to its home.
-    record Stray(long offset, long digest) {}
+    ///
+    /// @param timeMs its own time, or 0 if it is a bridge's
+    record Stray(long offset, long digest, long timeMs) {
+        Stray(long offset, long digest) {
+            this(offset, digest, 0);
+        }
+    }
 
     /// How far a lane was checked.
     record End(long offset, long timeMs) {}
@@ -82,7 +88,7 @@ final class Notes {
     In<Stray> strays(Spool spool, LaneId from, int homeLane) {
         return new In<>(spool.read(stream(from, exchangeStreams)), homeLane, note -> {
             ByteBuffer body = ByteBuffer.wrap(note).position(BODY);
-            return new Stray(body.getLong(), body.getLong());
+            return new Stray(body.getLong(), body.getLong(), body.getLong());
         });
     }
 
@@ -108,9 +114,10 @@ final class Notes {
 
         void stray(int homeLane, Stray stray) {
             slots.getLast()
-                    .accept(note(RECORD, homeLane, 16)
+                    .accept(note(RECORD, homeLane, 24)
                             .putLong(stray.offset())
                             .putLong(stray.digest())
+                            .putLong(stray.timeMs())
                             .array());
         }
 

@@ -13,6 +13,7 @@ import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -41,7 +42,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/// The logs that a faultless engine leaves after ten seconds of the fleet job, with bad and misplaced records. Each
+/// The logs that a faultless engine leaves after ten seconds of the fleet job, with bad and misplaced records. It
+/// has the third rules, and each copy arrives in its original's millisecond. Each
 /// lane has two bins, and half-way through, bin 1 of the first lane moves from generation 1 to generation 2.
 final class FinishedRun {
     static final long START_MS = 1_000_000;
@@ -50,7 +52,7 @@ final class FinishedRun {
 
     final Layout layout = new Layout(
             Flow.graphOf(new FleetJob(), Map.of("window", "1s", "grace", "1s")),
-            new JobSpec(2, 4, 2, 4, "secret", Map.of()));
+            new JobSpec(2, 4, 2, 4, "secret", Map.of(), Formats.THIRD));
     final MemoryLogs logs = new MemoryLogs();
 
     private final Signer signer = new Signer(layout.spec());

@@ -36,6 +36,11 @@ public final class Aggregator {
     /// For each exchange, itself and all those before it, whose frontiers it needs.
     private final Map<Integer, List<ExchangeFrontier>> needs = new HashMap<>();
 
+    private final SortedMap<Integer, SourceFrontier> sources = new TreeMap<>();
+
+    /// For each exchange, the sources among those whose time it follows.
+    private final Map<Integer, List<SourceFrontier>> upstreamSources = new HashMap<>();
+
     private final Every rounds = new Every(1);
     private final Every expiries = new Every(1_000);
     private final Every notices = new Every(NOTICE_MS);
@@ -53,6 +58,10 @@ public final class Aggregator {
         for (Stage stage : layout.stages()) {
             if (stage.kind() == Stage.Kind.EXCHANGE) {
                 exchanges.put(stage.index(), new ExchangeFrontier(layout, stage, board, log, signer, tickerOf));
+                upstreamSources.put(
+                        stage.index(), sourcesOf(stage.index()).distinct().toList());
+            } else if (layout.mayHaveStrays(stage)) {
+                sources.put(stage.index(), new SourceFrontier(layout, stage, board, log, signer));
             }
         }
         exchanges
@@ -61,21 +70,59 @@ public final class Aggregator {
     }
 
     private Stream<ExchangeFrontier> upTo(int stage) {
-        Stream<ExchangeFrontier> earlier = layout.stages().stream()
-                .filter(upstream -> upstream.channels().contains(new Channel.Exchange(stage)))
-                .flatMap(upstream -> upTo(upstream.index()));
+        Stream<ExchangeFrontier> earlier = sendersTo(stage).flatMap(this::upTo);
         return Stream.concat(earlier, Stream.ofNullable(exchanges.get(stage)));
     }
 
+    private Stream<SourceFrontier> sourcesOf(int stage) {
+        return Stream.concat(sendersTo(stage).flatMap(this::sourcesOf), Stream.ofNullable(sources.get(stage)));
+    }
+
+    private Stream<Integer> sendersTo(int stage) {
+        return layout.stages().stream()
+                .filter(upstream -> upstream.channels().contains(new Channel.Exchange(stage)))
+                .map(Stage::index);
+    }
+
+    /// Those that have rounds.
+    private List<ExchangeFrontier> awaited() {
+        return Stream.concat(
+                        sources.values().stream()
+                                .filter(SourceFrontier::isAwaited)
+                                .map(source -> source.frontier),
+                        exchanges.values().stream())
+                .toList();
+    }
+
     public void onReport(Frontiers report) {
+        for (WorkerMessage.Order order : report.orders()) {
+            SourceFrontier source = sources.get(order.lane().stage());
+            if (source != null) {
+                source.onReport(order, clock.nowMs());
+            }
+        }
         for (WorkerMessage.Frontier frontier : report.frontiers()) {
             ExchangeFrontier exchange = exchanges.get(frontier.exchange());
             if (exchange != null && mayCount(frontier.lane(), report.writer())) {
                 exchange.onReport(frontier, clock.nowMs());
             }
+            // No successor forwards more than an evicted writer has reported.
+            SourceFrontier source = sources.get(frontier.exchange());
+            if (source != null) {
+                source.frontier.onReport(frontier, clock.nowMs());
+            }
         }
         for (WorkerMessage.Want want : report.wants()) {
             needs.getOrDefault(want.exchange(), List.of()).forEach(each -> each.onWant(want.timeMs(), clock.nowMs()));
+            want(sources.get(want.exchange()), want.timeMs());
+            // The time of a source's lanes is one less than their frontier.
+            upstreamSources.getOrDefault(want.exchange(), List.of()).forEach(each -> want(each, want.timeMs() + 1));
+        }
+    }
+
+    private void want(@Nullable SourceFrontier source, long timeMs) {
+        if (source != null && source.isAwaited()) {
+            source.frontier.onWant(timeMs, clock.nowMs());
         }
     }
 
@@ -103,11 +150,12 @@ public final class Aggregator {
             return false;
         }
         forgetEvicted();
+        sources.values().forEach(source -> source.review(nowMs));
         if (expiries.isDue(nowMs)) {
-            exchanges.values().forEach(exchange -> exchange.expireWants(nowMs));
+            awaited().forEach(exchange -> exchange.expireWants(nowMs));
         }
         boolean worked = false;
-        for (ExchangeFrontier exchange : exchanges.values()) {
+        for (ExchangeFrontier exchange : awaited()) {
             worked |= exchange.round(board.intervalMs(), nowMs, clock.wallMs());
         }
         if (notices.isDue(nowMs)) {
@@ -119,7 +167,7 @@ public final class Aggregator {
     /// How long the driver may wait for I/O or a report after [#doWork] returned false.
     public long idleNs() {
         long idleMs = board.reporters.outdated().isEmpty() ? NOTICE_MS : 1;
-        for (ExchangeFrontier exchange : exchanges.values()) {
+        for (ExchangeFrontier exchange : awaited()) {
             idleMs = Math.min(idleMs, exchange.idleMs(board.intervalMs(), clock.nowMs(), clock.wallMs()));
         }
         return TimeUnit.MILLISECONDS.toNanos(idleMs);
@@ -131,7 +179,7 @@ public final class Aggregator {
                         .map(each -> new ExchangeView(
                                 each.stage().index(), each.stage().topic(), each.frontierMs()))
                         .toList(),
-                exchanges.values().stream()
+                awaited().stream()
                         .flatMap(each -> each.problem(clock.wallMs()).stream())
                         .toList());
     }

@@ -22,7 +22,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/// One exchange's frontier: the lowest output frontier of all the bins that feed it.
+/// One exchange's frontier: the lowest output frontier of all the bins that feed it. A source whose lanes wait
+/// has one too, which the bins that forward feed.
 final class ExchangeFrontier {
     private static final long IDLE_APPEND_MS = 1_000;
     /// For how long after a want has been met records count as flowing, and how often the frontier is appended then.
@@ -97,7 +98,9 @@ final class ExchangeFrontier {
         this.appendedBeforeForgetting = new long[stage.lanes()];
         for (LaneId lane : layout.lanes()) {
             Stage upstream = layout.stage(lane.stage());
-            if (upstream.channels().contains(new Channel.Exchange(stage.index()))) {
+            if (stage.kind() == Stage.Kind.SOURCE && upstream.equals(stage)) {
+                feeds.put(lane, new Feed(new Coverage(Stage.HOUSEKEEPING_BIN + 1), tickers.apply(lane)));
+            } else if (upstream.channels().contains(new Channel.Exchange(stage.index()))) {
                 Ticker ticker = upstream.kind() == Stage.Kind.SOURCE && !layout.hasSourceTime(upstream)
                         ? tickers.apply(lane)
                         : null;

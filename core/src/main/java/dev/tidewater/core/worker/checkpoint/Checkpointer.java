@@ -308,7 +308,8 @@ public final class Checkpointer {
                 cursor.versions(),
                 cursor.landmark(),
                 rejects,
-                context.presentMs());
+                context.presentMs(),
+                cursor.changedOrder());
         return new Storing(
                 new LedgerRecord.Published(checkpoint, parts),
                 copies,

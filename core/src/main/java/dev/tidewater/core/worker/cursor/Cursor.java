@@ -1,6 +1,7 @@
 package dev.tidewater.core.worker.cursor;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bridge.LaneReaders;
@@ -16,6 +17,7 @@ import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.wire.Control;
@@ -65,6 +67,8 @@ public final class Cursor implements BinCursor, AutoCloseable {
     private final Timetable timetable;
     private final Dispatcher dispatcher;
     private final TimerSorter timerSorter;
+    private final SourceClock clock;
+    private final SourceOrder firstOrder;
     private final @Nullable Landmark startLandmark;
 
     /// Up to this time it may differ from other cursors at its position: an accepted loss takes checkpoints of
@@ -73,6 +77,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     private @Nullable LogReader reader;
     private long position;
+    private SourceOrder order;
     /// Whether the record at the position has begun to take effect.
     private boolean isMidRecord;
 
@@ -110,6 +115,9 @@ public final class Cursor implements BinCursor, AutoCloseable {
                 timetable,
                 allowance,
                 context.state().prefetcher());
+        this.clock = new SourceClock(runner, context.layout().spec().trialEvents());
+        this.firstOrder = SourceOrder.first(context.layout(), stage);
+        this.order = requireNonNullElse(start.order(), firstOrder);
         this.position = start.offset();
         this.ownMs = runner.hasRewound() ? start.timeMs() : -1;
         this.startLandmark = start.landmark();
@@ -127,6 +135,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
         }
         long presentMs = context.presentMs();
         mayDefer = stage.kind() == Stage.Kind.SOURCE
+                && !order.waits()
                 && !isStandby
                 && presentMs - timeMs() < FRESH_MS
                 && timeMs() - frontierMs() < LONGEST_DEFERRAL_MS;
@@ -236,8 +245,14 @@ public final class Cursor implements BinCursor, AutoCloseable {
             inflow.onEvent(record.timestampMs(), presentMs);
         }
         long toMs = timeMs();
+        SourceOrder next = order;
         if (stage.kind() != Stage.Kind.EXCHANGE) {
-            toMs = Math.max(toMs, record.timestampMs());
+            if (!order.waits() && !upgrades.isLoadedThrough(Math.max(toMs, record.timestampMs()))) {
+                return false; // That version's rules say what a misplaced record does.
+            }
+            next = clock.orderAfter(record, control, order, toMs);
+            toMs = Math.max(toMs, SourceClock.timeAfter(record, control, order, next));
+            mayDefer &= !next.waits();
         } else if (control instanceof Control.Frontier(long passedMs)) {
             toMs = Math.max(toMs, passedMs);
         }
@@ -252,9 +267,13 @@ public final class Cursor implements BinCursor, AutoCloseable {
             listener.onHandoff(this, handoff);
         } else if (control instanceof Control.Upgrade(JobVersion version)) {
             upgrades.add(version.notBefore(untouchedMs()));
-        } else if (control == null && !dispatcher.deliver(records, record, mayDefer)) {
+        } else if (control == null
+                && !(next.waits()
+                        ? dispatcher.deliverToWait(record, next.stampMs())
+                        : dispatcher.deliver(records, record, mayDefer))) {
             return false;
         }
+        order = next;
         allowance.spendOnPassing(record);
         return true;
     }
@@ -288,8 +307,9 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     /// Moves some of its bins to a new cursor at the same place.
     Cursor splitOff(Predicate<Holding> which) {
-        Checkpoint here = new Checkpoint(CheckpointId.ORIGIN, position, timeMs(), List.of(), versions());
-        Cursor part = new Cursor(context, lane, runner, listener, here.with(position, List.of(), landmark()));
+        Checkpoint here = new Checkpoint(
+                CheckpointId.ORIGIN, position, timeMs(), List.of(), versions(), landmark(), null, 0, order);
+        Cursor part = new Cursor(context, lane, runner, listener, here);
         part.isWarm = isWarm;
         part.neededBefore = neededBefore;
         part.takeFrom(this, members().stream().filter(which).toList());
@@ -427,6 +447,11 @@ public final class Cursor implements BinCursor, AutoCloseable {
         return timeMs() > ownMs;
     }
 
+    /// Whether its lane has lost records, one of which may have changed its order and not another cursor's.
+    boolean hasRewound() {
+        return runner.hasRewound();
+    }
+
     boolean isPrompt() {
         return isPrompt;
     }
@@ -443,6 +468,16 @@ public final class Cursor implements BinCursor, AutoCloseable {
     @Override
     public long position() {
         return position;
+    }
+
+    @Override
+    public SourceOrder order() {
+        return order;
+    }
+
+    /// As a checkpoint taken here has to record it.
+    public @Nullable SourceOrder changedOrder() {
+        return order.equals(firstOrder) ? null : order;
     }
 
     @Override
@@ -471,7 +506,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     /// Its bins have produced everything before this time for a channel.
     public long frontierMs(int channel) {
-        return runner.isTimed(channel) ? timetable.producedMs() : timeMs();
+        return runner.isTimed(channel) || order.waits() ? timetable.producedMs() : timeMs();
     }
 
     public long frontierMs() {

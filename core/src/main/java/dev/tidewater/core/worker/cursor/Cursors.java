@@ -183,6 +183,8 @@ public final class Cursors implements AutoCloseable {
         for (Cursor other : cursors) {
             if (!other.equals(cursor)
                     && other.isStandby() == cursor.isStandby()
+                    && (!cursor.hasRewound()
+                            || other.order().mode() == cursor.order().mode())
                     && canMerge(other)
                     && other.hasLanesTime()
                     && other.position() >= cursor.position()
@@ -206,6 +208,16 @@ public final class Cursors implements AutoCloseable {
     public boolean sendsFreshOutput() {
         for (Cursor cursor : cursors) {
             if (!cursor.isReplaying() && !cursor.isBehind() && !cursor.sending().isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /// Whether bins that it sends for are in a source's lane that waits. No tick of theirs would move its time.
+    public boolean awaitsFrontier() {
+        for (Cursor cursor : cursors) {
+            if (cursor.order().waits() && !cursor.sending().isEmpty()) {
                 return true;
             }
         }

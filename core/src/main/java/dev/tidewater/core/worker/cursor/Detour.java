@@ -146,11 +146,14 @@ final class Detour {
     }
 
     /// The lane's time at a record ahead of the cursor, or [Long#MAX_VALUE] if nothing may be run from there on.
-    static long timeAt(LogRecord record, long beforeMs, Upgrades upgrades) {
+    static long timeAt(LogRecord record, long beforeMs, Upgrades upgrades, BinRunner runner) {
         long atMs = Math.max(beforeMs, record.timestampMs());
         // A record without a key may be a handoff or an upgrade, which must find that no later record has been applied.
         boolean mayBeOrder = record.key().isNull() && !isTick(record);
-        boolean isBarred = mayBeOrder || (atMs != Long.MAX_VALUE && !upgrades.isLoadedThrough(atMs));
+        boolean isBarred = mayBeOrder
+                || atMs == Long.MAX_VALUE
+                || !upgrades.isLoadedThrough(atMs)
+                || runner.showsStrays(record, atMs);
         return isBarred ? Long.MAX_VALUE : atMs;
     }
 
@@ -159,7 +162,7 @@ final class Detour {
     }
 
     private void pass(LogRecord record) {
-        timeMs = timeAt(record, timeMs, upgrades);
+        timeMs = timeAt(record, timeMs, upgrades, runner);
         Holding holding = isTick(record) ? null : members.get(runner.binOf(record));
         if (holding == null || hasApplied(holding, record)) {
             return;

@@ -60,6 +60,22 @@ final class Dispatcher {
         return false;
     }
 
+    /// The same in a lane that waits, with nothing due. See [BinRunner#applyOrKeep].
+    boolean deliverToWait(LogRecord record, long stampMs) {
+        Holding holding = members.get(runner.binOf(record));
+        if (holding == null) {
+            return true;
+        }
+        boolean isDone =
+                runner.applyOrKeep(CursorMembers.binOf(holding), holding.number, record, timetable.timeMs(), stampMs);
+        if (isDone) {
+            holding.countEvents(1);
+            allowance.spendOnBuffering(holding);
+        }
+        timetable.setAlarm(holding);
+        return isDone;
+    }
+
     private boolean applyTo(Holding holding, LogReader records, LogRecord record, boolean isFresh) {
         if (!timetable.applySparse(holding)) {
             Passing passing = runner.applyAhead(CursorMembers.binOf(holding), record, timetable.timeMs(), prefetcher);

@@ -37,7 +37,7 @@ final class SuspectSearch {
     }
 
     private void pass(LogRecord record, Upgrades upgrades) {
-        timeMs = Detour.timeAt(record, timeMs, upgrades);
+        timeMs = Detour.timeAt(record, timeMs, upgrades, runner);
         Holding holding = members.get(runner.binOf(record));
         if (timeMs == Long.MAX_VALUE || holding == null || Detour.hasApplied(holding, record)) {
             return;

@@ -2,12 +2,16 @@ package dev.tidewater.core.worker.holding;
 
 import dev.tidewater.core.bridge.Skip;
 import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.model.SourceOrder;
 import org.jspecify.annotations.Nullable;
 
 /// A cursor, as one of its bins sees it: how far it has come, and what may be asked of it for that bin's sake.
 public interface BinCursor {
     /// The offset of the first record that its bins have not applied in full.
     long position();
+
+    /// The lane's, after the records before the position.
+    SourceOrder order();
 
     /// The lane's time at the position.
     long timeMs();

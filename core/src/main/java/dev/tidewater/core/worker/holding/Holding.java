@@ -246,6 +246,11 @@ public final class Holding implements Consumer<Output> {
         return phase instanceof Owning(Ownership tenure) && !tenure.isStopped();
     }
 
+    /// Whether none of the output up to this time is left to a later tenure.
+    public boolean sendsThrough(long timeMs) {
+        return phase instanceof Owning(Ownership tenure) && tenure.includes(timeMs);
+    }
+
     /// Whether none of the output of this time is another tenure's.
     public boolean sendsAllOutputOf(long timeMs) {
         return phase instanceof Owning(Ownership tenure) && tenure.includesAll(timeMs);

@@ -175,16 +175,23 @@ public final class LaneWorker implements AutoCloseable {
         for (Cursor cursor : cursors.all()) {
             if (!cursor.sending().isEmpty()
                     && !cursor.isDeferring()
-                    && (cursor.isAtEnd() || stage.kind() == Stage.Kind.EXCHANGE)) {
+                    && (cursor.isAtEnd()
+                            || stage.kind() == Stage.Kind.EXCHANGE
+                            || cursor.order().waits())) {
                 awaitedMs = Math.min(awaitedMs, cursor.nextDueMs());
             }
         }
         return awaitedMs;
     }
 
+    /// See [dev.tidewater.core.model.Layout#mayHaveStrays].
+    public boolean mayHaveStrays() {
+        return context.layout().mayHaveStrays(stage);
+    }
+
     /// How long until a tick would move the lane's time to where it is awaited.
     private long untilTickMs() {
-        long awaitedMs = isTicked ? awaitedMs() : Long.MAX_VALUE;
+        long awaitedMs = isTicked && !cursors.awaitsFrontier() ? awaitedMs() : Long.MAX_VALUE;
         if (awaitedMs == Long.MAX_VALUE || controls.isAppendingToLane()) {
             return Long.MAX_VALUE;
         }

@@ -2,9 +2,11 @@ package dev.tidewater.core.worker.report;
 
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.worker.cursor.Cursor;
+import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.lane.LaneWorker;
 import dev.tidewater.core.worker.output.AckBarrier;
 import java.util.ArrayDeque;
@@ -15,11 +17,12 @@ import java.util.List;
 public final class FrontierReporter {
     private static final long REPEAT_MS = 1_000;
     private static final int MAX_PROBES = 64;
+    private static final BinSet FORWARDER = BinSet.range(Stage.HOUSEKEEPING_BIN, Stage.HOUSEKEEPING_BIN + 1);
 
     /// Frontiers that become facts once the barrier has passed.
     private record Probe(List<WorkerMessage.Frontier> frontiers, AckBarrier sent) {}
 
-    /// One lane's output to one exchange.
+    /// One lane's output to one exchange, or its forwards to its own source.
     private static final class Feed {
         final LaneWorker lane;
         final int channel;
@@ -35,10 +38,21 @@ public final class FrontierReporter {
             this.exchange = exchange;
         }
 
+        /// Forwards leave as they are read, with the lane's time then.
+        private static boolean isForwarding(Cursor cursor) {
+            Holding holding = cursor.order().waits() ? cursor.member(Stage.HOUSEKEEPING_BIN) : null;
+            return holding != null && holding.sendsThrough(cursor.timeMs());
+        }
+
         void probe() {
             List<WorkerMessage.Frontier> now = new ArrayList<>(1);
             for (Cursor cursor : lane.cursors.all()) {
-                if (!cursor.sending().isEmpty()) {
+                if (exchange == lane.id.stage()) {
+                    if (isForwarding(cursor)) {
+                        now.add(new WorkerMessage.Frontier(
+                                exchange, lane.id, FORWARDER, cursor.order().stampMs()));
+                    }
+                } else if (!cursor.sending().isEmpty()) {
                     now.add(new WorkerMessage.Frontier(
                             exchange, lane.id, cursor.sending(), lane.sentBeforeMs(cursor, channel)));
                 }
@@ -58,7 +72,9 @@ public final class FrontierReporter {
     private final long writer;
     private final List<Feed> feeds = new ArrayList<>();
     private final List<LaneWorker> receivers = new ArrayList<>();
+    private final List<LaneWorker> sources = new ArrayList<>();
     private List<WorkerMessage.Want> reportedWants = List.of();
+    private List<WorkerMessage.Order> reportedOrders = List.of();
     private long checkedMs = Long.MIN_VALUE / 2;
     private long repeatedMs = Long.MIN_VALUE / 2;
     private long intervalMs = 2;
@@ -78,6 +94,9 @@ public final class FrontierReporter {
         }
         if (lane.stage.kind() == Stage.Kind.EXCHANGE) {
             receivers.add(lane);
+        } else if (lane.mayHaveStrays()) {
+            sources.add(lane);
+            feeds.add(new Feed(lane, channels.indexOf(new Channel.Forward(lane.id.stage())), lane.id.stage()));
         }
     }
 
@@ -112,11 +131,28 @@ public final class FrontierReporter {
         List<WorkerMessage.Want> wants = wants();
         boolean tellWants = inFull || !wants.equals(reportedWants);
         repeatedMs = inFull ? nowMs : repeatedMs;
-        if (!frontiers.isEmpty() || (tellWants && !wants.isEmpty())) {
-            link.sendToLeader(new WorkerMessage.Frontiers(frontiers, tellWants ? wants : List.of(), writer));
+        List<WorkerMessage.Order> orders = orders();
+        if (!frontiers.isEmpty()
+                || (tellWants && !wants.isEmpty())
+                || (inFull && !orders.isEmpty())
+                || !orders.equals(reportedOrders)) {
+            link.sendToLeader(new WorkerMessage.Frontiers(frontiers, tellWants ? wants : List.of(), writer, orders));
             checkedMs = nowMs;
         }
         reportedWants = wants;
+        reportedOrders = orders;
+    }
+
+    private List<WorkerMessage.Order> orders() {
+        List<WorkerMessage.Order> orders = new ArrayList<>();
+        for (LaneWorker lane : sources) {
+            for (Cursor cursor : lane.cursors.all()) {
+                if (!cursor.sending().isEmpty()) {
+                    orders.add(new WorkerMessage.Order(lane.id, cursor.order()));
+                }
+            }
+        }
+        return orders;
     }
 
     /// A sender knows of a record one trip through the log before its receiver does, so both speak up.
@@ -124,16 +160,25 @@ public final class FrontierReporter {
         List<WorkerMessage.Want> wants = new ArrayList<>();
         for (Feed feed : feeds) {
             long latestMs = feed.lane.outlet.latestMs(feed.channel);
-            if (latestMs > 0) {
+            if (latestMs > 0 && feed.exchange != feed.lane.id.stage()) {
                 wants.add(new WorkerMessage.Want(feed.exchange, latestMs));
             }
         }
         for (LaneWorker lane : receivers) {
-            long awaitedMs = lane.awaitedMs();
-            if (awaitedMs != Long.MAX_VALUE) {
-                wants.add(new WorkerMessage.Want(lane.id.stage(), awaitedMs));
+            addWant(lane, wants);
+        }
+        for (LaneWorker lane : sources) {
+            if (lane.cursors.awaitsFrontier()) {
+                addWant(lane, wants);
             }
         }
         return wants;
+    }
+
+    private static void addWant(LaneWorker lane, List<WorkerMessage.Want> wants) {
+        long awaitedMs = lane.awaitedMs();
+        if (awaitedMs != Long.MAX_VALUE) {
+            wants.add(new WorkerMessage.Want(lane.id.stage(), awaitedMs));
+        }
     }
 }

@@ -1,0 +1,32 @@
+package dev.tidewater.core.model;
+
+/// Whether a lane waits for events that producers have put in its source's other lanes. It follows from the lane's
+/// records alone. See `journal/bugs/core-1.md`.
+///
+/// @param stampMs while it waits, the largest timestamp so far, which the lane's time lags
+/// @param events how many it has had while unproven
+public record SourceOrder(Mode mode, long stampMs, int events) {
+    public enum Mode {
+        /// It waits, until its source has shown that its producers place keys in their home lanes.
+        UNPROVEN,
+        /// Its time is the largest timestamp so far, and events apply as they are read. Exchanges and bridges say this
+        /// too.
+        INDEPENDENT,
+        /// Its source has had a misplaced record, so it waits for good.
+        WAITING
+    }
+
+    public static final SourceOrder INDEPENDENT = new SourceOrder(Mode.INDEPENDENT, 0, 0);
+
+    /// Before a lane's first record.
+    public static SourceOrder first(Layout layout, Stage stage) {
+        return layout.spec().trialEvents() > 0 && layout.mayHaveStrays(stage)
+                ? new SourceOrder(Mode.UNPROVEN, 0, 0)
+                : INDEPENDENT;
+    }
+
+    /// Whether events wait in their bins' agendas, and only frontier records move the lane's time.
+    public boolean waits() {
+        return mode != Mode.INDEPENDENT;
+    }
+}

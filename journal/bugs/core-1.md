@@ -1,0 +1,46 @@
+# core-1: a misplaced event counted at the time of its copy
+
+**Found by** the outside test of the core. With librdkafka's partitioner and 20 s without a worker, 14 of 20 keys had their events of the
+outage in one later window, and a key that was sent by two rules came out of order. `verify` passed.
+
+**Cause.** A copy had no time of its own, so it counted when it reached its home lane. The reference run went by the copies too.
+
+## What cannot hold
+
+A lane may give its output for a time only once it knows that no other partition holds an earlier record of its keys. Take two runs that are the same in
+the home lane, with the other lane's worker down. In one the other partition holds such a record. The home lane cannot tell them apart, so it waits in both or is wrong in one.
+Its own worker could read the other partitions, but then every worker reads the whole source, and every event waits for a tick in every lane.
+So a source cannot both be independent and be right about its very first misplaced records.
+
+## The fix
+
+A source's lane is in one of three modes (`SourceOrder`), which follow from its records and are kept in its checkpoints.
+
+| Mode | When | An event applies |
+|---|---|---|
+| Unproven | A new job, until its source has had 16 events and 3 s more with none misplaced, or one lane has had 100,000 | At a frontier |
+| Independent | After that, and a job of an earlier release | As it is read |
+| Waiting | For good, from a misplaced record, its copy, or the leader's word that another lane has met one | At a frontier |
+
+A lane that waits forwards on reading, with the record's own time in the signed origin. Events and copies lie in their bins' agendas, by time and then by
+original partition and offset. Bin 0 reports up to which timestamp its forwards are acknowledged, and the leader appends the least to all lanes. A lane changes
+to waiting *before* it takes the timestamp of the record that tells it to, so a change of partitioner during an outage is mostly exact too.
+An older job dates its copies from its version with the fourth rules on.
+
+The bound of 100,000 is there because the leader's word lands at a lane's end. Without it a new job would take all of a backlog into its state before its first output.
+
+## What is left
+
+Once a lane is independent, its source's first misplaced records count late if the lane has passed their time before it hears of them. They count once, in their
+partition's order, at the time where the lane stopped. That is milliseconds on a sound cluster, and up to the length of an outage if the home lane gets no misplaced record itself.
+`verify` now fails for it (`mistimed`), as it does for the copies of earlier releases. `StraysTest` has the case as a known bug. `flow.bridge` has no such gap.
+
+## Cost
+
+- A source that waits has a later stage's latency, and stands still while the leader or the owner of any lane's bin 0 is away. One misplaced record is enough, for good.
+- A new job's sources do so until they are proven. One with fewer than 16 events stays so.
+- Events of such a source do not pass a crowd of timers. After an outage, its whole backlog goes through the bins' agendas before any output.
+- While a lane waits, the reject of a record with no key, an unreadable key or too many bytes has the lane's time, which is 0 before the first frontier.
+- Format: two control records, `order` in checkpoints, `trialEvents` in the job record, and dated origins in sources. Each writer reports each source lane's mode once a second.
+
+**Tests.** `StraysTest` works out windows, sessions, joins, `dropRepeats` and each key's order from the brokers' timestamps. `MistimedTest` covers `verify`, and the simulator has `StraysKeepTheirTime`.

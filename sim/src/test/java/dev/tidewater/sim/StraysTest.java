@@ -1,0 +1,222 @@
+package dev.tidewater.sim;
+
+import static dev.tidewater.sim.world.Scheduler.MS;
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Aggregate;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Params;
+import dev.tidewater.api.Windows;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.sim.cluster.Cluster;
+import dev.tidewater.sim.cluster.Node;
+import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.cluster.WorkerNode;
+import dev.tidewater.sim.cluster.World;
+import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.log.Stored.Payload;
+import dev.tidewater.sim.world.Dice;
+import dev.tidewater.sim.world.Scheduler;
+import dev.tidewater.testing.KnownBug;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/// Events in other lanes than their keys' homes. What is right follows here from the brokers' timestamps alone.
+class StraysTest {
+    private static final int LANES = 4;
+    private static final List<String> KEYS =
+            IntStream.range(0, 16).mapToObj(key -> "k" + key).toList();
+    private static final IntBinaryOperator AT_HOME = (home, _) -> home;
+    private static final IntBinaryOperator IN_TURN = (home, round) -> (home + round) % LANES;
+
+    private record Event(int round, long stampMs) {}
+
+    /// Each key has an event a second, whose value is its round.
+    private static final class Timed implements Job {
+        @Override
+        public String name() {
+            return "timed";
+        }
+
+        @Override
+        public void define(Flow flow, Params params) {
+            var text = Codecs.strings();
+            var events = flow.source("in", text, text);
+            events.sink("seen", text);
+            events.window("count", Windows.tumbling(Duration.ofSeconds(5)), Aggregate.count())
+                    .map(window -> window.startMs() + " " + window.value())
+                    .sink("windows", text);
+            events.sessions("visit", Duration.ofMillis(1_500), Aggregate.count())
+                    .map(session -> session.value().toString())
+                    .sink("sessions", text);
+            events.dropRepeats("once", _ -> "same", text, Duration.ofMillis(2_500))
+                    .sink("firsts", text);
+            flow.join("near", text, events.byKey(text), events.byKey(text), Duration.ofMillis(1_500))
+                    .filter(pair -> Integer.parseInt(pair.left()) < Integer.parseInt(pair.right()))
+                    .map(pair -> pair.left() + " " + pair.right())
+                    .sink("pairs", text);
+        }
+    }
+
+    private static final class Run implements AutoCloseable {
+        final World world;
+        final Cluster cluster;
+        final Map<String, List<Event>> sent = new TreeMap<>();
+        int rounds;
+
+        Run(int format) {
+            JobSpec spec = new JobSpec(LANES, 8, 1, 2, "secret", Map.of(), format)
+                    .withTrial(format < Formats.FOURTH ? 0 : JobSpec.TRIAL_EVENTS);
+            Layout layout = new Layout(Flow.graphOf(new Timed(), Map.of()), spec);
+            world = World.of(layout, Setup.standard(2, 1), new Scheduler(null), new Dice(1));
+            cluster = new Cluster(world);
+        }
+
+        /// @param partitioner gives a lane for a key's home and the round
+        void send(int seconds, IntBinaryOperator partitioner) {
+            for (int end = rounds + seconds; rounds < end; rounds++) {
+                for (String key : KEYS) {
+                    byte[] bytes = key.getBytes(UTF_8);
+                    int home = world.layout().stage(0).laneOf(KeyHash.of(bytes, 0, bytes.length));
+                    SimPartition lane = world.input(new LaneId(0, partitioner.applyAsInt(home, rounds)));
+                    lane.produce(new Payload(bytes, Integer.toString(rounds).getBytes(UTF_8), Map.of()));
+                    sent.computeIfAbsent(key, _ -> new ArrayList<>())
+                            .add(new Event(rounds, lane.records().getLast().timestampMs()));
+                }
+                world.scheduler().runFor(SECOND);
+            }
+        }
+
+        void sendWithNoWorkers(int seconds, IntBinaryOperator partitioner) {
+            cluster.workers().forEach(WorkerNode::kill);
+            send(seconds, partitioner);
+            cluster.workers().forEach(WorkerNode::start);
+            world.scheduler().runFor(30 * SECOND);
+        }
+
+        List<String> read(String sink, String key) {
+            return world.brokers().partitions(sink).stream()
+                    .flatMap(partition -> partition.records().stream())
+                    .filter(record -> Arrays.equals(record.payload().key(), key.getBytes(UTF_8)))
+                    .map(record -> new String(requireNonNull(record.payload().value()), UTF_8))
+                    .toList();
+        }
+
+        void assertWindows() {
+            sent.forEach((key, events) -> assertThat(read("windows", key))
+                    .as("the windows of " + key)
+                    .isEqualTo(events.stream()
+                            .collect(groupingBy(event -> event.stampMs() / 5_000 * 5_000, TreeMap::new, counting()))
+                            .entrySet()
+                            .stream()
+                            .map(window -> window.getKey() + " " + window.getValue())
+                            .toList()));
+        }
+
+        void assertAll() {
+            assertWindows();
+            for (String key : KEYS) {
+                assertThat(read("seen", key))
+                        .isEqualTo(IntStream.range(0, rounds)
+                                .mapToObj(Integer::toString)
+                                .toList());
+                assertThat(read("sessions", key)).containsExactly(Integer.toString(rounds));
+                assertThat(read("firsts", key))
+                        .isEqualTo(IntStream.range(0, rounds)
+                                .filter(round -> round % 3 == 0)
+                                .mapToObj(Integer::toString)
+                                .toList());
+                assertThat(read("pairs", key))
+                        .isEqualTo(IntStream.range(1, rounds)
+                                .mapToObj(round -> (round - 1) + " " + round)
+                                .toList());
+            }
+        }
+
+        @Override
+        public void close() {
+            cluster.nodes().forEach(Node::kill);
+        }
+    }
+
+    @Test
+    void eventsKeepTheirTimesAndOrderFromANewJobsFirstRecord() {
+        try (Run run = new Run(Formats.NEWEST)) {
+            // No misplaced record lies in lane 0, so nothing but its trial has it wait for those that belong there.
+            run.sendWithNoWorkers(20, (home, round) -> round % 2 == 0 ? home : 1);
+            run.assertAll();
+        }
+    }
+
+    @Test
+    void andThroughAnOutage() {
+        try (Run run = new Run(Formats.NEWEST)) {
+            run.send(10, IN_TURN);
+            run.sendWithNoWorkers(20, IN_TURN);
+            run.assertAll();
+        }
+    }
+
+    @Test
+    void andIfAProvenSourceGetsAnotherPartitionerDuringOne() {
+        try (Run run = new Run(Formats.NEWEST)) {
+            run.send(13, AT_HOME);
+            // Every lane has a misplaced record in the next round, and stops its time there.
+            run.sendWithNoWorkers(20, IN_TURN);
+            run.assertAll();
+        }
+    }
+
+    @Test
+    void anOlderJobKeepsThemOnceItHasTheNewRules() {
+        try (Run run = new Run(Formats.THIRD)) {
+            run.send(20, AT_HOME);
+            run.send(2, IN_TURN);
+            run.sendWithNoWorkers(20, IN_TURN);
+            run.assertAll();
+        }
+    }
+
+    @Test
+    void aSourceWithNoMisplacedRecordSoonWaitsForNobody() {
+        try (Run run = new Run(Formats.NEWEST)) {
+            run.send(10, AT_HOME);
+            run.cluster.coordinators().forEach(node -> node.machine().pause());
+            run.cluster.workers().getFirst().machine().pause();
+            run.send(5, AT_HOME);
+            run.world.scheduler().runFor(100 * MS);
+
+            assertThat(KEYS.stream().map(key -> run.read("seen", key).size()))
+                    .contains(10, 15)
+                    .containsOnly(10, 15);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "core-1", failsWith = "the windows of")
+    void theFirstMisplacedRecordsOfAProvenSourceKeepTheirTimesToo() {
+        try (Run run = new Run(Formats.NEWEST)) {
+            run.send(10, AT_HOME);
+            run.sendWithNoWorkers(20, (home, round) -> round % 2 == 0 ? home : 1);
+            run.assertWindows();
+        }
+    }
+}

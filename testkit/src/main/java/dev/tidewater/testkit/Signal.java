@@ -1,0 +1,20 @@
+package dev.tidewater.testkit;
+
+/// What Tidewater has signed on a record of a source, as far as it concerns misplaced records.
+public sealed interface Signal {
+    Signal NONE = new None();
+
+    record None() implements Signal {}
+
+    /// The record is the copy of a misplaced one that had this time.
+    record Dated(long timeMs) implements Signal {}
+
+    /// The copies of all misplaced records before this time are earlier in the lane.
+    record Frontier(long timeMs) implements Signal {}
+
+    /// Another lane has met a misplaced record.
+    record Await() implements Signal {}
+
+    /// A new job's source has had no misplaced record for a while.
+    record Proceed() implements Signal {}
+}
