@@ -1,7 +1,9 @@
 package dev.tidewater.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.model.Topic;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,14 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /// Decompresses one batch a piece at a time, because a megabyte may stand for more than the heap holds.
 final class Decompressor {
-    /// A larger record is shown with a null key and value and no headers, which makes it a reject.
-    static final int MAX_RECORD_BYTES = Graph.MAX_RECORD_BYTES + (64 << 10);
+    /// A larger record is shown with a null key and value and only a header that says so, which makes it a reject.
+    static final int MAX_RECORD_BYTES = Topic.MAX_INPUT_BYTES;
 
     private static final int PIECE_BYTES = 128 << 10;
     /// Enough for a record's attributes, time delta and offset delta.
     private static final int PREFIX_BYTES = 16;
 
-    private static final byte[] NULL_KEY_AND_VALUE_NO_HEADERS = {1, 1, 0};
+    private static final byte[] BLANK = blank();
 
     private final int codec;
     private final ByteBuffer compressed;
@@ -92,8 +94,18 @@ final class Decompressor {
         prefix.get();
         ByteUtils.readVarlong(prefix);
         ByteUtils.readVarint(prefix);
-        out.putVarint(2L * (prefix.position() + NULL_KEY_AND_VALUE_NO_HEADERS.length));
+        out.putVarint(2L * (prefix.position() + BLANK.length));
         out.putBytes(prefix.array(), 0, prefix.position());
-        out.putBytes(NULL_KEY_AND_VALUE_NO_HEADERS);
+        out.putBytes(BLANK);
+    }
+
+    /// A null key, a null value, and one header with an empty value. The numbers are zigzag varints.
+    private static byte[] blank() {
+        ByteWriter out = new ByteWriter();
+        out.putBytes(new byte[] {1, 1, 2});
+        out.putVarint(2L * Topic.TOO_LARGE_HEADER.length());
+        out.putBytes(Topic.TOO_LARGE_HEADER.getBytes(UTF_8));
+        out.putVarint(0);
+        return out.toArray();
     }
 }

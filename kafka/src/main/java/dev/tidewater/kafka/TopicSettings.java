@@ -17,8 +17,8 @@ final class TopicSettings {
     private static final Duration SINK_RETENTION = Duration.ofDays(7);
     private static final Duration PULSE_RETENTION = Duration.ofMinutes(10);
     /// Kafka's default: 1 MiB, and the 12 bytes that precede a batch.
-    private static final int SOURCE_BATCH_BYTES = (1 << 20) + 12;
-    /// Managed clusters take no larger batch. It holds any record but one with keys of megabytes.
+    private static final int USUAL_BATCH_BYTES = (1 << 20) + 12;
+    /// Managed clusters take no larger batch.
     private static final int CAPPED_BATCH_BYTES = 8 << 20;
     /// Trimming frees the disk a whole segment at a time.
     private static final int SEGMENT_BYTES = 128 << 20;
@@ -73,7 +73,7 @@ final class TopicSettings {
         });
         Map.of(
                         TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, minInSync(replicas),
-                        TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Math.min(maxBatchBytes(use), CAPPED_BATCH_BYTES))
+                        TopicConfig.MAX_MESSAGE_BYTES_CONFIG, leastBatchBytes(use))
                 .forEach((name, least) -> {
                     if (!valueOf(actual, name).matches("\\d+") || Long.parseLong(valueOf(actual, name)) < least) {
                         faults.add(name + " is " + valueOf(actual, name) + ", and must be at least " + least);
@@ -102,10 +102,16 @@ final class TopicSettings {
     /// An exchange record carries its cause, and a reject carries a whole exchange record and more.
     private static int maxBatchBytes(Topic.Use use) {
         return switch (use) {
-            case SOURCE, PULSE -> SOURCE_BATCH_BYTES;
+            case PULSE -> USUAL_BATCH_BYTES;
+            case SOURCE -> Topic.MAX_INPUT_BYTES;
             case EXCHANGE -> 3 * Graph.MAX_RECORD_BYTES;
             case SINK, LEDGER -> 4 * Graph.MAX_RECORD_BYTES;
         };
+    }
+
+    /// [SourceLimits] raises that of a source which needs more.
+    private static int leastBatchBytes(Topic.Use use) {
+        return use == Topic.Use.SOURCE ? USUAL_BATCH_BYTES : Math.min(maxBatchBytes(use), CAPPED_BATCH_BYTES);
     }
 
     private static int minInSync(int replicas) {

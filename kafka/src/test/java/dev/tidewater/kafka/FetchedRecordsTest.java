@@ -1,6 +1,7 @@
 package dev.tidewater.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,7 @@ import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.Topic;
 import java.io.ByteArrayOutputStream;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
@@ -270,6 +272,8 @@ class FetchedRecordsTest {
         FetchedRecords records = at(0);
         records.add(batch.buffer(), null);
         assertThat(Seen.of(records.peek())).isEqualTo(new Seen(0, 1, "null", "null", "absent"));
+        assertThat(requireNonNull(records.peek()).header(Topic.TOO_LARGE_HEADER.getBytes(UTF_8)))
+                .isNotNull();
         records.advance();
         assertThat(Seen.of(records.peek())).isEqualTo(new Seen(1, 2, "68", "68", "absent"));
     }

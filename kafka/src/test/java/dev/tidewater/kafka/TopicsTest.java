@@ -73,6 +73,29 @@ class TopicsTest extends OnSharedBrokers {
     }
 
     @Test
+    void aSourceWithKafkasUsualLimitIsMadeToTakeTheLargestCopy() throws Exception {
+        brokers.admin
+                .createTopics(List.of(new NewTopic(name, 2, (short) 3)))
+                .all()
+                .get();
+        SourceLimits.raise(brokers.topics, name);
+
+        ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
+        String limit = "";
+        for (int tries = 0; tries < 600 && !limit.equals("4259840"); tries++) {
+            Thread.sleep(50);
+            limit = brokers.admin
+                    .describeConfigs(List.of(topic))
+                    .all()
+                    .get()
+                    .get(topic)
+                    .get("max.message.bytes")
+                    .value();
+        }
+        assertThat(limit).isEqualTo("4259840");
+    }
+
+    @Test
     void aManagedClusterKeepsItsOwnValuesWhereTheyAreSafe() {
         Partition sink = new Partition("managed-" + name, 0);
         brokers.setup.create(List.of(new Topic(sink.topic(), 1, Topic.Use.SINK)), Durability.REPLICATED);

@@ -44,8 +44,6 @@ class StraysTest {
     private static final int LANES = 4;
     private static final List<String> KEYS =
             IntStream.range(0, 16).mapToObj(key -> "k" + key).toList();
-    private static final IntBinaryOperator AT_HOME = (home, _) -> home;
-    private static final IntBinaryOperator IN_TURN = (home, round) -> (home + round) % LANES;
 
     private record Event(int round, long stampMs) {}
 
@@ -157,6 +155,10 @@ class StraysTest {
         }
     }
 
+    private static int inTurn(int home, int round) {
+        return (home + round) % LANES;
+    }
+
     @Test
     void eventsKeepTheirTimesAndOrderFromANewJobsFirstRecord() {
         try (Run run = new Run(Formats.NEWEST)) {
@@ -169,8 +171,8 @@ class StraysTest {
     @Test
     void andThroughAnOutage() {
         try (Run run = new Run(Formats.NEWEST)) {
-            run.send(10, IN_TURN);
-            run.sendWithNoWorkers(20, IN_TURN);
+            run.send(10, StraysTest::inTurn);
+            run.sendWithNoWorkers(20, StraysTest::inTurn);
             run.assertAll();
         }
     }
@@ -178,9 +180,9 @@ class StraysTest {
     @Test
     void andIfAProvenSourceGetsAnotherPartitionerDuringOne() {
         try (Run run = new Run(Formats.NEWEST)) {
-            run.send(13, AT_HOME);
+            run.send(13, (home, _) -> home);
             // Every lane has a misplaced record in the next round, and stops its time there.
-            run.sendWithNoWorkers(20, IN_TURN);
+            run.sendWithNoWorkers(20, StraysTest::inTurn);
             run.assertAll();
         }
     }
@@ -188,9 +190,9 @@ class StraysTest {
     @Test
     void anOlderJobKeepsThemOnceItHasTheNewRules() {
         try (Run run = new Run(Formats.THIRD)) {
-            run.send(20, AT_HOME);
-            run.send(2, IN_TURN);
-            run.sendWithNoWorkers(20, IN_TURN);
+            run.send(20, (home, _) -> home);
+            run.send(2, StraysTest::inTurn);
+            run.sendWithNoWorkers(20, StraysTest::inTurn);
             run.assertAll();
         }
     }
@@ -198,10 +200,10 @@ class StraysTest {
     @Test
     void aSourceWithNoMisplacedRecordSoonWaitsForNobody() {
         try (Run run = new Run(Formats.NEWEST)) {
-            run.send(10, AT_HOME);
+            run.send(10, (home, _) -> home);
             run.cluster.coordinators().forEach(node -> node.machine().pause());
             run.cluster.workers().getFirst().machine().pause();
-            run.send(5, AT_HOME);
+            run.send(5, (home, _) -> home);
             run.world.scheduler().runFor(100 * MS);
 
             assertThat(KEYS.stream().map(key -> run.read("seen", key).size()))
@@ -211,10 +213,36 @@ class StraysTest {
     }
 
     @Test
+    void oneSizeLimitHoldsInEveryLane() {
+        try (Run run = new Run(Formats.NEWEST)) {
+            byte[] key = "k0".getBytes(UTF_8);
+            for (int size : List.of(1_010_000, (4 << 20) + 1)) {
+                // Lane 1 is the key's home.
+                for (int lane : List.of(0, 1)) {
+                    run.world
+                            .input(new LaneId(0, lane))
+                            .produce(new Payload(
+                                    key, "0".repeat(size - key.length).getBytes(UTF_8), Map.of()));
+                }
+            }
+            run.world.scheduler().runFor(10 * SECOND);
+
+            assertThat(run.read("seen", "k0")).extracting(String::length).containsExactly(1_009_998, 1_009_998);
+            assertThat(run.world.brokers().partitions("timed.rejects").stream()
+                            .flatMap(partition -> partition.records().stream())
+                            .map(record -> new String(
+                                    requireNonNull(record.payload().headers().get("tidewater.reason")), UTF_8)))
+                    .hasSize(2)
+                    .allMatch(reason ->
+                            reason.matches("the record has more than 4194304 bytes .*see offset 1 of in-[01].*"));
+        }
+    }
+
+    @Test
     @KnownBug(id = "core-1", failsWith = "the windows of")
     void theFirstMisplacedRecordsOfAProvenSourceKeepTheirTimesToo() {
         try (Run run = new Run(Formats.NEWEST)) {
-            run.send(10, AT_HOME);
+            run.send(10, (home, _) -> home);
             run.sendWithNoWorkers(20, (home, round) -> round % 2 == 0 ? home : 1);
             run.assertWindows();
         }

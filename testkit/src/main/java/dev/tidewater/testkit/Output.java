@@ -1,5 +1,6 @@
 package dev.tidewater.testkit;
 
+import dev.tidewater.api.graph.Graph;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
@@ -42,5 +43,11 @@ public record Output(
 
     private static String hex(byte @Nullable [] bytes) {
         return bytes == null ? "null" : HexFormat.of().formatHex(bytes);
+    }
+
+    /// What a reject keeps of an input's key, or of its value after that key. It is no larger than any other output.
+    public static byte @Nullable [] cut(byte @Nullable [] bytes, byte @Nullable [] after) {
+        int most = Math.max(0, Graph.MAX_RECORD_BYTES - (after == null ? 0 : after.length));
+        return bytes == null || bytes.length <= most ? bytes : Arrays.copyOf(bytes, most);
     }
 }

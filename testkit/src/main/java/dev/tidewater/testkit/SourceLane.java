@@ -106,7 +106,7 @@ public final class SourceLane {
                 ownMs = datedMs;
                 lateMs = Math.max(0, timeMs - datedMs);
             }
-            if (isKeyed && ownMs > timeMs) {
+            if (key != null && isKeyed && ownMs > timeMs && !StageRun.isTooLarge(key, input.value())) {
                 waiting.add(new Waiting(ownMs, Causes.ofEvent(place.lane(), place.offset()), input));
             } else {
                 run.apply(timeMs, Causes.ofEvent(lane, input.offset()), key, input.value());

@@ -5,6 +5,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.guard.Guard;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,6 +98,10 @@ final class StageRun {
     void apply(long timeMs, byte[] cause, byte @Nullable [] key, byte @Nullable [] value) {
         if (key == null || key.length == 0) {
             reject(timeMs, key, value, "the key is null or empty");
+        } else if (isTooLarge(key, value)
+                && root(key, timeMs) instanceof Node.Source
+                && rules(key, timeMs) >= Rules.FOURTH) {
+            reject(timeMs, key, value, "the record has more than " + Graph.MAX_RECORD_BYTES + " bytes");
         } else if (value == null && root(key, timeMs) instanceof Node.Source source && source.tombstone() != null) {
             Function<Object, Object> tombstone = source.tombstone();
             attempt(
@@ -113,6 +118,10 @@ final class StageRun {
                     root instanceof Node.Source source ? source.valueCodec() : ((Node.Exchange) root).valueCodec();
             attempt(timeMs, cause, new Bytes(key), value, step -> step.pass(root.id(), Codecs.decode(codec, value)));
         }
+    }
+
+    static boolean isTooLarge(byte[] key, byte @Nullable [] value) {
+        return (long) key.length + (value == null ? 0 : value.length) > Graph.MAX_RECORD_BYTES;
     }
 
     /// Runs inputs to no effect, until they find all that they read of the earlier state.
@@ -174,7 +183,13 @@ final class StageRun {
 
     private void reject(long timeMs, byte @Nullable [] key, byte @Nullable [] value, String reason) {
         if (!isRehearsing) {
-            onOutput.accept(new Output(topology.graph().rejectsTopic(), lane, timeMs, key, value, reason));
+            onOutput.accept(new Output(
+                    topology.graph().rejectsTopic(),
+                    lane,
+                    timeMs,
+                    Output.cut(key, null),
+                    Output.cut(value, key),
+                    reason));
         }
     }
 }

@@ -2,6 +2,7 @@ package dev.tidewater.testkit;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
@@ -104,12 +105,19 @@ final class Step {
         if (newKeyBytes.length == 0) {
             throw new IllegalArgumentException("the key for stage '" + exchange.name() + "' is empty");
         }
+        byte[] itsCause = Causes.ofRecord(cause, exchanged.size());
+        // A cluster sends a kind, the time and the cause, which has a timer's key, as part of the value.
+        ByteWriter head = new ByteWriter();
+        head.putByte(0);
+        head.putVarint(timeMs);
+        head.putVarint(itsCause.length + 1L);
+        int takenBytes = newKeyBytes.length + head.length() + itsCause.length;
         exchanged.add(new ExchangeRecord(
                 topology.stageOf(exchange.id()),
                 timeMs,
-                Causes.ofRecord(cause, exchanged.size()),
+                itsCause,
                 newKeyBytes,
-                encodeOutput(exchange.valueCodec(), value, newKeyBytes.length)));
+                encodeOutput(exchange.valueCodec(), value, takenBytes)));
     }
 
     private byte[] encodeOutput(Codec<Object> codec, Object value, int keyLength) {

@@ -3,6 +3,7 @@ package dev.tidewater.core.bin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.LogRecord;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /// A call that meets a cold cell changes nothing and says so. The caller makes it again later.
 public final class BinRunner {
     private static final byte[] ORIGIN_HEADER = Origin.HEADER.getBytes(UTF_8);
+
+    private static final byte[] TOO_LARGE_HEADER = Topic.TOO_LARGE_HEADER.getBytes(UTF_8);
+    private static final String TOO_LARGE = "the record has more than " + Graph.MAX_RECORD_BYTES + " bytes";
 
     private final LaneId lane;
     private final Stage stage;
@@ -152,8 +156,9 @@ public final class BinRunner {
         }
         Origin copied = originOf(record);
         Origin place = copied != null ? copied : new Origin(lane, record.offset(), stampMs);
-        if (place.timeMs() <= timeMs) {
-            return event(bin, record, timeMs, false); // The lane had come this far before it began to wait.
+        // The lane can have come that far only before it began to wait.
+        if (place.timeMs() <= timeMs || sizeOf(record) > Graph.MAX_RECORD_BYTES) {
+            return event(bin, record, timeMs, false);
         }
         if (copied != null) {
             if (!bin.isFirstCopy(copied)) {
@@ -269,7 +274,8 @@ public final class BinRunner {
         }
         step.begin(bin, timeMs, record.key());
         step.cause = eventCause;
-        String rejection = programs.at(timeMs).runRecord(record.value());
+        String rejection =
+                isTooLarge(record, timeMs) ? TOO_LARGE : programs.at(timeMs).runRecord(record.value());
         if ((aheadOfTimers && (rejection != null || hasTimedOutput(bin)))
                 || !committer.finish(bin, rejection, record.value(), null)) {
             return false;
@@ -280,10 +286,21 @@ public final class BinRunner {
         return true;
     }
 
+    private boolean isTooLarge(LogRecord record, long timeMs) {
+        return sizeOf(record) > Graph.MAX_RECORD_BYTES && rulesAt(timeMs) >= Rules.FOURTH;
+    }
+
+    private static long sizeOf(LogRecord record) {
+        return (long) record.key().length() + Math.max(record.value().length(), 0);
+    }
+
     /// A bridge leaves it to this lane to reject what cannot be an event. See [dev.tidewater.core.bridge.Copies].
     private void rejectKeyless(Bin bin, LogRecord record, long timeMs) {
         Origin origin = originOf(record);
-        if (origin == null) {
+        if (record.header(TOO_LARGE_HEADER) != null) {
+            String where = "; see offset " + record.offset() + " of " + stage.partition(lane.index());
+            committer.reject(bin, timeMs, record, TOO_LARGE + where);
+        } else if (origin == null) {
             committer.reject(bin, timeMs, record, "the key is null or empty");
         } else if (bin.isFirstCopy(origin)) {
             bin.noteCopy(origin);
@@ -323,7 +340,9 @@ public final class BinRunner {
         if (step.isCold) {
             return false;
         }
-        if (rejection == null && key.length() + value.length() > Topic.MAX_FORWARD_BYTES) {
+        if (rejection == null && ownMs != 0 && sizeOf(record) > Graph.MAX_RECORD_BYTES) {
+            rejection = TOO_LARGE;
+        } else if (rejection == null && ownMs == 0 && key.length() + value.length() > Topic.MAX_FORWARD_BYTES) {
             rejection = "too large to forward to " + home.topic();
         }
         if (rejection != null) {
@@ -397,7 +416,7 @@ public final class BinRunner {
     /// have applied all that comes before it for its key.
     public void tryEvent(Bin bin, LogRecord record, long timeMs) {
         Origin origin = originOf(record);
-        if (isAtHome(record) && (origin == null || bin.isFirstCopy(origin))) {
+        if (isAtHome(record) && !isTooLarge(record, timeMs) && (origin == null || bin.isFirstCopy(origin))) {
             committer.offset = record.offset();
             step.begin(bin, timeMs, record.key());
             step.cause = eventCause;

@@ -97,7 +97,7 @@ final class Committer {
         produce(bin, Stage.REJECTS, timeMs, null);
     }
 
-    /// Only a compressed input can be too large for the rejects. It is cut short, and the reason says where it is.
+    /// An input that is too large for the rejects is cut short, and the reason says where it is.
     private void setReject(Slice key, Slice value, String reason) {
         int keyLength = Math.min(key.length(), Graph.MAX_RECORD_BYTES);
         int valueLength = Math.min(value.length(), Graph.MAX_RECORD_BYTES - Math.max(keyLength, 0));

@@ -1,8 +1,17 @@
 package dev.tidewater.core.model;
 
+import dev.tidewater.api.graph.Graph;
 /// A topic that Tidewater creates. All are stamped by the broker's clock.
+
 public record Topic(String name, int partitions, Use use) {
-    /// The largest key and value, together, that can be copied into a source, whose batches are limited to 1 MiB.
+    /// The largest batch of a source, and the largest record that is read from a compressed one. It holds the copy of
+    /// any input that is not too large for the job.
+    public static final int MAX_INPUT_BYTES = Graph.MAX_RECORD_BYTES + (64 << 10);
+
+    /// Stands in for the contents of a compressed record that is larger.
+    public static final String TOO_LARGE_HEADER = "tidewater.too-large";
+
+    /// The largest key and value, together, that a bridge copies, and a source before the fourth rules.
     public static final int MAX_FORWARD_BYTES = 1_000_000;
 
     /// What a topic is for, which decides its retention and size limit.

@@ -3,6 +3,7 @@ package dev.tidewater.core.bin;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.KeyedFunction;
@@ -226,5 +227,22 @@ class BinRunnerTest {
         second.workOff(10);
 
         assertThat(second.outputs).containsExactly(List.of("1 a=" + value), List.of());
+    }
+
+    @Test
+    void theOldKeyThatATimerSendsAlongCountsTowardsTheSizeOfARecord() {
+        OneBin one = new OneBin(
+                0,
+                1 << 30,
+                events -> events.sessions("visit", Duration.ofMillis(5), Aggregate.count())
+                        .map(_ -> "n")
+                        .keyBy("again", value -> value.repeat(2 << 20), Codecs.strings(), Codecs.strings())
+                        .sink("out", Codecs.strings()));
+
+        one.applyInTurn(OneBin.Event.of(10, "k".repeat(3 << 20), "x"));
+        one.workOff(20);
+
+        assertThat(one.outputs.get(0)).hasSize(1);
+        assertThat(one.outputs.get(1)).isEmpty();
     }
 }

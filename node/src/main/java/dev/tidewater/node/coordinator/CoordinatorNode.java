@@ -5,7 +5,10 @@ import dev.tidewater.core.coordinator.frontier.Aggregator;
 import dev.tidewater.core.coordinator.frontier.ExchangeBoard;
 import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
 import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.plan.PaceLimits;
+import dev.tidewater.kafka.SourceLimits;
+import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
@@ -22,9 +25,14 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import org.apache.kafka.common.KafkaException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// A running coordinator. Its ports and threads last as long as the process, which may end at any moment.
 public final class CoordinatorNode {
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
+
     private final CoordinatorLoop loop = new CoordinatorLoop();
     private final AggregatorLoop aggregation = new AggregatorLoop();
 
@@ -49,6 +57,9 @@ public final class CoordinatorNode {
                 .name("aggregator")
                 .start(() -> aggregation.run(
                         cluster.kafka(), log -> new Aggregator(cluster.layout(), board, log, new SystemClock())));
+        if (cluster.job().spec().format() < Formats.FOURTH) {
+            Thread.ofPlatform().name("source-limits").daemon().start(() -> raiseSourceLimits(cluster));
+        }
         Thread.ofPlatform().name("janitor").daemon().start(janitor);
         Thread.ofPlatform()
                 .name("coordinator")
@@ -64,6 +75,16 @@ public final class CoordinatorNode {
                                 logbook,
                                 new SystemClock(),
                                 planner::execute)));
+    }
+
+    /// A job of an earlier release may be restarted without `up` or `create`. Its nodes need not have the right to do
+    /// this.
+    private static void raiseSourceLimits(Cluster cluster) {
+        try (Topics topics = Topics.open(cluster.kafka())) {
+            SourceLimits.raise(topics, cluster.layout());
+        } catch (KafkaException e) {
+            LOG.warn("Unless that has been done, {}", e.getMessage());
+        }
     }
 
     private void deliver(WorkerMessage message) {

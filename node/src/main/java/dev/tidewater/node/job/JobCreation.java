@@ -10,6 +10,8 @@ import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.FenceSelfTest;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.KafkaConfig;
+import dev.tidewater.kafka.SourceLimits;
+import dev.tidewater.kafka.TopicIdentity;
 import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.Config;
@@ -75,6 +77,7 @@ public final class JobCreation {
         KafkaConfig kafka = job.bind(config.kafka(), layout);
         try (Topics topics = Topics.open(kafka)) {
             new TopicSetup(topics).check(layout, job.durability());
+            SourceLimits.raise(topics, layout);
             if (hasRun(topics, layout)) {
                 StoreClaim.demand(job.store(config), job.id());
             }
@@ -109,6 +112,8 @@ public final class JobCreation {
         Durability durability = config.find(Setting.DURABILITY).orElseGet(new TopicSetup(topics)::defaultDurability);
         progress.accept(
                 "Creating the topics of %s: %s, %s".formatted(graph.name(), layout.spec(), Values.word(durability)));
+        Map<String, TopicIdentity> created = new TopicSetup(topics).create(layout, durability);
+        SourceLimits.raise(topics, layout);
         return new JobRecord(
                 JobRecord.VERSION,
                 UUID.randomUUID().toString(),
@@ -118,7 +123,7 @@ public final class JobCreation {
                 layout.spec(),
                 durability,
                 fencing,
-                new TopicSetup(topics).create(layout, durability),
+                created,
                 store);
     }
 

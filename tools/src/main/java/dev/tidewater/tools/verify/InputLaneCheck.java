@@ -192,7 +192,8 @@ final class InputLaneCheck {
     }
 
     private void expectForward(ConsumerRecord<byte[], byte[]> record) {
-        if (record.key().length + (record.value() == null ? 0 : record.value().length) > Topic.MAX_FORWARD_BYTES) {
+        int mostBytes = reference != null && reference.waits() ? Graph.MAX_RECORD_BYTES : Topic.MAX_FORWARD_BYTES;
+        if (record.key().length + (record.value() == null ? 0 : record.value().length) > mostBytes) {
             expectReject(record);
         } else {
             notes.stray(
@@ -208,7 +209,8 @@ final class InputLaneCheck {
         if (rejects != null) {
             rejects.expect(record, timeMs);
         } else {
-            outputs.expect(graph.rejectsTopic(), timeMs, record.key(), record.value());
+            byte[] key = Output.cut(record.key(), null);
+            outputs.expect(graph.rejectsTopic(), timeMs, key, Output.cut(record.value(), key));
         }
     }
 

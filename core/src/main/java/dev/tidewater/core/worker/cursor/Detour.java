@@ -150,11 +150,8 @@ final class Detour {
         long atMs = Math.max(beforeMs, record.timestampMs());
         // A record without a key may be a handoff or an upgrade, which must find that no later record has been applied.
         boolean mayBeOrder = record.key().isNull() && !isTick(record);
-        boolean isBarred = mayBeOrder
-                || atMs == Long.MAX_VALUE
-                || !upgrades.isLoadedThrough(atMs)
-                || runner.showsStrays(record, atMs);
-        return isBarred ? Long.MAX_VALUE : atMs;
+        boolean isBarred = mayBeOrder || (atMs != Long.MAX_VALUE && !upgrades.isLoadedThrough(atMs));
+        return isBarred || runner.showsStrays(record, atMs) ? Long.MAX_VALUE : atMs;
     }
 
     private static boolean isTick(LogRecord record) {

@@ -134,7 +134,15 @@ class SinkScanTest {
         List<Long> sinkEnds = Collections.nCopies(rig.layout.stage(0).sinks(0).size(), 0L);
         rig.record(new LedgerRecord.Published(
                 new Checkpoint(
-                        new CheckpointId(OTHER.id(), 1), 5, CHECKPOINT_MS, sinkEnds, List.of(), null, null, takenMs, null),
+                        new CheckpointId(OTHER.id(), 1),
+                        5,
+                        CHECKPOINT_MS,
+                        sinkEnds,
+                        List.of(),
+                        null,
+                        null,
+                        takenMs,
+                        null),
                 List.of(new LedgerRecord.Part(BIN, 1, CheckpointId.ORIGIN))));
         rig.record(new LedgerRecord.Evicted(1, OTHER.id(), "silent"));
         rig.assign(2, SELF, Tenure.AT_ONCE);

@@ -1,0 +1,3 @@
+# connectors-8
+
+See [core-4](core-4.md), which has the same cause.
