@@ -19,6 +19,7 @@ import java.time.DayOfWeek;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
@@ -55,6 +56,8 @@ public final class CuriousJob implements Job {
 
     record Card(Suit suit) {}
 
+    public record Tags(LinkedHashSet<String> all) {}
+
     public record Named(@JsonSerialize(using = ToStringSerializer.class) @JsonProperty("n") int name) {}
 
     private final int taxWhenLoaded = tax();
@@ -77,6 +80,10 @@ public final class CuriousJob implements Job {
         flow.source("questions", Codecs.strings(), Codecs.strings())
                 .map(question -> "" + (question.equals("defined-plug-in") ? taxWhenDefined : answer(question)))
                 .sink("answers", Codecs.strings());
+        if (params.text("key", "plain").equals("linked")) {
+            flow.source("tags", Codecs.strings(), Codecs.json(Tags.class))
+                    .keyBy("by-tags", tags -> tags, Codecs.json(Tags.class), Codecs.json(Tags.class));
+        }
     }
 
     private static int tax() {

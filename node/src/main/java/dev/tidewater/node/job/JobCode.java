@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.graph.CodecFlaws;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Rules;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
+import java.util.function.Supplier;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
@@ -111,8 +113,21 @@ public record JobCode(
     }
 
     public Graph graph(Map<String, String> params) {
+        return define(() -> Flow.graphOf(job, params));
+    }
+
+    /// The same, but refusing the flaws with which an existing job may go on.
+    Graph graphOfNewJob(Map<String, String> params) {
+        return define(() -> {
+            Graph graph = Flow.graphOf(job, params);
+            CodecFlaws.refuseAny(graph);
+            return graph;
+        });
+    }
+
+    private Graph define(Supplier<Graph> definition) {
         try {
-            return JobEnvironment.callWith(loader, () -> Rules.during(rules, () -> Flow.graphOf(job, params)));
+            return JobEnvironment.callWith(loader, () -> Rules.during(rules, definition));
         } catch (IllegalArgumentException e) {
             throw new UserError("The job '%s' cannot be set up: %s".formatted(job.name(), e.getMessage()), e);
         } catch (LinkageError e) {

@@ -92,7 +92,7 @@ public final class JobCreation {
 
     private static JobRecord draft(Config config, JobCode code, Topics topics, Consumer<String> progress) {
         Map<String, String> params = config.under(Setting.PARAM_PREFIX);
-        Graph graph = code.graph(params);
+        Graph graph = code.graphOfNewJob(params);
         String store = config.store();
         Layout layout = new Layout(graph, spec(config, bridgedStarts(graph, topics)));
         BinRunner.check(layout);

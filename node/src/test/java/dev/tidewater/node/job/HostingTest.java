@@ -105,6 +105,14 @@ class HostingTest {
     }
 
     @Test
+    void aToleratedFlawRefusesOnlyANewJob() {
+        JobCode code = load(Hosting.ISOLATED);
+        assertThat(code.graph(Map.of("key", "linked")).name()).isEqualTo("curious");
+        assertThatThrownBy(() -> code.graphOfNewJob(Map.of("key", "linked")))
+                .hasMessageContainingAll("cannot be set up", "would be different keys");
+    }
+
+    @Test
     void theMachinesZoneAndLocaleDoNotShow() {
         JobEnvironment before = JobEnvironment.current();
         new JobEnvironment("Asia/Tokyo", Locale.GERMANY, Locale.GERMANY, Locale.GERMANY).install();
