@@ -2,17 +2,14 @@ package dev.tidewater.kafka;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Topic;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.KafkaException;
 
 /// A value that is decided once, such as a job's specification. It is the first record of a topic of its own, so
 /// processes that propose different values at the same time all learn the same one. Both methods block.
@@ -46,14 +43,10 @@ public final class WriteOnceRecord {
                         List.of(new Topic(partition.topic(), 1, Topic.Use.LEDGER)),
                         Durability.SYNCED,
                         Durability.REPLICATED);
+        try (BlockingLog log = new BlockingLog(topics)) {
+            log.append(partition, value);
+        }
         try (KafkaLog log = open()) {
-            Appender appender = log.appender(partition);
-            appender.append(new Slice(), Slice.of(value));
-            log.await(
-                    "an append to " + partition, TIMEOUT, () -> appender.acknowledged() == 1 || log.failure() != null);
-            if (log.failure() != null) {
-                throw new KafkaException(log.failure());
-            }
             return first(log);
         }
     }

@@ -1,31 +1,110 @@
 package dev.tidewater.node.job;
 
+import static java.util.stream.Collectors.toSet;
+
+import dev.tidewater.api.graph.Node;
+import dev.tidewater.core.bridge.Leftovers;
+import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.kafka.BlockingLog;
+import dev.tidewater.kafka.FenceSelfTest;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.UserError;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
-/// Keeps a new job off other jobs' topics. In a shared sink, a takeover would take the other job's output for its own
-/// and skip results. In a shared source, each job would count the other's forwarded copies as events.
+/// Keeps a new job off other jobs' topics, and off what earlier jobs have left. In a shared sink, a takeover would take
+/// the other job's output for its own and skip results. Anywhere else, the other job's copies would count as events.
 final class TopicClaims {
+    private static final String SCRATCH = FenceSelfTest.topic("");
+
     private TopicClaims() {}
 
+    /// Also keeps other creations off the topics, until this one has its record.
     static void checkFree(Topics kafka, Layout layout) {
-        Set<String> existing = kafka.names();
-        for (String name : existing) {
-            String job = name.replaceFirst("\\.ledger$", "");
-            if (!job.equals(name) && !job.equals(layout.graph().name()) && existing.contains(job + ".pulse")) {
-                JobRecord.read(kafka, job).ifPresent(other -> checkApart(layout, other));
+        String job = layout.graph().name();
+        try (BlockingLog log = new BlockingLog(kafka)) {
+            Intents intents = new Intents(kafka, log);
+            intents.state(job, layout.topics().stream().map(Topic::name).toList());
+            try {
+                Set<String> existing = kafka.names();
+                checkOthers(kafka, layout, existing, intents);
+                layout.topics().stream()
+                        .filter(topic -> existing.contains(topic.name()))
+                        .forEach(topic -> checkUnused(kafka, log, layout, topic));
+            } catch (UserError e) {
+                // Another creation of this very job may have finished meanwhile, and its record then counts.
+                if (JobRecord.read(kafka, job).isEmpty()) {
+                    intents.state(job, List.of());
+                    throw e;
+                }
             }
         }
+    }
+
+    private static void checkOthers(Topics kafka, Layout layout, Set<String> existing, Intents intents) {
+        Set<String> jobs = existing.stream()
+                .flatMap(name -> Stream.of(".ledger", SCRATCH)
+                        .filter(name::endsWith)
+                        .map(suffix -> name.substring(0, name.length() - suffix.length())))
+                .filter(job -> !job.equals(layout.graph().name()))
+                .collect(toSet());
+        for (String job : jobs) {
+            boolean hasTopics = existing.contains(job + ".ledger") && existing.contains(job + ".pulse");
+            Optional<JobRecord> other = hasTopics ? JobRecord.read(kafka, job) : Optional.empty();
+            if (other.isPresent()) {
+                checkApart(layout, other.get());
+            } else if (existing.contains(job + SCRATCH)) {
+                checkApart(layout, job, intents.of(job));
+            }
+        }
+    }
+
+    private static void checkUnused(Topics kafka, BlockingLog log, Layout layout, Topic topic) {
+        String name = topic.name();
+        if (topic.use() == Topic.Use.LEDGER || topic.use() == Topic.Use.PULSE) {
+            return;
+        }
+        List<Long> ends = kafka.endOffsets(name);
+        if (ends.stream().allMatch(end -> end == 0)) {
+            return;
+        }
+        if (!isForProducers(layout, name)) {
+            throw new UserError("The job writes to %s, which has been written to before. Delete it, or name another."
+                    .formatted(name));
+        }
+        String advice = "Name another topic; to read that one, use flow.bridge.";
+        if (kafka.startOffsets(name).stream().anyMatch(start -> start > 0)) {
+            throw new UserError("The source %s no longer holds its first records. %s".formatted(name, advice));
+        }
+        for (int index = 0; index < ends.size(); index++) {
+            Partition partition = new Partition(name, index);
+            log.read(partition, 0, ends.get(index), record -> {
+                if (Leftovers.includes(record, partition, ends.size())) {
+                    throw new UserError("The source %s holds records that an earlier job added, which are no events. %s"
+                            .formatted(name, advice));
+                }
+            });
+        }
+    }
+
+    private static boolean isForProducers(Layout layout, String topic) {
+        return layout.graph().nodes().stream()
+                .anyMatch(node -> node instanceof Node.Source source
+                        && source.bridgedTopic() == null
+                        && source.topic().equals(topic));
+    }
+
+    private static void checkApart(Layout layout, String other, Set<String> intended) {
         for (Topic topic : layout.topics()) {
-            if (topic.use() == Topic.Use.SINK
-                    && existing.contains(topic.name())
-                    && kafka.endOffsets(topic.name()).stream().anyMatch(end -> end > 0)) {
+            if (intended.contains(topic.name())) {
                 throw new UserError(
-                        "The job writes to %s, which has been written to before. Delete it, or name another."
-                                .formatted(topic.name()));
+                        ("The topic %s belongs to the job '%s', which is being created. Name another. If that"
+                                        + " job has been given up, delete the topic %s and try again.")
+                                .formatted(topic.name(), other, other + SCRATCH));
             }
         }
     }

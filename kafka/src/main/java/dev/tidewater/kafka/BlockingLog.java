@@ -1,0 +1,52 @@
+package dev.tidewater.kafka;
+
+import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.apache.kafka.common.KafkaException;
+
+/// Reads and appends while a job is being created. Every method blocks.
+public final class BlockingLog implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private final KafkaLog log;
+
+    /// Nobody fences this writer, so it needs no transactional id.
+    public BlockingLog(Topics topics) {
+        log = KafkaLog.open(topics.config().withFencing(Fencing.MARKER));
+    }
+
+    public void append(Partition partition, byte[] value) {
+        Appender appender = log.appender(partition);
+        appender.append(new Slice(), Slice.of(value));
+        log.await(
+                "an append to " + partition,
+                TIMEOUT,
+                () -> appender.acknowledged() == appender.appended() || log.failure() != null);
+        if (log.failure() != null) {
+            throw new KafkaException(log.failure());
+        }
+    }
+
+    /// Shows the records before `end` that are in no transaction.
+    public void read(Partition partition, long start, long end, Consumer<LogRecord> visitor) {
+        try (LogReader reader = log.read(partition, start, Log.Isolation.REPLICATED)) {
+            while (reader.position() < end) {
+                log.await("records of " + partition, TIMEOUT, () -> reader.peek() != null || reader.position() >= end);
+                for (LogRecord record; reader.position() < end && (record = reader.peek()) != null; reader.advance()) {
+                    visitor.accept(record);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        log.close();
+    }
+}

@@ -1,0 +1,46 @@
+package dev.tidewater.node.job;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.Topic;
+import dev.tidewater.kafka.BlockingLog;
+import dev.tidewater.kafka.Durability;
+import dev.tidewater.kafka.FenceSelfTest;
+import dev.tidewater.kafka.TopicSetup;
+import dev.tidewater.kafka.Topics;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/// The topics that a job which has no record yet is about to take. Each creation states its own before it looks at
+/// the others', so of two at once at least one sees the other. They are kept in the job's scratch topic.
+record Intents(Topics kafka, BlockingLog log) {
+    /// Far longer than a creation takes.
+    private static final long VALID_MS = TimeUnit.MINUTES.toMillis(10);
+
+    /// Replaces what the job has stated before.
+    void state(String job, List<String> topics) {
+        String scratch = FenceSelfTest.topic(job);
+        new TopicSetup(kafka).create(List.of(new Topic(scratch, 1, Topic.Use.PULSE)), Durability.REPLICATED);
+        log.append(new Partition(scratch, 0), String.join(" ", topics).getBytes(UTF_8));
+    }
+
+    Set<String> of(String job) {
+        String scratch = FenceSelfTest.topic(job);
+        Set<String> topics = new HashSet<>();
+        long sinceMs = System.currentTimeMillis() - VALID_MS;
+        log.read(
+                new Partition(scratch, 0),
+                kafka.startOffsets(scratch).getFirst(),
+                kafka.endOffsets(scratch).getFirst(),
+                record -> {
+                    if (!record.value().isNull() && record.timestampMs() > sinceMs) {
+                        topics.clear();
+                        topics.addAll(List.of(new String(record.value().toArray(), UTF_8).split(" ", -1)));
+                    }
+                });
+        return topics;
+    }
+}
