@@ -1,15 +1,18 @@
 package dev.tidewater.tools.verify;
 
+import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.kafka.KafkaLog;
+import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.job.StoredLogbook;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +27,10 @@ final class LossCheck {
 
     /// One finding for each loss that is on record, accepted or not, and for each that nobody has noticed yet.
     static List<Finding> run(Cluster cluster) throws IOException {
+        List<Finding> changes = changedTopics(cluster);
+        if (!changes.isEmpty()) {
+            return changes;
+        }
         Logbook logbook;
         try (CheckpointStore store = cluster.openStore()) {
             logbook = new Logbook(new StoredLogbook(store).readNow());
@@ -36,13 +43,28 @@ final class LossCheck {
                     PATIENCE,
                     () -> areLost.values().stream().allMatch(CompletableFuture::isDone));
             areLost.forEach((seen, isLost) -> {
-                // A topic that has been deleted or made again cannot be compared either, and fails there.
+                // A topic that has been deleted or made again fails as a changed one.
                 if (!isLost.isCompletedExceptionally() && isLost.resultNow()) {
                     logbook.add(new Logbook.Found(logbook.acceptances(), System.currentTimeMillis(), seen));
                 }
             });
         }
         return logbook.losses().stream().map(LossCheck::finding).toList();
+    }
+
+    /// The comparison reads only the partitions that the job was created with, whatever topics now have their names.
+    private static List<Finding> changedTopics(Cluster cluster) {
+        List<Finding> changes = new ArrayList<>();
+        try (Topics topics = Topics.open(cluster.kafka())) {
+            for (String topic : cluster.job().topics().keySet()) {
+                try {
+                    topics.identify(topic);
+                } catch (LogGapException e) {
+                    changes.add(new Finding(Finding.Kind.LOST, 0, topic, String.valueOf(e.getMessage())));
+                }
+            }
+        }
+        return changes;
     }
 
     private static Finding finding(Loss loss) {
