@@ -1,16 +1,41 @@
 package dev.tidewater.kafka;
 
+import java.util.function.LongSupplier;
+
 /// How far the brokers' clocks are ahead of this machine's, going by the times that they give to its appends.
 ///
 /// An append is stamped between its start and its answer. The estimate moves only as far as it must to agree with
 /// that, so it stays 0 where clocks agree, and is otherwise wrong by less than a round trip.
+///
+/// A step of this machine's clock shows against the monotonic one, and is taken out until the next append.
 final class BrokerClock {
+    /// A smaller step is left to the next append.
+    private static final long LEAST_STEP_MS = 50;
+
+    private final LongSupplier wallMs;
+    private final LongSupplier monotonicMs;
+    /// The wall clock less the monotonic one, as the offset has it.
+    private long apartMs;
+
     private long offsetMs;
+    private boolean isKnown;
+
+    BrokerClock() {
+        this(System::currentTimeMillis, () -> System.nanoTime() / LoopTime.MS);
+    }
+
+    BrokerClock(LongSupplier wallMs, LongSupplier monotonicMs) {
+        this.wallMs = wallMs;
+        this.monotonicMs = monotonicMs;
+        this.apartMs = wallMs.getAsLong() - monotonicMs.getAsLong();
+    }
 
     /// @param stampMs by the broker's clock, or negative if it gave none
     /// @param answeredMs by this machine's
     void onStamped(long stampMs, long answeredMs, long tookMs) {
         if (stampMs >= 0) {
+            noteStep();
+            isKnown = true;
             // Both times are rounded down.
             long leastMs = stampMs - answeredMs - 1;
             offsetMs = Math.clamp(offsetMs, leastMs, leastMs + tookMs + 3);
@@ -18,6 +43,26 @@ final class BrokerClock {
     }
 
     long offsetMs() {
+        noteStep();
         return offsetMs;
+    }
+
+    /// Whether an append has been stamped since the start and since the last step.
+    boolean isKnown() {
+        noteStep();
+        return isKnown;
+    }
+
+    /// The thread may be paused between two readings, which must not look like a step.
+    private void noteStep() {
+        long beforeMs = monotonicMs.getAsLong();
+        long nowMs = wallMs.getAsLong();
+        long afterMs = Math.max(beforeMs, monotonicMs.getAsLong());
+        long stepMs = Math.clamp(apartMs, nowMs - afterMs, nowMs - beforeMs) - apartMs;
+        if (Math.abs(stepMs) >= LEAST_STEP_MS) {
+            apartMs += stepMs;
+            offsetMs -= stepMs;
+            isKnown = false;
+        }
     }
 }

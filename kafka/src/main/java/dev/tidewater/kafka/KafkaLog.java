@@ -208,6 +208,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Long> leadersEnd(Partition partition) {
+        return offsets.leadersEnd(routes.route(partition));
+    }
+
+    @Override
     public CompletableFuture<Long> fence(Partition partition, long producerId) {
         return fences.fence(routes.route(partition), producerId);
     }
@@ -237,6 +242,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public long clockOffsetMs() {
         return producer.brokerClock.offsetMs();
+    }
+
+    @Override
+    public boolean knowsClock() {
+        return producer.brokerClock.isKnown();
     }
 
     @Override

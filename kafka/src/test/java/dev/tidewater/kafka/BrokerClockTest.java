@@ -49,4 +49,18 @@ class BrokerClockTest {
 
         assertThat(clock.offsetMs()).isZero();
     }
+
+    @Test
+    void aStepOfThisMachinesClockDoesNotMoveThePresent() {
+        long[] wallMs = {1_000_000};
+        BrokerClock stepped = new BrokerClock(() -> wallMs[0], () -> 0);
+        assertThat(stepped.isKnown()).isFalse();
+        stepped.onStamped(1_000_000, wallMs[0], 0);
+        assertThat(stepped.isKnown()).isTrue();
+        for (long stepMs : new long[] {10_000, -100_000}) {
+            wallMs[0] += stepMs;
+            assertThat(wallMs[0] + stepped.offsetMs()).isEqualTo(1_000_000);
+            assertThat(stepped.isKnown()).isFalse();
+        }
+    }
 }

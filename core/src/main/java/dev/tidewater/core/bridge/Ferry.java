@@ -1,7 +1,5 @@
 package dev.tidewater.core.bridge;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.ledger.Rewinds;
@@ -29,11 +27,10 @@ import java.util.function.Consumer;
 /// Each ferry sends a lane all that it is owed from some acknowledged point on, in order. So the first copy of a
 /// record always precedes any later time, however several ferries' appends interleave, and repeats are dropped there.
 public final class Ferry implements AutoCloseable {
-    /// Records that are older than this are history, and after them time waits this long for more before it leaps to
-    /// the present. So a source that is steadily behind keeps its own time.
+    /// After a record that did not come in time, or an outage, time waits this long for more before it leaps to the
+    /// present. So a source that is steadily behind keeps its own time.
     public static final long HISTORY_MS = 5_000;
 
-    private static final byte[] CONTROL_HEADER = Control.HEADER.getBytes(UTF_8);
     private static final long PROBE_MS = 100;
     private static final long ANNOUNCE_MS = 50;
 
@@ -77,10 +74,21 @@ public final class Ferry implements AutoCloseable {
         long sources = layout.graph().nodes().stream()
                 .filter(Node.Source.class::isInstance)
                 .count();
-        this.merge = new Merge(start.timeMs(), start.heardMs(), sources > 1);
+        this.merge = isUndated(start)
+                ? new Merge(Dating.EARLIEST_MS, Dating.EARLIEST_MS + HISTORY_MS, sources > 1)
+                : new Merge(start.timeMs(), Math.max(start.heardMs(), Dating.EARLIEST_MS), sources > 1);
         this.homes = new Appender[share.home().lanes()];
         Arrays.setAll(homes, home -> log.appender(share.home().partition(home)));
         this.toldMs = new long[homes.length];
+    }
+
+    /// Releases before 0.4.0 left both times at 0 after records without stamps. Later ones never record 0 as `heardMs`.
+    private boolean isUndated(Progress start) {
+        return start.timeMs() == Dating.NONE
+                && start.heardMs() == 0
+                && start.offsets().entrySet().stream()
+                        .anyMatch(each ->
+                                each.getValue() > spec.startOffset(share.stage().partition(each.getKey())));
     }
 
     /// Takes up to `limit` records, and returns how many.
@@ -89,30 +97,32 @@ public final class Ferry implements AutoCloseable {
     public int doWork(int limit, long nowMs, long presentMs) {
         if (nowMs - probedMs >= PROBE_MS) {
             probedMs = nowMs;
-            openNewPartitions();
+            openNewPartitions(presentMs);
             merge.probe(presentMs);
         }
         int taken = merge.take(limit, presentMs, this::copy);
         if (share.hasSourceTime() && nowMs - announcedMs >= ANNOUNCE_MS) {
-            merge.followClock(presentMs);
+            merge.followClock();
             announce(nowMs);
         }
         return taken;
     }
 
-    private void openNewPartitions() {
+    private void openNewPartitions(long presentMs) {
+        boolean wasUnwatched =
+                merge.timeMs() != Dating.NONE && presentMs - Math.max(merge.timeMs(), merge.heardMs()) > HISTORY_MS;
         for (int count = log.partitions(share.stage().topic()); partitions < count; partitions++) {
             if (share.merges(partitions)) {
                 Partition partition = share.stage().partition(partitions);
                 long offset = start.offsets().getOrDefault(partitions, spec.startOffset(partition));
-                merge.add(new Inflow(log, partition, offset, merge.timeMs(), onSkip));
+                merge.add(new Inflow(log, partition, offset, merge.timeMs(), wasUnwatched, onSkip));
             }
         }
     }
 
     private void copy(int partition, LogRecord record, long timeMs) {
-        if (record.key().isNull() && record.header(CONTROL_HEADER) != null) {
-            return; // The topic is another job's source.
+        if (Leftovers.includes(record, share.stage().partition(partition), partitions)) {
+            return;
         }
         key.set(record.key().array(), record.key().offset(), record.key().length());
         value.set(
@@ -143,7 +153,7 @@ public final class Ferry implements AutoCloseable {
 
     /// What will be true once all that it has appended is acknowledged.
     public Progress progress() {
-        return new Progress(merge.positions(), merge.timeMs(), merge.heardMs(), null, 0);
+        return new Progress(merge.positions(), merge.timeMs(), merge.heardMs());
     }
 
     /// How far behind the present it is, while there is a backlog. The usual wait for idle partitions is none.

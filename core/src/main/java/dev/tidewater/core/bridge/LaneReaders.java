@@ -38,6 +38,28 @@ public final class LaneReaders {
         public void close() {}
     }
 
+    /// Passes over another job's forwards, as if compaction had removed them.
+    private static final class WithoutForwards extends ForwardingReader {
+        private final Partition partition;
+        private final int partitions;
+
+        WithoutForwards(LogReader records, Partition partition, int partitions) {
+            super(records);
+            this.partition = partition;
+            this.partitions = partitions;
+        }
+
+        @Override
+        public @Nullable LogRecord peek() {
+            LogRecord record = records.peek();
+            while (record != null && Leftovers.isForward(record, partition, partitions)) {
+                records.advance();
+                record = records.peek();
+            }
+            return record;
+        }
+    }
+
     private LaneReaders() {}
 
     public static LogReader open(
@@ -53,7 +75,8 @@ public final class LaneReaders {
         if (stage.kind() == Stage.Kind.BRIDGE) {
             return layout.spec().hasSourceTime()
                     ? new Empty(offset)
-                    : new SkippingReader(log, partition, offset, seen, onSkip);
+                    : new WithoutForwards(
+                            new SkippingReader(log, partition, offset, seen, onSkip), partition, stage.lanes());
         }
         LogReader records = log.read(partition, offset, Log.Isolation.COMMITTED, seen);
         return layout.hasSourceTime(stage) ? new SourceTimeReader(records, signer, lane) : records;

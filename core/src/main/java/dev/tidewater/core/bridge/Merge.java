@@ -16,8 +16,15 @@ import java.util.TreeMap;
 /// Takes the records of a topic's partitions in order of time, and keeps the topic's time. It holds no record itself:
 /// a partition that is ahead is simply not read.
 ///
-/// While there are records, time follows them. When every partition is drained, it follows the clock instead.
+/// While there are records, time follows them. When every partition is drained, it follows the clock instead, unless
+/// the
+/// source is *behind*: its latest record did not come in time. More such are then expected, and time rests until every
+/// partition has been seen to get none for [Ferry#HISTORY_MS].
 final class Merge implements AutoCloseable {
+    /// Longer than a record that came in time waits for idle partitions, and than a running ferry leaves between
+    /// probes.
+    private static final long PROMPT_MS = 1_000;
+
     /// Takes the merged records.
     interface Receiver {
         void accept(int partition, LogRecord record, long timeMs);
@@ -30,12 +37,19 @@ final class Merge implements AutoCloseable {
     private final boolean isAwaited;
     private long timeMs;
     private long heardMs;
+    /// The latest of the records' own times.
+    private long datedMs;
+
+    private long probedMs;
+    /// Since when it has watched the partitions without a break.
+    private long watchedMs;
 
     /// @param heardMs see [#heardMs]
     /// @param isAwaited whether other input waits for its time, which then cannot wait for the topic's first record
     Merge(long timeMs, long heardMs, boolean isAwaited) {
         this.timeMs = timeMs;
         this.heardMs = heardMs;
+        this.datedMs = timeMs;
         this.isAwaited = isAwaited;
     }
 
@@ -45,6 +59,8 @@ final class Merge implements AutoCloseable {
     }
 
     void probe(long presentMs) {
+        watchedMs = Math.abs(presentMs - probedMs) > PROMPT_MS ? presentMs : watchedMs;
+        probedMs = presentMs;
         all.forEach(inflow -> inflow.probe(presentMs));
     }
 
@@ -56,6 +72,7 @@ final class Merge implements AutoCloseable {
         long latestMs = presentMs + SourceTime.SKEW_MS;
         timeMs = Math.min(timeMs, latestMs);
         heardMs = Math.min(heardMs, latestMs);
+        datedMs = Math.min(datedMs, latestMs);
         long quietMs = Long.MAX_VALUE;
         for (int i = headless.size() - 1; i >= 0; i--) {
             if (headless.get(i).findHead(presentMs)) {
@@ -67,10 +84,7 @@ final class Merge implements AutoCloseable {
         int taken = 0;
         for (; taken < limit && !heads.isEmpty() && mayGo(heads.element(), quietMs, presentMs); taken++) {
             Inflow first = heads.remove();
-            if (first.headMs() > timeMs) {
-                timeMs = first.headMs();
-                heardMs = presentMs;
-            }
+            followRecord(first, presentMs);
             receiver.accept(first.partition.index(), first.head(), timeMs);
             first.passHead();
             if (first.findHead(presentMs)) {
@@ -83,6 +97,19 @@ final class Merge implements AutoCloseable {
         return taken;
     }
 
+    /// A record that the clock has only just overtaken stops it too, so that those which follow keep their times.
+    private void followRecord(Inflow first, long presentMs) {
+        long headMs = first.headMs();
+        if (headMs > datedMs && headMs > timeMs - HISTORY_MS) {
+            boolean cameInTime = headMs >= timeMs
+                    && first.arrivedMs(presentMs) - headMs <= Inflow.TRANSIT_MS
+                    && presentMs - headMs <= PROMPT_MS;
+            heardMs = cameInTime ? headMs : presentMs;
+        }
+        datedMs = Math.max(datedMs, headMs);
+        timeMs = Math.max(timeMs, headMs);
+    }
+
     /// A late record gains nothing by waiting, and a stream of them would keep the other partitions' records back.
     private boolean mayGo(Inflow first, long quietMs, long presentMs) {
         return first.headMs() <= timeMs || first.arrivedMs(presentMs) <= quietMs;
@@ -93,27 +120,31 @@ final class Merge implements AutoCloseable {
     }
 
     /// Moves time on as far as no record is to be expected.
-    void followClock(long presentMs) {
-        boolean awaitsHistory =
-                timeMs == 0 ? !isAwaited : presentMs - timeMs > HISTORY_MS && presentMs - heardMs < HISTORY_MS;
-        if (awaitsHistory || all.isEmpty()) {
+    void followClock() {
+        if (all.isEmpty() || (timeMs == Dating.NONE && !isAwaited)) {
             return;
         }
         long settledMs = Long.MAX_VALUE;
-        for (Inflow inflow : headless) {
+        for (Inflow inflow : all) {
             settledMs = Math.min(settledMs, inflow.settledMs());
         }
-        for (Inflow inflow : heads) {
-            settledMs = Math.min(settledMs, inflow.settledMs());
+        boolean isBehind = heardMs - timeMs >= Inflow.TRANSIT_MS;
+        boolean hasRested =
+                heads.isEmpty() && settledMs + Inflow.TRANSIT_MS - Math.max(heardMs, watchedMs) >= HISTORY_MS;
+        if (!isBehind || hasRested) {
+            timeMs = Math.max(
+                    timeMs,
+                    Math.min(
+                            settledMs,
+                            heads.isEmpty() ? settledMs : heads.element().headMs()));
         }
-        timeMs = Math.max(timeMs, settledMs);
     }
 
     long timeMs() {
         return timeMs;
     }
 
-    /// When a record last moved time on, by the log's clock.
+    /// When the latest record came, by the log's clock, or its own time if it came in time.
     long heardMs() {
         return heardMs;
     }

@@ -1,43 +1,62 @@
 package dev.tidewater.core.bridge;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// How far a bridge's lane has come. It is true whoever says it, and so any two add up.
 ///
 /// @param offsets for each merged partition, an offset before which all copies are acknowledged
 /// @param timeMs the time that it had reached there
-/// @param heardMs when a record had last moved that time on
+/// @param heardMs when its latest record had come
 /// @param skip the latest offsets that it found removed
 /// @param skippedMs when it found that
+/// @param earlier what it had found removed before that
 public record Progress(
         Map<Integer, Long> offsets,
         long timeMs,
         long heardMs,
         @Nullable Skip skip,
-        long skippedMs) {
-    public static final Progress NONE = new Progress(Map.of(), 0, 0, null, 0);
+        long skippedMs,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Missed> earlier) {
+    public static final Progress NONE = new Progress(Map.of(), 0, 0);
+
+    public Progress(Map<Integer, Long> offsets, long timeMs, long heardMs) {
+        this(offsets, timeMs, heardMs, null, 0, null);
+    }
 
     public static Progress skipped(Skip skip, long presentMs) {
-        return new Progress(Map.of(), 0, 0, skip, presentMs);
+        return new Progress(Map.of(), 0, 0, skip, presentMs, null);
+    }
+
+    /// All that it has found removed.
+    public List<Missed> missed() {
+        return Stream.concat(
+                        Stream.ofNullable(earlier).flatMap(List::stream),
+                        Stream.ofNullable(skip).map(latest -> new Missed(latest, skippedMs)))
+                .toList();
     }
 
     /// The same after a partition has gone back to an offset.
     public Progress noFurtherThan(int partition, long offset) {
         Map<Integer, Long> left = new TreeMap<>(offsets);
         left.computeIfPresent(partition, (_, reached) -> Math.min(reached, offset));
-        return new Progress(left, timeMs, heardMs, skip, skippedMs);
+        return new Progress(left, timeMs, heardMs, skip, skippedMs, earlier);
     }
 
     public Progress plus(Progress other) {
         Map<Integer, Long> furthest = new TreeMap<>(offsets);
         other.offsets.forEach((partition, offset) -> furthest.merge(partition, offset, Math::max));
+        List<Missed> all = Missed.union(missed(), other.missed());
         return new Progress(
                 furthest,
                 Math.max(timeMs, other.timeMs),
                 Math.max(heardMs, other.heardMs),
-                other.skippedMs > skippedMs ? other.skip : skip,
-                Math.max(skippedMs, other.skippedMs));
+                all.isEmpty() ? null : all.getLast().skip(),
+                Math.max(skippedMs, other.skippedMs),
+                all.size() < 2 ? null : all.subList(0, all.size() - 1));
     }
 }

@@ -49,6 +49,11 @@ public interface Log {
                 .thenApply(_ -> ends.stream().map(CompletableFuture::resultNow).toList());
     }
 
+    /// Where the leader's own log ends. Records before that may not be replicated yet, and some may never be.
+    default CompletableFuture<Long> leadersEnd(Partition partition) {
+        return endOffset(partition);
+    }
+
     /// Stops another producer id from ever appending to a partition. The result is the offset of a marker that has
     /// been read back from the replicated log: none of that producer's records is, or will be, after it. The future
     /// fails only if retrying cannot help.
@@ -80,6 +85,11 @@ public interface Log {
     /// About how far the clock that stamps records is ahead of this machine's, or 0 if that is not known.
     default long clockOffsetMs() {
         return 0;
+    }
+
+    /// Whether [#clockOffsetMs] rests on an append that was stamped since this machine's clock was last set.
+    default boolean knowsClock() {
+        return true;
     }
 
     /// Whether a reader waits for open transactions.

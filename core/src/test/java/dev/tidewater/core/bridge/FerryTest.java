@@ -3,6 +3,7 @@ package dev.tidewater.core.bridge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
@@ -18,13 +19,19 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
+import dev.tidewater.testing.KnownBug;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FerryTest {
     private static final long HOUR_MS = 3_600_000;
@@ -243,6 +250,190 @@ class FerryTest {
         assertThat(Copies.shape(key, value, layout.stage(0))).isZero();
         assertThat(key.isNull()).isTrue();
         assertThat(value.length()).isEqualTo(Topic.MAX_FORWARD_BYTES);
+    }
+
+    @Test
+    void anotherJobsForwardsAreNoEvents() {
+        // Kafka's partitioner puts the key "a" into the second of three partitions.
+        Copy event = write(0, "a", OLD_MS);
+        append(1, "a", OLD_MS + 5, origin(0, 0, 1));
+        append(1, "a", OLD_MS + 6, origin(0, OLD_MS, 1));
+        run(1_000);
+        assertThat(copies()).containsExactly(event);
+    }
+
+    @Test
+    void aHeaderThatNoForwardCouldHaveHidesNoEvent() {
+        append(1, "a", OLD_MS, Slice.of("forged".getBytes(UTF_8)));
+        append(1, "a", OLD_MS, new Slice());
+        append(1, "a", OLD_MS, origin(1, 0, 1));
+        append(1, "a", OLD_MS, origin(3, 0, 1));
+        append(2, "a", OLD_MS, origin(0, 0, 2));
+        run(1_000);
+        assertThat(copies()).hasSize(5);
+    }
+
+    @Test
+    void aMirrorKeepsItsTimeThroughAPauseOfTheFerry() {
+        List<Copy> written = mirror(HOUR_MS, 3_000, this::run);
+        written.addAll(mirror(HOUR_MS, 8_000, forMs -> time.wallMs += forMs));
+        ferry.doWork(1, time.wallMs, time.wallMs);
+        log.cutOff();
+        run(200);
+        log.heal();
+        written.addAll(mirror(HOUR_MS, 3_000, this::run));
+        run(1_000);
+        assertThat(copies()).isEqualTo(written);
+    }
+
+    @Test
+    void aMirrorKeepsItsTimeWhileOnePartitionCannotBeRead() {
+        List<Copy> written = mirror(HOUR_MS, 3_000, this::run);
+        log.hideFromNow(new Partition("in", 1));
+        written.addAll(mirror(HOUR_MS, 8_000, this::run));
+        log.hidden.clear();
+        written.addAll(mirror(HOUR_MS, 3_000, this::run));
+        run(1_000);
+        assertThat(copies()).isEqualTo(written);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, HOUR_MS})
+    void aLeaderThatReturnsIsNotIdleBeforeItsProducerHasTriedAgain(long lagMs) {
+        mirror(lagMs, 3_000, this::run);
+        log.leaderless.add(new Partition("in", 1));
+        long heldMs = time.wallMs - lagMs;
+        run(4_000);
+        Copy other = write(0, "other", time.wallMs - lagMs);
+        run(4_000);
+        log.elect();
+        run(2_000);
+        Copy retried = write(1, "retried", heldMs);
+        run(10_000);
+        assertThat(copies()).endsWith(retried, other);
+        assertThat(laneMs()).isGreaterThan(time.wallMs - 500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {600, 3_000})
+    void aMirrorThatIsOnlyJustBehindKeepsItsTime(long lagMs) {
+        run(1_000);
+        List<Copy> written = mirror(lagMs, 12_000, this::run);
+        run(1_000);
+        assertThat(copies()).isEqualTo(written);
+    }
+
+    @Test
+    void aSourceThatFallsBehindGetsItsOwnTimeBack() {
+        mirror(0, 1_000, this::run);
+        run(10_000);
+        mirror(3_000, 4_000, this::run);
+        List<Copy> written = mirror(3_000, 2_000, this::run);
+        run(1_000);
+        assertThat(copies()).endsWith(written.toArray(Copy[]::new));
+    }
+
+    @Test
+    void timeWaitsForRecordsThatALeaderHasNotReplicated() {
+        List<Copy> written = mirror(0, 1_000, this::run);
+        log.hideFromNow(new Partition("in", 1));
+        for (int i = 0; i < 90; i++) {
+            written.add(write(1, "r", time.wallMs));
+            run(100);
+        }
+        log.hidden.clear();
+        run(6_000);
+        assertThat(copies()).isEqualTo(written);
+    }
+
+    @Test
+    void timeGoesOnIfThoseAreCutOffTheLog() {
+        mirror(0, 1_000, this::run);
+        Partition partition = new Partition("in", 1);
+        log.hideFromNow(partition);
+        write(1, "lost", time.wallMs);
+        run(9_000);
+        topics.of(partition).removeLast();
+        run(7_000);
+        assertThat(laneMs()).isGreaterThan(time.wallMs - 500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 200})
+    void misdatedRecordsAreOutvotedByThoseOfTheSameSecond(int strays) {
+        write(0, "good", OLD_MS);
+        IntStream.range(0, strays).forEach(_ -> write(0, "stray", OLD_MS + 24 * HOUR_MS));
+        IntStream.range(0, 600).forEach(_ -> write(0, "good", OLD_MS));
+        Copy last = write(0, "last", OLD_MS + 1_000);
+        run(1_000);
+        assertThat(copies()).contains(new Copy("stray", OLD_MS)).endsWith(last);
+    }
+
+    @Test
+    void aMisdatedRecordWaitsForWitnessesThatHaveNotBeenFetched() {
+        write(0, "a", OLD_MS);
+        write(0, "stray", OLD_MS + 24 * HOUR_MS);
+        log.hideFromNow(new Partition("in", 0));
+        List<Copy> later = IntStream.range(1, 5)
+                .mapToObj(i -> write(0, "r" + i, OLD_MS + i))
+                .toList();
+        run(900);
+        log.hidden.clear();
+        run(1_000);
+        assertThat(copies()).containsAll(later);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-1, 0})
+    void timeBeginsWithRecordsThatHaveNoStamp(long stampMs) {
+        write(0, "a", stampMs);
+        run(7_000);
+        assertThat(laneMs()).isGreaterThan(time.wallMs - 500);
+    }
+
+    @Test
+    void andAfterAnEarlierReleaseHasCopiedThem() {
+        write(0, "a", -1);
+        Progress stored = new Progress(Map.of(0, 1L, 1, 0L, 2, 0L), 0, 0);
+        ferry = new Ferry(log, layout, signer, new LaneId(1, 0), stored, Rewinds.NONE, skips::add);
+        run(8_000);
+        assertThat(laneMs()).isGreaterThan(time.wallMs - 500);
+    }
+
+    @Test
+    @KnownBug(id = "K1-10", failsWith = "the slow record's time")
+    void aSlowRecordBesideIdlePartitionsKeepsItsTime() {
+        write(0, "first", time.wallMs);
+        run(3_000);
+        Copy slow = write(1, "slow", time.wallMs - 1_000);
+        run(1_000);
+        assertThat(copies().getLast()).as("the slow record's time").isEqualTo(slow);
+    }
+
+    /// Writes to two partitions in turn, every 50 ms.
+    private List<Copy> mirror(long lagMs, long forMs, LongConsumer pass) {
+        List<Copy> written = new ArrayList<>();
+        for (int i = 0; i < forMs / 50; i++) {
+            written.add(write(i % 2, "r", time.wallMs - lagMs));
+            pass.accept(50);
+        }
+        return written;
+    }
+
+    /// As a job with another secret writes it.
+    private static Slice origin(int from, long timeMs, int to) {
+        ByteWriter header = new ByteWriter();
+        Slice text = Slice.of("a".getBytes(UTF_8));
+        new Origin(new LaneId(0, from), 0, timeMs)
+                .write(header, new Signer(new JobSpec(3, 3, 1, 1, "other", Map.of())), new LaneId(0, to), text, text);
+        return new Slice().set(header);
+    }
+
+    private void append(int partition, String key, long stampMs, Slice origin) {
+        List<MemoryLog.Stored> records = topics.of(new Partition("in", partition));
+        Slice bytes = Slice.of(key.getBytes(UTF_8));
+        records.add(new MemoryLog.Stored(
+                records.size(), stampMs, bytes, bytes, Map.of(ByteBuffer.wrap(Origin.HEADER.getBytes(UTF_8)), origin)));
     }
 
     private record Copy(String key, long timeMs) {}

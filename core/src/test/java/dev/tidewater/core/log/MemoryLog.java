@@ -4,11 +4,14 @@ import dev.tidewater.core.model.Clock;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 
 /// One producer's view of a log that acknowledges at once, unless that producer is cut off.
 public final class MemoryLog implements Log {
@@ -42,8 +45,16 @@ public final class MemoryLog implements Log {
     public final Map<Partition, LongPredicate> gates = new HashMap<>();
 
     public boolean fencesHang;
+    public boolean knowsClock = true;
     /// One for each reader that has been opened.
     public final List<Partition> reads = new ArrayList<>();
+
+    /// For some partitions, the offset from which records are in the leader's log but cannot be fetched.
+    public final Map<Partition, Integer> hidden = new HashMap<>();
+    /// Questions about these partitions' ends wait for [#elect].
+    public final Set<Partition> leaderless = new HashSet<>();
+
+    private final List<Runnable> questions = new ArrayList<>();
 
     public MemoryLog(Topics topics, long producerId, Clock clock) {
         this.topics = topics;
@@ -53,6 +64,16 @@ public final class MemoryLog implements Log {
 
     public void cutOff() {
         cutOffMs = clock.nowMs();
+    }
+
+    public void hideFromNow(Partition partition) {
+        hidden.put(partition, topics.of(partition).size());
+    }
+
+    public void elect() {
+        leaderless.clear();
+        questions.forEach(Runnable::run);
+        questions.clear();
     }
 
     public void heal() {
@@ -79,7 +100,9 @@ public final class MemoryLog implements Log {
                 if (next < start) {
                     throw new TrimmedException(partition + " starts at " + start, start);
                 }
-                return cutOffMs >= 0 || atEnd() ? null : records.get(next);
+                return cutOffMs >= 0 || atEnd() || next >= hidden.getOrDefault(partition, Integer.MAX_VALUE)
+                        ? null
+                        : records.get(next);
             }
 
             @Override
@@ -99,7 +122,11 @@ public final class MemoryLog implements Log {
 
             @Override
             public void preview(int limit, Consumer<LogRecord> visitor) {
-                records.stream().skip(next).limit(limit).forEach(visitor);
+                records.stream()
+                        .limit(hidden.getOrDefault(partition, Integer.MAX_VALUE))
+                        .skip(next)
+                        .limit(limit)
+                        .forEach(visitor);
             }
 
             @Override
@@ -167,7 +194,24 @@ public final class MemoryLog implements Log {
 
     @Override
     public CompletableFuture<Long> endOffset(Partition partition) {
-        return CompletableFuture.completedFuture((long) topics.of(partition).size());
+        return answer(
+                partition,
+                () -> hidden.getOrDefault(partition, topics.of(partition).size()));
+    }
+
+    @Override
+    public CompletableFuture<Long> leadersEnd(Partition partition) {
+        return answer(partition, topics.of(partition)::size);
+    }
+
+    private CompletableFuture<Long> answer(Partition partition, LongSupplier end) {
+        CompletableFuture<Long> answer = new CompletableFuture<>();
+        if (leaderless.contains(partition)) {
+            questions.add(() -> answer.complete(end.getAsLong()));
+        } else {
+            answer.complete(end.getAsLong());
+        }
+        return answer;
     }
 
     @Override
@@ -177,6 +221,11 @@ public final class MemoryLog implements Log {
         }
         topics.fenced.add(other);
         return endOffset(partition);
+    }
+
+    @Override
+    public boolean knowsClock() {
+        return knowsClock;
     }
 
     @Override

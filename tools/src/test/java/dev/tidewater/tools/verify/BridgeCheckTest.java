@@ -69,6 +69,17 @@ class BridgeCheckTest {
         assertThat(run.check(scratch).findings()).extracting(Finding::kind).containsExactly(Finding.Kind.LOST);
     }
 
+    @Test
+    void anotherJobsForwardIsOwedNoCopy() throws InterruptedException {
+        // Kafka's partitioner puts this key into the first of two partitions.
+        Slice text = Slice.of("a".getBytes(UTF_8));
+        ByteWriter origin = new ByteWriter();
+        new Origin(new LaneId(0, 1), 0).write(origin, new Signer(layout.spec()), HOME, text, text);
+        logs.appender(new Partition("in", 0), 4_000)
+                .append(text, text, new Header(Origin.HEADER, new Slice().set(origin)));
+        assertThat(run.check(scratch).findings()).isEmpty();
+    }
+
     private void pass(int partition, long timeMs) {
         Partition from = new Partition("in", partition);
         Slice text = Slice.of(("at " + timeMs).getBytes(UTF_8));

@@ -8,6 +8,7 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.wire.OutputPosition;
+import dev.tidewater.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -76,6 +77,15 @@ class BridgeRejectsTest {
         rejects.removeLast();
         reject(2, 4_000);
         assertThat(run.check(scratch).passed()).isFalse();
+    }
+
+    @Test
+    @KnownBug(id = "K1-46", failsWith = "a false time passes")
+    void aLaterTimeFailsAfterTheOriginalHasGone() throws InterruptedException {
+        rejects.removeLast();
+        reject(2, 4_000);
+        run.logs.starts.put(IN, 3L);
+        assertThat(run.check(scratch).passed()).as("a false time passes").isFalse();
     }
 
     private void reject(int offset, long timeMs) {

@@ -1,6 +1,7 @@
 package dev.tidewater.core.worker.lane;
 
 import dev.tidewater.core.bridge.Ferry;
+import dev.tidewater.core.bridge.Missed;
 import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.bridge.Skip;
 import dev.tidewater.core.ledger.LaneLedger;
@@ -10,15 +11,11 @@ import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.worker.context.ControlAppender;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.output.AckBarrier;
 import dev.tidewater.core.worker.output.Outlet;
-import java.time.Instant;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,9 +24,6 @@ import org.slf4j.LoggerFactory;
 /// Runs the [Ferry] of a bridge's lane while this writer owns the lane's bin, and keeps its progress in the ledger.
 final class Bridge implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Bridge.class);
-
-    /// For how long status tells of records that were removed before they were read.
-    private static final long NOTICE_MS = TimeUnit.DAYS.toMillis(1);
 
     /// Progress that becomes true once the barrier has passed.
     private record Saving(Progress progress, AckBarrier sent) {}
@@ -43,6 +37,7 @@ final class Bridge implements AutoCloseable {
     private @Nullable Ferry ferry;
     private @Nullable Saving saving;
     private @Nullable String gap;
+    private @Nullable AckBarrier clockAsked;
     private long savedMs;
     private boolean isHeldUp;
 
@@ -96,7 +91,7 @@ final class Bridge implements AutoCloseable {
             onSkip(skip);
         }
         int taken = 0;
-        isHeldUp = gap != null || outlet.isFull();
+        isHeldUp = gap != null || outlet.isFull() || !learnsClock();
         try {
             taken = isHeldUp ? 0 : ferry.doWork(context.settings().sliceItems(), nowMs, context.presentMs());
         } catch (LogGapException e) {
@@ -111,15 +106,21 @@ final class Bridge implements AutoCloseable {
         return taken > 0;
     }
 
-    /// A job starts with what the topic holds when it first reads it, so what goes before that is not missed.
-    private void onSkip(Skip skip) {
-        boolean hasBegun = context.layout().spec().hasSourceTime()
-                ? !ledger.bridged().offsets().isEmpty()
-                : !ledger.status(Stage.HOUSEKEEPING_BIN).current().id().equals(CheckpointId.ORIGIN);
-        if (hasBegun) {
-            LOG.warn("The bridge of lane {} goes on past offsets that have been removed: {}", lane, skip);
-            controls.record(new LedgerRecord.Bridged(Progress.skipped(skip, context.presentMs())));
+    /// The ferry dates records by the brokers' clock, which only an append shows. Returns whether it is known.
+    private boolean learnsClock() {
+        if (context.log().knowsClock()) {
+            return true;
         }
+        if (clockAsked == null || clockAsked.hasPassed()) {
+            controls.record(new LedgerRecord.Bridged(Progress.NONE));
+            clockAsked = controls.ledgerBarrier();
+        }
+        return false;
+    }
+
+    private void onSkip(Skip skip) {
+        LOG.warn("The bridge of lane {} goes on past offsets that have been removed: {}", lane, skip);
+        controls.record(new LedgerRecord.Bridged(Progress.skipped(skip, context.presentMs())));
     }
 
     long idleMs() {
@@ -137,25 +138,11 @@ final class Bridge implements AutoCloseable {
         if (gap != null) {
             problems.add(new WorkerMessage.Problem(lane, ledger.all(), gap));
         }
-        String notice = skipNotice();
-        if (notice != null) {
-            problems.add(new WorkerMessage.Problem(lane, BinSet.EMPTY, notice));
+        if (ferry != null) {
+            Missed.notices(ledger.bridged().missed(), context.layout().stage(lane.stage()), context.presentMs())
+                    .forEach(notice -> problems.add(new WorkerMessage.Problem(lane, BinSet.EMPTY, notice)));
         }
         return problems.build();
-    }
-
-    private @Nullable String skipNotice() {
-        Progress progress = ledger.bridged();
-        Skip skip = progress.skip();
-        if (ferry == null || skip == null || context.presentMs() - progress.skippedMs() > NOTICE_MS) {
-            return null;
-        }
-        return "at %s, offsets %d to %d of %s had been removed, perhaps before they were copied; the job went on from the next"
-                .formatted(
-                        Instant.ofEpochMilli(progress.skippedMs()),
-                        skip.from(),
-                        skip.to() - 1,
-                        context.layout().stage(lane.stage()).partition(skip.partition()));
     }
 
     @Override

@@ -1,0 +1,126 @@
+package dev.tidewater.core.worker;
+
+import static dev.tidewater.core.worker.WorkerRig.BIN;
+import static dev.tidewater.core.worker.WorkerRig.SELF;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Params;
+import dev.tidewater.core.ledger.LedgerCodec;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.log.Header;
+import dev.tidewater.core.log.MemoryLog;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.message.CoordinatorMessage;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Site;
+import dev.tidewater.core.wire.Origin;
+import dev.tidewater.core.wire.Signer;
+import dev.tidewater.core.worker.context.WorkerSettings;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/// A worker that owns the first lane of a bridge, whose topic has two partitions.
+class BridgeLaneTest {
+    private static final LaneId LANE = new LaneId(1, 0);
+    private static final Slice TEXT = Slice.of("a".getBytes(UTF_8));
+
+    private record Bridged(String name) implements Job {
+        @Override
+        public void define(Flow flow, Params params) {
+            flow.bridge("in", Codecs.strings(), Codecs.strings()).sink("out", Codecs.strings());
+        }
+    }
+
+    private final WorkerRig.Time time = new WorkerRig.Time();
+    private final WorkerRig.Leader leader = new WorkerRig.Leader();
+    private final MemoryLog.Topics topics = new MemoryLog.Topics();
+    private final MemoryLog log = new MemoryLog(topics, SELF.id(), time);
+    private Worker worker;
+
+    BridgeLaneTest() {
+        time.wallMs = 1_000_000;
+        for (int i = 0; i < 20; i++) {
+            log.appender(new Partition("in", i % 2)).append(TEXT, TEXT);
+        }
+    }
+
+    @Test
+    void aYoungJobNamesTheRemovedOffsetsOfEveryPartition() {
+        topics.starts.putAll(Map.of(new Partition("in", 0), 3L, new Partition("in", 1), 5L));
+        start(Formats.NEWEST);
+        assertThat(copies()).isEqualTo(12);
+        assertThat(leader.heartbeats.getLast().problems())
+                .extracting(WorkerMessage.Problem::text)
+                .satisfiesExactly(
+                        first -> assertThat(first).contains("offsets 0 to 2 of in-0 had been removed"),
+                        second -> assertThat(second).contains("offsets 0 to 4 of in-1 had been removed"));
+    }
+
+    @Test
+    void nothingIsDatedBeforeAnAppendHasShownTheBrokersClock() {
+        log.knowsClock = false;
+        start(Formats.NEWEST);
+        assertThat(copies()).isZero();
+        assertThat(topics.of(new Partition("job.ledger", 2)))
+                .anyMatch(record -> LedgerCodec.decode(record, LedgerRecord.class) instanceof LedgerRecord.Bridged);
+        log.knowsClock = true;
+        run();
+        assertThat(copies()).isEqualTo(20);
+    }
+
+    @Test
+    void aJobOfTheFirstFormatLeavesOutAnotherJobsForwards() {
+        ByteWriter origin = new ByteWriter();
+        Signer other = new Signer(new JobSpec(2, 2, 1, 1, "other", Map.of()));
+        new Origin(new LaneId(0, 1), 0).write(origin, other, new LaneId(0, 0), TEXT, TEXT);
+        log.appender(new Partition("in", 0)).append(TEXT, TEXT, new Header(Origin.HEADER, new Slice().set(origin)));
+        start(Formats.FIRST);
+        assertThat(copies()).as("copies of the first partition").isEqualTo(10);
+    }
+
+    private void start(int format) {
+        Layout layout = new Layout(
+                Flow.graphOf(new Bridged("job"), Map.of()),
+                new JobSpec(1, 1, 1, 1, "secret", Map.of("in", List.of(0L, 0L)), format));
+        worker = new Worker(
+                SELF,
+                Site.UNKNOWN,
+                true,
+                layout,
+                _ -> null,
+                WorkerSettings.DEFAULT,
+                log,
+                new WorkerRig.HeapState(),
+                leader,
+                time);
+        LedgerCodec.append(log.appender(layout.ledger(LANE)), new LedgerRecord.Term(1));
+        LedgerCodec.append(
+                log.appender(layout.ledger(LANE)), new LedgerRecord.Assign(1, BIN, new Tenure(1, SELF, 0), null));
+        leader.messages.add(new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0, null, null, null, null));
+        run();
+    }
+
+    private void run() {
+        for (int cycle = 0; cycle < 300; cycle++, time.nowMs += 10, time.wallMs += 10) {
+            worker.doWork();
+        }
+    }
+
+    private long copies() {
+        return topics.of(new Partition("job.bridge.in", 0)).stream()
+                .filter(record -> !record.key().isNull())
+                .count();
+    }
+}

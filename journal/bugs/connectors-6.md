@@ -1,0 +1,12 @@
+# connectors-6
+
+**Found by** the outside test of the connectors. One record dated a day ahead was believed, and 4,989 took its time. A topic of 1.7 MB in 200 partitions ended every worker (connectors-5).
+
+**Cause.** `Dating` looked at whatever had been fetched, ignored witnesses with the previous record's stamp, and kept all that it had decompressed for the look.
+
+**Fix.** `Witnesses` reads 500 records ahead, or to the end, with a reader of its own, and keeps only their stamps. Every stamp that is an hour earlier counts.
+
+**Cost.** Up to 1,000 records are fetched twice at a partition's start and at a leap of over an hour. A run of 250 misdated records is still believed. Each partition's reader still holds one
+decompressed piece, which no budget counts.
+
+**Tests.** `FerryTest`, on misdated records. For connectors-5, only the script that found it.

@@ -1,0 +1,3 @@
+# connectors-7
+
+See [connectors-2](connectors-2.md).

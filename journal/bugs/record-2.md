@@ -1,0 +1,3 @@
+# record-2
+
+See [record-1](record-1.md).

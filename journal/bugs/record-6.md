@@ -1,0 +1,3 @@
+# record-6
+
+See [record-1](record-1.md).
