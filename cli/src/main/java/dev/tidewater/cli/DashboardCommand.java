@@ -20,11 +20,11 @@ final class DashboardCommand extends Action {
     public void run() {
         Config config = cluster.open().config();
         Token token = Token.of(config);
-        URI working = new ApiClient(config, token).workingAddress();
-        // A local cluster's first address outlives any one coordinator.
-        URI address = config.find(Setting.SHARED_API_PORT).isPresent()
-                ? config.get(Setting.API).getFirst()
-                : working;
+        ApiClient client = new ApiClient(config, token);
+        URI working = client.workingAddress();
+        // A local cluster's first address outlives any one coordinator, unless that is frozen while it holds the port.
+        URI first = config.get(Setting.API).getFirst();
+        URI address = config.find(Setting.SHARED_API_PORT).isPresent() && client.answers(first) ? first : working;
         say(Dashboard.link(address, token).toString());
     }
 }

@@ -20,11 +20,8 @@ final class StatusCommand extends ClusterAction {
 
     static String inWords(StatusView status) {
         StringJoiner lines = new StringJoiner("\n");
-        String state = status.running()
-                ? "is running"
-                : "is waiting for owners of %d of its %d bins".formatted(status.binsWaiting(), status.bins());
         lines.add("Job %s %s. %s leads, and autopilot is %s."
-                .formatted(status.job(), state, status.leader(), status.autopilot() ? "on" : "off"));
+                .formatted(status.job(), stateOf(status), status.leader(), status.autopilot() ? "on" : "off"));
         lines.add(workers(status).toString());
         lines.add("Standbys: %d of %d bins have none that is warm."
                 .formatted(status.binsWithoutStandby(), status.bins()));
@@ -56,12 +53,23 @@ final class StatusCommand extends ClusterAction {
                     worker.bins(),
                     worker.followedBins(),
                     Values.sizeText(worker.stateBytes()),
-                    Math.round(worker.eventsPerSecond()),
-                    PlanText.percent(worker.busy()),
-                    String.format(Locale.ROOT, "%.1f ms", worker.p99Us() / 1e3),
-                    worker.lagMs() + " ms");
+                    reported(worker, Math.round(worker.eventsPerSecond())),
+                    reported(worker, PlanText.percent(worker.busy())),
+                    reported(worker, String.format(Locale.ROOT, "%.1f ms", worker.p99Us() / 1e3)),
+                    reported(worker, worker.lagMs() + " ms"));
         }
         return workers;
+    }
+
+    private static Object reported(WorkerView worker, Object figure) {
+        return worker.alive() ? figure : "-";
+    }
+
+    private static String stateOf(StatusView status) {
+        if (status.binsWaiting() > 0) {
+            return "is waiting for owners of %d of its %d bins".formatted(status.binsWaiting(), status.bins());
+        }
+        return status.running() ? "is running" : "may not be running";
     }
 
     private static String stateOf(WorkerView worker) {

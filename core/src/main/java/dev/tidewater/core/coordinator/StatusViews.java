@@ -133,7 +133,11 @@ final class StatusViews {
                 last.stream().mapToDouble(WorkerMessage.Load::busy).average().orElse(0),
                 LatencyHistory.highest(last, WorkerMessage.Load::p50Us),
                 LatencyHistory.highest(last, WorkerMessage.Load::p99Us),
-                LatencyHistory.highest(last, WorkerMessage.Load::lagMs),
+                // A writer that the log does not answer takes itself to be at the end.
+                alive.stream()
+                        .mapToLong(member -> member.heartbeat().logStalledMs())
+                        .filter(stalledMs -> stalledMs > AHEAD_MS)
+                        .reduce(LatencyHistory.highest(last, WorkerMessage.Load::lagMs), Math::max),
                 roster.drained().contains(name),
                 alive.stream().anyMatch(member -> member.heartbeat().leaving()),
                 mover.workerBytesPerSecond(name),

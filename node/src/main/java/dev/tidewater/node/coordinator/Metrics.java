@@ -74,15 +74,13 @@ final class Metrics {
         each(all, "bins", "Bins that it owns.", WorkerView::bins);
         each(all, "followed_bins", "Bins that it follows.", WorkerView::followedBins);
         each(all, "state_bytes", "State of its bins.", WorkerView::stateBytes);
-        each(all, "events_per_second", "Events that it handles.", WorkerView::eventsPerSecond);
-        each(all, "busy_ratio", "Share of the time that its threads work.", WorkerView::busy);
-        each(
-                all,
-                "latency_p50_seconds",
-                "Median from log time to acknowledged output.",
-                worker -> worker.p50Us() / 1e6);
-        each(all, "latency_p99_seconds", "The same at the 99th percentile.", worker -> worker.p99Us() / 1e6);
-        each(all, "lag_seconds", "How far its slowest bin is behind.", worker -> worker.lagMs() / 1e3);
+        // Load and latency are unknown for a worker that is down, so it gets no series.
+        List<WorkerView> up = all.stream().filter(WorkerView::alive).toList();
+        each(up, "events_per_second", "Events that it handles.", WorkerView::eventsPerSecond);
+        each(up, "busy_ratio", "Share of the time that its threads work.", WorkerView::busy);
+        each(up, "latency_p50_seconds", "Median from log time to acknowledged output.", worker -> worker.p50Us() / 1e6);
+        each(up, "latency_p99_seconds", "The same at the 99th percentile.", worker -> worker.p99Us() / 1e6);
+        each(up, "lag_seconds", "How far its slowest bin is behind.", worker -> worker.lagMs() / 1e3);
         each(all, "copy_limit_bytes_per_second", "How fast pacing lets it copy.", WorkerView::copyBytesPerSecond);
         account(all, "activity_ratio", "activity", "Share of its slowest thread's last second.", Account::spentUs);
         account(all, "longest_stretch_seconds", "activity", "The longest unbroken stretch in it.", Account::longestUs);

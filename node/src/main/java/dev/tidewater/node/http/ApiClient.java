@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /// Calls the API, whichever coordinator leads. It first asks all of them at once for a way to the leader, so that a
@@ -104,6 +105,19 @@ public final class ApiClient {
         }
     }
 
+    /// Whether the coordinator at an address answers for the leader now.
+    public boolean answers(URI address) {
+        return probe(address).join().status == HTTP_OK;
+    }
+
+    private CompletableFuture<Probe> probe(URI address) {
+        return http.sendAsync(
+                        build(address, Request.get(LEADER_PATH), PROBE_TIME), HttpResponse.BodyHandlers.discarding())
+                .handle((response, failure) -> response == null
+                        ? Probe.failed(address, failure)
+                        : new Probe(address, response.statusCode(), "knows no leader", false));
+    }
+
     /// Passes on a call and its answer as they are.
     Reply forward(Request request) throws InterruptedException {
         return send(findLeader(), request);
@@ -136,11 +150,7 @@ public final class ApiClient {
     private URI findLeader() throws InterruptedException {
         BlockingQueue<Probe> probes = new LinkedBlockingQueue<>();
         for (URI address : addresses) {
-            http.sendAsync(build(address, Request.get(LEADER_PATH), PROBE_TIME), HttpResponse.BodyHandlers.discarding())
-                    .whenComplete((response, failure) -> probes.add(
-                            response == null
-                                    ? Probe.failed(address, failure)
-                                    : new Probe(address, response.statusCode(), "knows no leader", false)));
+            probe(address).thenAccept(probes::add);
         }
         StringJoiner outcomes = new StringJoiner("; ");
         int distrusted = 0;

@@ -14,6 +14,7 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.Token;
 import dev.tidewater.node.config.UserError;
 import java.io.IOException;
@@ -43,7 +44,7 @@ public final class ApiHandler implements HttpHandler {
                 ApiClient.LEADER_PATH,
                 Route.Access.LEADER,
                 Set.of(),
-                _ -> Reply.json(Map.of("leader", name))
+                _ -> Reply.json(Map.of("leader", name, "addresses", config.get(Setting.API)))
                         .withStatus(standing.get() == Standing.LEADS ? HTTP_OK : HTTP_NOT_AUTHORITATIVE)));
         this.routes.addAll(Dashboard.routes());
         this.token = token;

@@ -22,7 +22,7 @@ public final class Dashboard {
             + " require-trusted-types-for 'script'";
 
     private static final List<String> SCRIPTS =
-            List.of("main", "api", "dom", "format", "overview", "chart", "workers", "plans", "lookup");
+            List.of("main", "api", "commands", "dom", "format", "overview", "chart", "workers", "plans", "lookup");
 
     private Dashboard() {}
 

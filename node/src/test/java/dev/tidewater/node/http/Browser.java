@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebElement;
@@ -22,8 +23,8 @@ import org.openqa.selenium.logging.LogType;
 
 /// Headless Chromium from the PATH. Elements are named by CSS selectors, and every step waits for the page.
 final class Browser implements AutoCloseable {
-    private static final Duration PATIENCE = Duration.ofSeconds(60);
-    private static final Duration POLL = Duration.ofMillis(50);
+    static final Duration PATIENCE = Duration.ofSeconds(60);
+    static final Duration POLL = Duration.ofMillis(50);
 
     final ChromeDriver driver;
 
@@ -72,7 +73,30 @@ final class Browser implements AutoCloseable {
     }
 
     void click(String selector) {
-        element(selector + ":enabled").click();
+        element(selector + ":not([aria-disabled=true])").click();
+    }
+
+    /// Two clicks at one place, whatever is there by the second. The page's own timer spaces them.
+    void doubleClick(String selector) {
+        driver.executeAsyncScript("""
+                const [control, done] = arguments;
+                control.scrollIntoView({block: 'center'});
+                const {x, y, width, height} = control.getBoundingClientRect();
+                control.click();
+                setTimeout(() => done(document.elementFromPoint(x + width / 2, y + height / 2).click()), 300);
+                """, element(selector + ":not([aria-disabled=true])"));
+    }
+
+    /// Answers the page's question, and returns it.
+    String answer(boolean yes) {
+        Alert question = driver.switchTo().alert();
+        String text = question.getText();
+        if (yes) {
+            question.accept();
+        } else {
+            question.dismiss();
+        }
+        return text;
     }
 
     void type(String selector, CharSequence... keys) {

@@ -1,15 +1,21 @@
 package dev.tidewater.node.http;
 
+import static dev.tidewater.node.http.Browser.PATIENCE;
+import static dev.tidewater.node.http.Browser.POLL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.core.coordinator.view.ScheduleView;
 import dev.tidewater.core.plan.Plan;
+import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Token;
 import dev.tidewater.node.local.Ports;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -24,6 +30,7 @@ class DashboardTest {
 
     private final ScriptedLeader leader = new ScriptedLeader();
     private final URI address = URI.create("http://127.0.0.1:" + Ports.free().base());
+    private final URI other = URI.create("http://127.0.0.2:" + address.getPort());
     private ApiServer server;
 
     @BeforeAll
@@ -40,13 +47,14 @@ class DashboardTest {
 
     @BeforeEach
     void serve() {
-        Config config = Config.empty().with(Map.of("api", address.toString(), "api-port", "" + address.getPort()));
+        Config config = Config.empty().with(Map.of("api", address + "," + other, "api-port", "" + address.getPort()));
         server = ApiServer.start(
                 config, new ApiHandler("coordinator-0", config, TOKEN, () -> Standing.LEADS, leader.routes()));
     }
 
     @AfterEach
     void leave() {
+        leader.gates.values().forEach(gate -> gate.complete(null));
         browser.run("sessionStorage.clear()");
         browser.driver.get("about:blank");
         browser.errors();
@@ -89,6 +97,7 @@ class DashboardTest {
         browser.click("#resume");
         browser.expect("#plan-state", "running");
         browser.click("#cancel");
+        browser.answer(true);
         browser.expect("#plan-state", "cancelled");
         browser.click("#undrain");
         browser.expect("#worker-state", "up");
@@ -182,6 +191,152 @@ class DashboardTest {
         leader.answers = true;
         browser.expect("#cluster:not(.stale) [data-worker=worker-4]");
         assertThat(browser.isShown("#offline")).isFalse();
+    }
+
+    @Test
+    void aCommandIsForThePlanThatWasChosen() {
+        leader.planState = Plan.State.RUNNING;
+        leader.otherState = Plan.State.RUNNING;
+        open();
+        browser.expect("#plan-title", "8.");
+        CompletableFuture<Void> gate = hold("plans");
+        browser.click("#plan-choice option[value='7']");
+        assertThat(browser.isShown("#cancel"))
+                .as("before the chosen plan has come")
+                .isFalse();
+        gate.complete(null);
+
+        browser.click("#cancel");
+        assertThat(browser.answer(false)).contains("plan 7.");
+        browser.click("#cancel");
+        browser.answer(true);
+        browser.expect("#plan-state", "cancelled");
+        assertThat(leader.commands).containsExactly("plan/cancel {id=7}");
+    }
+
+    @Test
+    void thePanelKeepsItsPlanWhenThatEndsAndSaysHowItEnded() {
+        leader.planState = Plan.State.RUNNING;
+        leader.startAtMs = System.currentTimeMillis() + 3_600_000;
+        leader.schedules = List.of(new ScheduleView("02:00", "Europe/Berlin", 0));
+        open();
+        browser.expect("#plan-state", "scheduled");
+        browser.expect("#schedules", "every day at 02:00 (Europe/Berlin)");
+
+        leader.rolledBack = 4;
+        leader.planState = Plan.State.FINISHED;
+        leader.otherState = Plan.State.RUNNING;
+        browser.expect("#other-plans", "8.");
+        browser.expect("#plan-title", "7.");
+        browser.expect("#plan-state.bad", "4 steps rolled back");
+    }
+
+    @Test
+    void aDoubleClickIsOneCommand() {
+        leader.planState = Plan.State.RUNNING;
+        open();
+        browser.doubleClick("#pause");
+        browser.expect("#resume:not([aria-disabled=true])");
+        browser.doubleClick("#autopilot");
+        browser.expect("#autopilot[aria-checked=true]:not([aria-disabled=true])");
+
+        assertThat(leader.commands).containsExactly("plan/pause {id=7}", "autopilot {on=true}");
+    }
+
+    @Test
+    void whatIsNotKnownIsNotShownAsZero() {
+        open();
+        browser.expect("#totals", "Bins without a standby\n17");
+        browser.click("[data-worker=worker-2]");
+        browser.expect("#worker-facts", "Lag\n–", "p99\n–");
+
+        leader.eventsPerSecond = 0;
+        leader.hasProblem = false;
+        browser.expect("#exchanges", "with no input now");
+        leader.running = false;
+        browser.expect("#totals", "Lag\nunknown");
+        browser.expect("#exchanges", "5 s behind");
+    }
+
+    @Test
+    void aFrozenCoordinatorsPageSaysSoAndLeadsToAnother() {
+        Config config = Config.empty()
+                .with(Map.of("api", other.toString(), "api-port", "" + other.getPort(), "listen", other.getHost()));
+        try (var _ = ApiServer.start(
+                config,
+                new ApiHandler("coordinator-1", config, TOKEN, () -> Standing.LEADS, new ScriptedLeader().routes()))) {
+            open();
+            var _ = hold("status");
+            browser.expect("#cluster.stale");
+            browser.click("#offline a");
+
+            browser.expect("#cluster:not(.stale)");
+            assertThat(browser.driver.getCurrentUrl()).isEqualTo(other + "/");
+        }
+    }
+
+    @Test
+    void aLateAnswerDoesNotReplaceThatOfALaterLookup() {
+        open();
+        CompletableFuture<Void> gate = new CompletableFuture<>();
+        leader.gates.put("slow", gate);
+        browser.type("#key", "slow", Keys.ENTER);
+        browser.type("#key", "er", Keys.ENTER);
+        browser.expect("#key-answer", "slower in stage 0, as it was at");
+
+        gate.complete(null);
+        leader.workers = 5;
+        browser.expect("[data-worker=worker-4]");
+        assertThat(browser.text("#key-answer pre")).isEqualTo("slower");
+    }
+
+    @Test
+    void anOldPollDoesNotUndoACommand() {
+        open();
+        CompletableFuture<Void> gate = hold("status");
+        browser.click("#autopilot");
+        browser.expect("#autopilot[aria-checked=true]");
+
+        leader.held.clear();
+        leader.gates.put("status", new CompletableFuture<>());
+        gate.complete(null);
+        assertThat(Waits.until(PATIENCE, POLL, () -> leader.held.contains("status")))
+                .isTrue();
+        assertThat(browser.count("#autopilot[aria-checked=true]")).isOne();
+    }
+
+    @Test
+    void aNameThatIsNoWorkersChoosesNoneAndSigningOutClearsAFailure() {
+        leader.refuses = true;
+        open();
+        browser.type("#find", "worker-12");
+        assertThat(browser.isShown("#drain")).isFalse();
+
+        browser.click("#rebalance");
+        browser.expect("#failure");
+        browser.click("#sign-out");
+        assertThat(browser.isShown("#failure")).isFalse();
+    }
+
+    @Test
+    void theFocusStaysWithThePlanAndAStepCanBeReadOnAPhone() {
+        leader.planState = Plan.State.RUNNING;
+        open();
+        browser.type("#pause", Keys.ENTER);
+        browser.expect("#plan h3:focus");
+
+        browser.run("document.querySelector('#plan-steps').style.width = '250px'");
+        assertThat((Number) browser.run("return document.querySelector('#plan-steps td:last-child').offsetWidth"))
+                .matches(width -> width.intValue() >= 140);
+    }
+
+    /// Returns once a poll waits for this call.
+    private CompletableFuture<Void> hold(String call) {
+        CompletableFuture<Void> gate = new CompletableFuture<>();
+        leader.gates.put(call, gate);
+        assertThat(Waits.until(PATIENCE, POLL, () -> leader.held.contains(call)))
+                .isTrue();
+        return gate;
     }
 
     private void open() {

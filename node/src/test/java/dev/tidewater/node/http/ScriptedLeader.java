@@ -5,6 +5,7 @@ import dev.tidewater.core.coordinator.view.LatencySample;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.coordinator.view.RejectedView;
+import dev.tidewater.core.coordinator.view.ScheduleView;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
 import dev.tidewater.core.model.BinSet;
@@ -14,11 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/// The API of a made-up cluster of any size, with one plan at most. It records the commands that it gets.
+/// The API of a made-up cluster of any size, with two plans at most. It records the commands that it gets.
 final class ScriptedLeader {
     static final int STEPS = 300;
     private static final long NOW_MS = 1_800_000_000_000L;
@@ -31,6 +35,19 @@ final class ScriptedLeader {
     volatile boolean answers = true;
     volatile boolean refuses;
     volatile Plan.State planState = Plan.State.PREVIEW;
+    /// The state of plan 8, which is not there while it is a preview.
+    volatile Plan.State otherState = Plan.State.PREVIEW;
+
+    volatile long startAtMs;
+    volatile int rolledBack;
+    volatile boolean hasProblem = true;
+    volatile boolean running = true;
+    volatile double eventsPerSecond = 2e6;
+    volatile List<ScheduleView> schedules = List.of();
+    /// The answers to these calls, or for these keys, are made and then wait for their gate.
+    final Map<String, CompletableFuture<Void>> gates = new ConcurrentHashMap<>();
+
+    final Set<String> held = ConcurrentHashMap.newKeySet();
     private volatile String drained = "";
     private volatile String previewedWorker = "";
     private volatile boolean autopilot;
@@ -39,8 +56,13 @@ final class ScriptedLeader {
         return List.of(
                 get("status", _ -> status()),
                 get("latency", _ -> latency()),
-                get("plans", _ -> planState == Plan.State.PREVIEW ? List.of() : List.of(plan())),
-                get("plan", _ -> plan(), "id"),
+                get(
+                        "plans",
+                        _ -> Stream.of(plan(7), plan(8))
+                                .filter(plan -> plan.state() != Plan.State.PREVIEW)
+                                .toList()),
+                get("plan", call -> plan(call.need("id", Long::valueOf)), "id"),
+                get("schedules", _ -> schedules),
                 get("key", this::key, "key", "stage"),
                 post("rebalance", this::preview, "dryRun"),
                 post("drain", this::preview, "worker", "dryRun"),
@@ -63,10 +85,10 @@ final class ScriptedLeader {
                 usersText,
                 "coordinator-0",
                 1,
-                true,
+                running,
                 131 * workers,
-                0,
-                0,
+                running ? 0 : 131,
+                17,
                 IntStream.range(0, workers)
                         .mapToObj(n -> worker(n, n % 97 == 3 ? 0.95 : 0.2 + 0.4 * random.nextDouble()))
                         .toList(),
@@ -80,7 +102,7 @@ final class ScriptedLeader {
                         1,
                         List.of(new RejectedView.Input(usersText, usersText, NOW_MS, usersText, List.of(usersText)))),
                 new StatusView.StoreView(0, 0, 0, 0),
-                List.of("worker-2, lane 0: " + usersText));
+                hasProblem ? List.of("worker-2, lane 0: " + usersText) : List.of());
     }
 
     private WorkerView worker(int number, double busy) {
@@ -105,12 +127,12 @@ final class ScriptedLeader {
     }
 
     /// Two runs of moves and one takeover in ten minutes.
-    private static List<LatencySample> latency() {
+    private List<LatencySample> latency() {
         Random random = new Random(2);
         return IntStream.range(0, 600)
                 .mapToObj(second -> new LatencySample(
                         NOW_MS - (599 - second) * 1000L,
-                        2e6,
+                        eventsPerSecond,
                         4_000 + random.nextInt(500),
                         11_000 + random.nextInt(2_000),
                         second == 300 ? 2_000_000 : 25_000 + random.nextInt(9_000),
@@ -132,7 +154,7 @@ final class ScriptedLeader {
 
     private PlanView preview(Request call) {
         previewedWorker = call.query().getOrDefault("worker", "");
-        return plan();
+        return plan(7);
     }
 
     private PlanView apply(Request call) {
@@ -142,29 +164,30 @@ final class ScriptedLeader {
 
     private PlanView become(Plan.State state) {
         planState = state;
-        return plan();
+        return plan(7);
     }
 
-    private PlanView plan() {
+    private PlanView plan(long id) {
+        Plan.State state = id == 7 ? planState : otherState;
         Plan.LoadChange change =
                 new Plan.LoadChange("worker-3", new Plan.Load(300, 3L << 30, 0.95), new Plan.Load(0, 0, 0));
         return new PlanView(
-                7,
+                id,
                 "p1-4",
                 drained.isEmpty() ? Plan.Kind.REBALANCE : Plan.Kind.DRAIN,
                 drained,
-                planState,
+                state,
                 NOW_MS,
-                0,
+                startAtMs,
                 0,
                 STEPS,
                 3L << 30,
                 2L << 30,
                 1L << 30,
                 42_000,
-                STEPS - 100,
+                state == Plan.State.FINISHED ? 0 : STEPS - 100,
                 100,
-                0,
+                rolledBack,
                 List.of(change),
                 List.of("worker-2 (130% busy) could not keep up"),
                 IntStream.range(0, STEPS).mapToObj(this::step).toList());
@@ -197,7 +220,14 @@ final class ScriptedLeader {
             if (!answers) {
                 throw new Unavailable("An election is under way.");
             }
-            return Reply.json(answer.apply(call));
+            Reply reply = Reply.json(answer.apply(call));
+            String name = call.query().getOrDefault("key", path);
+            CompletableFuture<Void> gate = gates.get(name);
+            if (gate != null) {
+                held.add(name);
+                gate.join();
+            }
+            return reply;
         });
     }
 

@@ -2,6 +2,7 @@
 
 const TOKEN = 'token';
 const READ_TIMEOUT_MS = 10_000;
+const COMMAND_TIMEOUT_MS = 15_000;
 
 export class Unauthorized extends Error {}
 
@@ -19,7 +20,13 @@ export function takeTokenFromLink() {
 }
 
 export const get = (path, query = {}) => call('GET', path, query, AbortSignal.timeout(READ_TIMEOUT_MS));
-export const post = (path, query = {}) => call('POST', path, query, null);
+
+export const post = (path, query = {}) => call('POST', path, query, AbortSignal.timeout(COMMAND_TIMEOUT_MS)).catch(error => {
+  throw error.name === 'TimeoutError' ? new Error('The command got no answer. It may yet take effect, so look before you repeat it.') : error;
+});
+
+// A link that opens this page on another coordinator.
+export const linkTo = address => new URL(`/#${new URLSearchParams({[TOKEN]: sessionStorage.getItem(TOKEN)})}`, address);
 
 async function call(method, path, query, signal) {
   const token = sessionStorage.getItem(TOKEN) ?? '';

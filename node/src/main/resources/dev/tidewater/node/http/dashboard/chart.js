@@ -2,7 +2,7 @@
 // does not flatten the milliseconds around it.
 
 import {$, show, svg} from './dom.js';
-import {clock, micros, plural, rate} from './format.js';
+import {clock, micros, moment, plural, rate} from './format.js';
 
 const MARGIN = {left: 52, right: 8, top: 8, bottom: 22};
 const LINES = {worst: 'worstP99Us', p50: 'p50Us', p99: 'p99Us'};
@@ -78,7 +78,7 @@ const upright = (name, {timeMs}, {top, bottom, x}) =>
   svg('line', {class: name, x1: x(timeMs), x2: x(timeMs), y1: top, y2: bottom});
 
 const inWords = sample => [
-  clock(sample.timeMs),
+  moment(sample.timeMs),
   rate(sample.eventsPerSecond),
   `p50 ${micros(sample.p50Us)}`,
   `p99 ${micros(sample.p99Us)}`,

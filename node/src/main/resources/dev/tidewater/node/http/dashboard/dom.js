@@ -38,19 +38,3 @@ export function table(headings, items, cellsOf) {
   if (more > 0) rows.push(html('tr', {}, html('td', {colspan: headings.length, class: 'faint'}, `and ${more} more`)));
   return html('table', {}, html('thead', {}, row('th', headings)), html('tbody', {}, ...rows));
 }
-
-// Runs an operator's command, and shows why if it fails. The control takes no second click meanwhile.
-export function onCommand(control, command, event = 'click') {
-  control.addEventListener(event, async () => {
-    $('failure').hidden = true;
-    control.disabled = true;
-    try {
-      await command();
-    } catch (error) {
-      show($('failure'), error.message);
-      $('failure').hidden = false;
-    } finally {
-      control.disabled = false;
-    }
-  });
-}

@@ -11,6 +11,8 @@ export const rate = perSecond => `${compact.format(Math.round(perSecond))}/s`;
 export const percent = share => `${count(share * 100)}%`;
 export const micros = us => millis(us / 1000);
 export const clock = ms => new Date(ms).toLocaleTimeString('en-GB');
+export const moment = ms => new Date(ms).toLocaleTimeString('en-GB', {timeZoneName: 'short'});
+export const date = ms => new Date(ms).toLocaleString('en-GB', {timeZoneName: 'short'});
 export const word = constant => constant.toLowerCase().replaceAll('_', ' ');
 
 export function millis(ms) {

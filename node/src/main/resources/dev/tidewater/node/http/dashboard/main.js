@@ -1,28 +1,39 @@
 // Signs in, then redraws the page from the API every second.
 
-import {Unauthorized, forgetToken, get, hasToken, keepToken, takeTokenFromLink} from './api.js';
+import {Unauthorized, forgetToken, get, hasToken, keepToken, linkTo, takeTokenFromLink} from './api.js';
 import {drawChart} from './chart.js';
-import {$, show} from './dom.js';
+import {epoch, showFailure} from './commands.js';
+import {$, html, show} from './dom.js';
 import './lookup.js';
 import {drawOverview} from './overview.js';
 import {drawPlans, fetchPlans} from './plans.js';
 import {drawWorkers} from './workers.js';
 
 const REFRESH_MS = 1000;
+// Figures are marked stale after this, whatever the calls for newer ones are doing.
+const FRESH_MS = 3000;
+
+let coordinators = [];
 
 async function refresh() {
+  const before = epoch();
+  const late = setTimeout(() => showOffline(new Error('It is slow to answer.')), FRESH_MS - REFRESH_MS);
   try {
-    const [status, samples, plans] = await Promise.all([get('status'), get('latency'), fetchPlans()]);
-    if (!hasToken()) return;
+    const [leader, status, samples, plans] = await Promise.all([get('leader'), get('status'), get('latency'), fetchPlans()]);
+    if (!hasToken() || epoch() !== before) return;
+    coordinators = leader.addresses;
     showCluster(true);
     drawOverview(status, samples.at(-1));
     drawChart(samples);
     drawWorkers(status.workers);
     drawPlans(plans);
+    if (!$('offline').hidden) showFailure(null);
     showOffline(null);
   } catch (error) {
     if (error instanceof Unauthorized) signOut(true);
     else showOffline(error);
+  } finally {
+    clearTimeout(late);
   }
 }
 
@@ -36,13 +47,17 @@ function showOffline(error) {
   $('offline').hidden = error === null;
   $('cluster').classList.toggle('stale', error !== null);
   $('controls').classList.toggle('stale', error !== null);
-  if (error !== null) show($('offline'), `No answer from the leading coordinator; trying again. ${error.message}`);
+  if (error === null) return;
+  const others = coordinators.map(linkTo).filter(link => link.origin !== location.origin);
+  show($('offline'), `No answer from the leading coordinator; trying again. ${error.message}`,
+    ...others.flatMap((link, index) => [index === 0 ? ' Or go to ' : ', ', html('a', {href: link}, link.host)]));
 }
 
 function signOut(refused) {
   forgetToken();
   showCluster(false);
   showOffline(null);
+  showFailure(null);
   $('refused').hidden = !refused;
 }
 
@@ -52,7 +67,6 @@ $('sign-in').addEventListener('submit', event => {
   $('token').value = '';
 });
 $('sign-out').addEventListener('click', () => signOut(false));
-$('failure').addEventListener('click', () => $('failure').hidden = true);
 addEventListener('hashchange', takeTokenFromLink);
 
 takeTokenFromLink();

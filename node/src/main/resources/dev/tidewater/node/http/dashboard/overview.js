@@ -1,8 +1,9 @@
 // The cluster as a whole: health, totals, problems, later stages and autopilot.
 
 import {post} from './api.js';
-import {$, facts, html, onCommand, pill, show, table} from './dom.js';
-import {count, micros, millis, plural, rate, size} from './format.js';
+import {onCommand} from './commands.js';
+import {$, facts, html, pill, show, table} from './dom.js';
+import {count, micros, millis, moment, plural, rate, size} from './format.js';
 
 // `latest` is the newest latency sample, if there is one.
 export function drawOverview(status, latest) {
@@ -14,10 +15,11 @@ export function drawOverview(status, latest) {
   pill($('health'), ...health(status));
   $('autopilot').ariaChecked = status.autopilot;
   show($('totals'), ...facts({
-    'Events': rate(total('eventsPerSecond')),
-    'p99': latest?.p99Us ? micros(latest.p99Us) : '–',
-    'Lag': latest ? millis(latest.lagMs) : '–',
+    'Events': status.running ? rate(total('eventsPerSecond')) : 'unknown',
+    'p99': status.running && latest?.p99Us ? micros(latest.p99Us) : '–',
+    'Lag': status.running ? millis(Math.max(0, ...alive.map(worker => worker.lagMs))) : 'unknown',
     'Workers up': `${count(alive.length)} of ${count(status.workers.length)}`,
+    'Bins without a standby': count(status.binsWithoutStandby),
     'State': size(total('stateBytes')),
     'Steps pending': count(status.movesPending),
     'Handoffs on time': `${count(status.handoffs - status.handoffsFellBack)} of ${count(status.handoffs)}`,
@@ -28,19 +30,21 @@ export function drawOverview(status, latest) {
 
   $('exchanges').hidden = status.exchanges.length === 0;
   show($('exchange-list'), table(['Stage', 'Topic', 'Time'], status.exchanges, exchange =>
-    [exchange.stage, exchange.topic, frontier(exchange, latest)]));
+    [exchange.stage, exchange.topic, frontier(exchange, latest, status)]));
 }
 
 function health(status) {
-  if (!status.running) return [`${plural(status.binsWaiting, 'bin')} waiting`, 'bad'];
+  if (!status.running) return [status.binsWaiting > 0 ? `${plural(status.binsWaiting, 'bin')} waiting` : 'in doubt', 'bad'];
   return status.problems.length > 0 ? [plural(status.problems.length, 'problem'), 'warn'] : ['running', 'good'];
 }
 
-// Compared with the coordinator's clock, since the browser's may be anywhere.
-function frontier({frontierMs}, latest) {
+// Compared with the coordinator's clock, since the browser's may be anywhere. With no input, time stands still.
+function frontier({frontierMs}, latest, status) {
   if (frontierMs === 0 || !latest) return 'waits for every bin that feeds it to report';
   const behindMs = latest.timeMs - frontierMs;
-  return behindMs < 1000 ? 'up to date' : `${millis(behindMs)} behind`;
+  const isIdle = status.running && status.problems.length === 0 && latest.eventsPerSecond === 0;
+  if (behindMs < 1000) return 'up to date';
+  return isIdle ? `at ${moment(frontierMs)}, with no input now` : `${millis(behindMs)} behind`;
 }
 
 onCommand($('autopilot'), async () => {

@@ -1,41 +1,59 @@
 // Plans: the preview before one starts, and the progress of the one that is chosen.
 
 import {get, post} from './api.js';
-import {$, html, onCommand, pill, show, table} from './dom.js';
-import {clock, count, millis, percent, plural, size, word} from './format.js';
+import {onCommand} from './commands.js';
+import {$, html, pill, show, table} from './dom.js';
+import {count, date, millis, moment, percent, plural, size, word} from './format.js';
 
 // The states in which each command makes sense.
 const COMMANDS = {apply: ['SAVED'], pause: ['RUNNING'], resume: ['PAUSED'], cancel: ['SAVED', 'RUNNING', 'PAUSED']};
 const TONES = {SAVED: '', RUNNING: 'busy', PAUSED: 'warn', CANCELLED: 'warn', FINISHED: 'good'};
 
-// The page follows the newest plan that is under way until the operator chooses one.
+// The panel changes to another plan only at the operator's word, so that a click never meets one that has just come.
 let chosenId = null;
-let shownId = null;
+let shown = null;
 let previewId = null;
 
 export async function fetchPlans() {
-  const all = (await get('plans')).toReversed();
-  const wanted = all.find(plan => plan.id === chosenId)
-    ?? all.find(plan => plan.stepsPending > 0 && plan.state !== 'SAVED')
-    ?? all[0];
-  return {all, plan: wanted && await get('plan', {id: wanted.id})};
+  const [plans, schedules] = await Promise.all([get('plans'), get('schedules')]);
+  const all = plans.toReversed();
+  const wanted = all.find(plan => plan.id === chosenId) ?? all.find(isUnderWay) ?? all[0];
+  return {all, schedules, askedId: chosenId, plan: wanted && await get('plan', {id: wanted.id})};
 }
 
-export function drawPlans({all, plan}) {
+export function drawPlans({all, schedules, askedId, plan}) {
+  if (askedId !== chosenId) return;
+  show($('schedules'), ...schedules.map(({at, zone}) => html('p', {}, `Rebalances every day at ${at} (${zone}).`)));
   $('no-plans').hidden = Boolean(plan);
   $('plan').hidden = $('plan-choice').hidden = !plan;
   if (!plan) return;
-  show($('plan-choice'),
-    html('option', {value: ''}, 'Latest'),
-    ...all.map(each => html('option', {value: each.id}, `${each.id}. ${title(each)}, ${word(each.state)}`)));
-  $('plan-choice').value = all.some(each => each.id === chosenId) ? chosenId : '';
+  chosenId = plan.id;
+  show($('plan-choice'), ...all.map(each => html('option', {value: each.id}, `${name(each)}, ${stateOf(each)[0]}`)));
+  $('plan-choice').value = plan.id;
+  const others = all.filter(each => each.id !== plan.id && isUnderWay(each));
+  show($('other-plans'), ...(others.length === 0 ? [] : [`Also pending: ${others.map(name).join('; ')}.`]));
   drawPlan(plan);
 }
 
+const isUnderWay = plan => plan.stepsPending > 0 && plan.state !== 'SAVED';
+const isScheduled = plan => plan.state === 'RUNNING' && Math.max(plan.startAtMs, plan.plannedMs) > Date.now();
+
+function stateOf(plan) {
+  if (isScheduled(plan)) return ['scheduled', ''];
+  if (plan.state === 'FINISHED' && plan.stepsRolledBack > 0) return [`${plural(plan.stepsRolledBack, 'step')} rolled back`, 'bad'];
+  return [word(plan.state), TONES[plan.state]];
+}
+
+// Until the plan has been fetched, there is none to give a command for.
+function choose(id) {
+  chosenId = id;
+  $('plan').hidden = true;
+}
+
 function drawPlan(plan) {
-  shownId = plan.id;
-  show($('plan-title'), title(plan));
-  pill($('plan-state'), word(plan.state), TONES[plan.state]);
+  shown = plan;
+  show($('plan-title'), name(plan));
+  pill($('plan-state'), ...stateOf(plan));
   Object.entries(COMMANDS).forEach(([command, states]) => $(command).hidden = !states.includes(plan.state));
   $('plan-progress').value = plan.stepsCompleted / Math.max(1, plan.steps.length);
   show($('plan-summary'), progress(plan));
@@ -49,6 +67,7 @@ function drawPlan(plan) {
 }
 
 const title = ({kind, subject}) => `${kind[0]}${word(kind).slice(1)}${kind === 'MOVE' ? ' to' : ''} ${subject}`.trim();
+const name = plan => `${plan.id}. ${title(plan)}`;
 
 // Steps under way come first, and those that went well last.
 const rank = step => ({PENDING: step.startedMs ? 0 : 2, ROLLED_BACK: 1, COMPLETED: 3})[step.state];
@@ -57,14 +76,15 @@ const progress = plan => [
   `${count(plan.stepsCompleted)} of ${plural(plan.steps.length, 'step')} done`,
   plan.stepsRolledBack > 0 && `${count(plan.stepsRolledBack)} rolled back`,
   `${plural(plan.bins, 'bin')}, ${size(plan.bytes)}`,
-  plan.startAtMs > 0 && `hands over from ${new Date(plan.startAtMs).toLocaleString('en-GB', {timeZoneName: 'short'})}`,
-  plan.state === 'RUNNING' && plan.startAtMs <= Date.now() && `about ${millis(plan.expectedMs)} left`,
+  plan.startAtMs > 0 && `hands over from ${date(plan.startAtMs)}`,
+  plan.plannedMs > 0 && `hands over at ${date(plan.plannedMs)}`,
+  plan.state === 'RUNNING' && !isScheduled(plan) && `about ${millis(plan.expectedMs)} left`,
 ].filter(Boolean).join(' · ');
 
 function outcome(step) {
   if (step.state === 'PENDING') return html('span', {class: step.startedMs ? 'busy' : 'faint'}, step.detail);
   if (step.state === 'ROLLED_BACK') return html('span', {class: 'bad'}, `rolled back: ${step.detail}`);
-  const when = step.cutMs ? ` at ${clock(step.cutMs)}` : '';
+  const when = step.cutMs ? ` at ${moment(step.cutMs)}` : '';
   return html('span', {class: 'good'}, `handed over${when}${step.fellBack ? ', not the agreed time' : ''}`);
 }
 
@@ -94,11 +114,15 @@ export async function preview(command, query) {
 }
 
 onCommand($('rebalance'), () => preview('rebalance', {}));
-onCommand($('preview-start'), () => {
+onCommand($('preview-start'), async () => {
   $('preview').close();
-  chosenId = null;
-  return post('plan/apply', {preview: previewId});
+  const plan = await post('plan/apply', {preview: previewId});
+  if (plan.id !== 0) choose(plan.id);
 });
-Object.keys(COMMANDS).forEach(command =>
-  onCommand($(command), async () => drawPlan(await post(`plan/${command}`, {id: shownId}))));
-$('plan-choice').addEventListener('change', () => chosenId = Number($('plan-choice').value) || null);
+Object.keys(COMMANDS).forEach(command => onCommand($(command), async () => {
+  const plan = shown;
+  if (command === 'cancel' && !confirm(`Cancel plan ${name(plan)}? That cannot be undone.`)) return;
+  const changed = await post(`plan/${command}`, {id: plan.id});
+  if (changed.id === chosenId) drawPlan(changed);
+}));
+$('plan-choice').addEventListener('change', () => choose(Number($('plan-choice').value)));

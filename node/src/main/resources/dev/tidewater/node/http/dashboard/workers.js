@@ -1,18 +1,19 @@
 // The heat map, and the worker that is chosen in it.
 
 import {post} from './api.js';
-import {$, facts, html, onCommand, pill, show} from './dom.js';
+import {onCommand} from './commands.js';
+import {$, facts, html, pill, show} from './dom.js';
 import {count, micros, millis, percent, plural, rate, size} from './format.js';
 import {preview} from './plans.js';
 
-// A measure without a `top` is scaled to the highest worker.
+// A measure without a `top` is scaled to the highest worker. One that is `reported` comes only from a worker that is up.
 const MEASURES = {
-  busy: {name: 'Busy', text: percent, top: 1},
-  eventsPerSecond: {name: 'Events', text: rate},
+  busy: {name: 'Busy', text: percent, top: 1, reported: true},
+  eventsPerSecond: {name: 'Events', text: rate, reported: true},
   stateBytes: {name: 'State', text: size},
   bins: {name: 'Bins', text: count},
-  p99Us: {name: 'p99', text: micros},
-  lagMs: {name: 'Lag', text: millis},
+  p99Us: {name: 'p99', text: micros, reported: true},
+  lagMs: {name: 'Lag', text: millis, reported: true},
 };
 const TONES = {up: 'good', down: 'bad', stopping: 'warn', draining: 'warn', drained: 'warn'};
 const MOST_TILES = 20;
@@ -41,7 +42,7 @@ export function drawWorkers(latest = workers) {
 
 function drawCell(worker, figure, heat, form) {
   const cell = cells.get(worker.name);
-  const value = MEASURES[figure].text(worker[figure]);
+  const value = measured(worker, figure);
   const state = stateOf(worker);
   cell.style.setProperty('--heat', percent(heat));
   cell.className = TONES[state];
@@ -64,12 +65,14 @@ function drawChosen(worker) {
   $('drain').hidden = worker.draining;
   $('undrain').hidden = !worker.draining;
   show($('worker-facts'), ...facts({
-    ...Object.fromEntries(Object.entries(MEASURES).map(([figure, {name, text}]) => [name, text(worker[figure])])),
+    ...Object.fromEntries(Object.entries(MEASURES).map(([figure, {name}]) => [name, measured(worker, figure)])),
     'Follows': plural(worker.followedBins, 'bin'),
     'Threads': count(worker.threads),
     'Copy limit': `${size(worker.copyBytesPerSecond)}/s`,
   }));
 }
+
+const measured = (worker, figure) => MEASURES[figure].reported && !worker.alive ? '–' : MEASURES[figure].text(worker[figure]);
 
 function stateOf({alive, leaving, draining, bins}) {
   if (!alive) return 'down';
@@ -79,13 +82,13 @@ function stateOf({alive, leaving, draining, bins}) {
 }
 
 function choose(name) {
-  if (cells.has(name)) chosen = name;
+  chosen = name;
   drawWorkers();
 }
 
 $('measure').append(...Object.entries(MEASURES).map(([figure, {name}]) => html('option', {value: figure}, name)));
 $('measure').addEventListener('change', () => drawWorkers());
 $('find').addEventListener('input', () => choose($('find').value.trim()));
-$('heat-map').addEventListener('click', event => choose(event.target.closest('button')?.dataset.worker));
+$('heat-map').addEventListener('click', event => choose(event.target.closest('button')?.dataset.worker ?? chosen));
 onCommand($('drain'), () => preview('drain', {worker: chosen}));
 onCommand($('undrain'), async () => drawWorkers((await post('undrain', {worker: chosen})).workers));
