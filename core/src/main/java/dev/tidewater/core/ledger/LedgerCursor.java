@@ -1,12 +1,12 @@
 package dev.tidewater.core.ledger;
 
+import dev.tidewater.core.log.EndQuery;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.TrimmedException;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,7 @@ public final class LedgerCursor<R> {
     private final Class<R> type;
     private final Consumer<R> jump;
     /// Where the ledger ended when reading began or went on, or null while it is paused.
-    private @Nullable CompletableFuture<Long> endAtStart;
+    private @Nullable EndQuery endAtStart;
 
     private @Nullable LogReader reader;
     /// What the last reader had fetched, for the next to look for.
@@ -73,7 +73,7 @@ public final class LedgerCursor<R> {
 
     /// Whether it has read all that the ledger held when it was opened, or when its last pause ended.
     public boolean hasCaughtUp() {
-        return lookBack == 0 && endAtStart != null && position >= endAtStart.join();
+        return lookBack == 0 && endAtStart != null && position >= endAtStart.offset();
     }
 
     /// The records before this offset are covered by a summary that has been read from the ledger.
@@ -138,12 +138,12 @@ public final class LedgerCursor<R> {
 
     private boolean findStart() {
         if (endAtStart == null) {
-            endAtStart = log.endOffset(partition);
+            endAtStart = new EndQuery(log, partition);
         }
-        if (!endAtStart.isDone()) {
+        if (!endAtStart.isAnswered()) {
             return false;
         }
-        long end = endAtStart.join();
+        long end = endAtStart.offset();
         if (position >= Math.max(start, end - lookBack)) {
             lookBack = 0;
             return true;

@@ -200,7 +200,7 @@ class DashboardTest {
         open();
         browser.expect("#plan-title", "8.");
         CompletableFuture<Void> gate = hold("plans");
-        browser.click("#plan-choice option[value='7']");
+        browser.type("#plan-choice", Keys.DOWN);
         assertThat(browser.isShown("#cancel"))
                 .as("before the chosen plan has come")
                 .isFalse();

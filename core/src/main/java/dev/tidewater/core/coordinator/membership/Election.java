@@ -5,6 +5,7 @@ import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.EndQuery;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.LogReader;
@@ -12,7 +13,6 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Layout;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /// Decides when to claim a term. Safety never rests on it: the ledgers ignore a deposed leader.
@@ -41,7 +41,7 @@ public final class Election {
     private final Roster roster;
     private final Clock clock;
     private final Every pulses = new Every(PULSE_MS);
-    private CompletableFuture<Long> end;
+    private EndQuery end;
     private @Nullable LogReader reader;
     /// The newest term seen, or -1 until the ledger has been read.
     private long term = -1;
@@ -59,7 +59,7 @@ public final class Election {
         this.ledger = ledger;
         this.roster = roster;
         this.clock = clock;
-        this.end = log.endOffset(partition);
+        this.end = new EndQuery(log, partition);
     }
 
     public boolean hasWon() {
@@ -120,10 +120,10 @@ public final class Election {
 
     private void readPulses(long nowMs) {
         if (reader == null) {
-            if (!end.isDone()) {
+            if (!end.isAnswered()) {
                 return;
             }
-            reader = log.read(partition, end.join(), Log.Isolation.REPLICATED);
+            reader = log.read(partition, end.offset(), Log.Isolation.REPLICATED);
         }
         try {
             for (LogRecord raw; (raw = reader.peek()) != null; reader.advance()) {
@@ -136,7 +136,7 @@ public final class Election {
         } catch (LogGapException _) { // Pulses are kept only briefly, and only new ones matter.
             reader.close();
             reader = null;
-            end = log.endOffset(partition);
+            end = new EndQuery(log, partition);
         }
     }
 
