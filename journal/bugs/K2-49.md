@@ -1,9 +1,9 @@
-# K2-49: a misplaced event whose copy is lost has its output twice
+# K2-49: an event whose copy is lost can have its output twice
 
-**Open.** Found by reading the journal: an invariant of the simulator leaves such events out.
+**Open.** Found by reading the journal: an invariant of the simulator leaves copied events out.
 
-- **How it shows.** The home lane loses a copy that has had its output. The original survives, and is forwarded again. State counts it once, but it has a second output.
-- **What was tried.** With the comparison of [K2-8](K2-8.md), the invariant was run with those events included. Seeds 963 and 1388 still had 5 and 2 repeats.
-- **Why.** The second copy lands after new events, so its output has another time, and may have another value. Outputs do not name their input, so nothing matches the two.
+- **How it shows.** A home lane loses a copy that has had its output. The original survives, and a bridge or a forwarder copies it again. State counts it once, but it has a second output.
+- **What was tried.** With the comparison of [K2-8](K2-8.md), the invariant was run with those events included. Two of 56 seeds still had repeats.
+- **Why.** The lane's time has moved on when the second copy lands, so its output has another time, and may have another value. Outputs do not name their input, so nothing matches the two.
   Dropping the copy would lose a surviving event from the state.
-- **Test.** `AcceptedLossTest.aMisplacedEventWhoseCopyIsLostHasOneOutput` is expected to fail.
+- **Test.** `AcceptedLossTest.anEventThatIsCopiedAgainHasOneOutput` is expected to fail.

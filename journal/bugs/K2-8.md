@@ -11,7 +11,7 @@
   |---|---|
   | A sink has lost output from before the checkpoint | It follows from state that is gone, and from input that may be trimmed. Going back to the previous checkpoint would only move the limit. |
   | A bin's output after the first record that differs | It follows from other state than what was sent. The two cannot both be right, and Tidewater sends the one that its state goes on from. |
-  | The new owner loses the bin before its replay has passed those records | What it had kept is in its memory alone, so they are sent again as before. |
-  | A lost copy of a misplaced event | See [K2-49](K2-49.md). |
+  | The new owner hands the bin on before its replay has passed those records | What it had kept is in its memory alone, so they are sent again as before. |
+  | A lost copy of an event | See [K2-49](K2-49.md). |
 
 - **Tests.** `AcceptedLossTest.theOutputOfSurvivingInputIsNotSentAgain`. `outputThatASinkHasLostIsSentAgain` is expected to fail.

@@ -231,7 +231,7 @@ public final class Rewinding implements Invariant {
     private boolean isHalted(LaneId lane) {
         return logbook().open().stream()
                 .map(found -> found.lost().partition())
-                .anyMatch(lost -> lost.equals(layout.clusterLedger()) || new LaneLogs(layout, lane).contains(lost));
+                .anyMatch(lost -> lost.equals(layout.clusterLedger()) || new LaneLogs(layout, lane).isHaltedBy(lost));
     }
 
     private Logbook logbook() {

@@ -11,6 +11,7 @@ import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.testing.KnownBug;
 import java.util.ArrayList;
@@ -110,6 +111,69 @@ class AcceptedLossTest {
     }
 
     @Test
+    void aSinksLostOutputIsSentAgainThoughLaterOutputHasReachedIt() {
+        send("a");
+        long end = scene.sink.end();
+        send("b", "c");
+        loseJustBefore(scene, scene.sink, end, "d");
+
+        scene.acceptLosses();
+
+        assertThat(scene.output()).containsExactly("a 1", "d 4", "b 2", "c 3");
+    }
+
+    @Test
+    void aBridgeCopiesAgainWhatItsHomeLaneHasLost() {
+        // The second copy has a later time, so its output may come twice (K2-49).
+        assertThat(outputAfterLostCopies(false).stream().distinct()).containsExactly("a 1", "b 2", "c 3");
+    }
+
+    @Test
+    @KnownBug(id = "K2-49", failsWith = "the outputs of an event that is copied again")
+    void anEventThatIsCopiedAgainHasOneOutput() {
+        assertThat(outputAfterLostCopies(false))
+                .as("the outputs of an event that is copied again")
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aBridgesLostCopiesCountThoughALaterOneHasReachedTheirLane() {
+        assertThat(outputAfterLostCopies(true)).containsExactly("a 1", "b 2", "next 3", "c 4");
+    }
+
+    private static List<String> outputAfterLostCopies(boolean isFlowing) {
+        try (Scene bridged = Scene.bridged(Setup.standard(2, 1).withStandbys(1))) {
+            SimPartition home = bridged.world.input(new LaneId(0, 0));
+            bridged.pass(15);
+            bridged.send("key", "a");
+            bridged.pass(10);
+            long end = home.end();
+            bridged.send("key", "b");
+            bridged.pass(20);
+            if (isFlowing) {
+                loseJustBefore(bridged, home, end, "next");
+            } else {
+                bridged.world.brokers().goBack(home, end);
+                bridged.pass(10);
+            }
+            bridged.acceptLosses();
+            bridged.send("key", "c");
+            bridged.pass(10);
+            return bridged.output();
+        }
+    }
+
+    /// The partition goes back while the record that an event causes there is on its way.
+    private static void loseJustBefore(Scene scene, SimPartition partition, long end, String event) {
+        scene.send("key", event);
+        scene.await(() -> new String(partition.records().getLast().payload().value(), UTF_8).startsWith(event));
+        Stored.Payload next = partition.records().getLast().payload();
+        scene.world.brokers().goBack(partition, end);
+        partition.produce(next);
+        scene.pass(10);
+    }
+
+    @Test
     @KnownBug(id = "K2-1", failsWith = "input since the loss")
     void inputSinceTheLossCountsThoughItsBrokersClockWasSetBack() {
         send("a");
@@ -155,8 +219,8 @@ class AcceptedLossTest {
     }
 
     @Test
-    @KnownBug(id = "K2-49", failsWith = "the outputs of a misplaced event")
-    void aMisplacedEventWhoseCopyIsLostHasOneOutput() {
+    @KnownBug(id = "record-3", failsWith = "a misplaced event that survives")
+    void aMisplacedEventWhoseCopyIsLostCountsOnce() {
         try (Scene wide = new Scene(Setup.standard(2, 1), 2)) {
             wide.pass(15);
             byte[] key = IntStream.range(0, 100)
@@ -168,15 +232,12 @@ class AcceptedLossTest {
             wide.world.input(new LaneId(0, 1)).produce(new Stored.Payload(key, "stray".getBytes(UTF_8), Map.of()));
             wide.await(() -> !wide.output().isEmpty());
             wide.world.brokers().goBack(wide.source, end);
-            wide.await(() -> !wide.leader().losses().isEmpty());
             wide.send(new String(key, UTF_8), "new");
+            wide.pass(20);
 
             wide.acceptLosses();
 
-            assertThat(wide.output())
-                    .as("the outputs of a misplaced event")
-                    .filteredOn(output -> output.startsWith("stray"))
-                    .hasSize(1);
+            assertThat(wide.output()).as("a misplaced event that survives").containsExactly("stray 1", "new 2");
         }
     }
 

@@ -36,13 +36,15 @@ import java.util.function.UnaryOperator;
 /// A cluster with one lane of four bins, for a test that tells its story step by step. The job keeps a text for each
 /// key, and answers every event with the event's value, a space and that text.
 final class Scene implements AutoCloseable {
-    private record Keeping(String name, UnaryOperator<String> step) implements Job {
+    private record Keeping(String name, boolean isBridged, UnaryOperator<String> step) implements Job {
         private static final ValueState<String> TEXT = new ValueState<>("text", Codecs.strings());
 
         @Override
         public void define(Flow flow, Params params) {
-            flow.source("in", Codecs.strings(), Codecs.strings())
-                    .process("keep", new KeyedFunction<String, String, String>() {
+            var events = isBridged
+                    ? flow.bridge("in", Codecs.strings(), Codecs.strings())
+                    : flow.source("in", Codecs.strings(), Codecs.strings());
+            events.process("keep", new KeyedFunction<String, String, String>() {
                         @Override
                         public List<State> states() {
                             return List.of(TEXT);
@@ -71,13 +73,26 @@ final class Scene implements AutoCloseable {
 
     /// The same, with more lanes, of which the other methods know only the first.
     Scene(Setup setup, int lanes) {
-        this(setup, lanes, count -> Integer.toString(count.isEmpty() ? 1 : Integer.parseInt(count) + 1));
+        this(setup, lanes, Scene::count);
+    }
+
+    /// The same, with `in` read through a bridge.
+    static Scene bridged(Setup setup) {
+        return new Scene(setup, 1, new Keeping("job", true, Scene::count));
+    }
+
+    private static String count(String before) {
+        return Integer.toString(before.isEmpty() ? 1 : Integer.parseInt(before) + 1);
     }
 
     /// @param step gives a key's next text from its last, which is empty at first
     Scene(Setup setup, int lanes, UnaryOperator<String> step) {
-        Layout layout = new Layout(
-                Flow.graphOf(new Keeping("job", step), Map.of()), new JobSpec(lanes, 4, 1, 1, "secret", Map.of()));
+        this(setup, lanes, new Keeping("job", false, step));
+    }
+
+    private Scene(Setup setup, int lanes, Keeping job) {
+        Map<String, List<Long>> starts = job.isBridged() ? Map.of("in", List.of(0L)) : Map.of();
+        Layout layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(lanes, 4, 1, 1, "secret", starts));
         world = World.of(layout, setup, new Scheduler(null), new Dice(1));
         cluster = new Cluster(world);
         source = world.brokers().partition(new Partition("in", 0));

@@ -37,10 +37,23 @@ public record Footing(
         return new Footing(generation, changed, writers, rewinds, bridged, rejections);
     }
 
+    /// The same after one of the lane's sinks has gone back to an offset.
+    public Footing withGap(int sink, long offset) {
+        int last = generation + FORGOTTEN_GENERATIONS;
+        Rewinds.Rewind rewind = new Rewinds.Rewind(Rewinds.Rewind.NO_PARTITION, offset, last, 0, null, sink);
+        return new Footing(last, starts, writers, rewinds.plus(rewind), bridged, rejections);
+    }
+
+    /// The same for a bridge that is to copy its topic from the start. Home bins drop the copies that they have
+    /// had.
+    public Footing uncopied() {
+        return new Footing(generation, starts, writers, rewinds, Progress.NONE, rejections);
+    }
+
     /// The same, with all that some bins have sent since their checkpoints to be sent anew.
     public Footing outdated(BinSet bins) {
         int last = generation + FORGOTTEN_GENERATIONS;
-        Rewinds.Rewind rewind = new Rewinds.Rewind(Rewinds.Rewind.NO_PARTITION, 0, last, 0, bins);
+        Rewinds.Rewind rewind = new Rewinds.Rewind(Rewinds.Rewind.NO_PARTITION, 0, last, 0, bins, null);
         return new Footing(last, starts, writers, rewinds.plus(rewind), bridged, rejections);
     }
 
@@ -51,7 +64,7 @@ public record Footing(
                 last,
                 starts,
                 writers,
-                rewinds.plus(new Rewinds.Rewind(partition, offset, last, survivedMs, null)),
+                rewinds.plus(new Rewinds.Rewind(partition, offset, last, survivedMs, null, null)),
                 bridged.noFurtherThan(partition, offset),
                 rejections.withoutKeyIds());
     }

@@ -146,8 +146,9 @@ public sealed interface LedgerRecord {
             implements LedgerRecord, Versioned {
         @Override
         public int format() {
-            boolean namesBins = footing.rewinds().all().stream().anyMatch(rewind -> rewind.bins() != null);
-            return unexpiredFrom != null || namesBins ? Formats.FOURTH : Formats.SECOND;
+            boolean hasNewRewinds = footing.rewinds().all().stream()
+                    .anyMatch(rewind -> rewind.partition() == Rewinds.Rewind.NO_PARTITION);
+            return unexpiredFrom != null || hasNewRewinds ? Formats.FOURTH : Formats.SECOND;
         }
     }
 

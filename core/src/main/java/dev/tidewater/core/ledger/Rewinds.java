@@ -21,6 +21,7 @@ public record Rewinds(List<Rewind> all) {
     /// @param survivedMs output before this logical time follows from the records that survived
     /// @param bins null unless only these bins' output is in doubt, and no partition is known to have gone back.
     ///     That needs format 4.
+    /// @param sink null unless it is the lane's sink of this number that went back to the offset. Likewise.
     public record Rewind(
             int partition,
             long offset,
@@ -28,17 +29,29 @@ public record Rewinds(List<Rewind> all) {
             long survivedMs,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            BinSet bins) {
+            BinSet bins,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Integer sink) {
         static final int NO_PARTITION = -1;
 
         private boolean outdates(int bin, int sentBy, long timeMs) {
-            return sentBy <= generation && timeMs >= survivedMs && (bins == null || bins.contains(bin));
+            return sink == null && sentBy <= generation && timeMs >= survivedMs && (bins == null || bins.contains(bin));
         }
     }
 
     /// Whether an output may come from input that is lost. No replay gives it again, and new output gets its ordinal.
     public boolean outdates(int bin, int generation, long timeMs) {
         return !all.isEmpty() && all.stream().anyMatch(rewind -> rewind.outdates(bin, generation, timeMs));
+    }
+
+    /// Whether an output reached a sink after that had lost earlier ones, so that it proves nothing about them.
+    public boolean mayFollowGap(int sink, long offset, int generation) {
+        return !all.isEmpty()
+                && all.stream()
+                        .anyMatch(rewind -> Integer.valueOf(sink).equals(rewind.sink())
+                                && offset >= rewind.offset()
+                                && generation <= rewind.generation());
     }
 
     Rewinds plus(Rewind rewind) {

@@ -33,6 +33,20 @@ public record LaneLogs(Layout layout, LaneId lane) {
                 || stage().sinks(lane.index()).contains(partition);
     }
 
+    /// Whether the lane is a bridge's, and its ferry copies records to the partition.
+    public boolean copiesTo(Partition partition) {
+        if (stage().kind() != Stage.Kind.BRIDGE) {
+            return false;
+        }
+        BridgeShare share = BridgeShare.of(layout, lane);
+        return partition.topic().equals(share.home().topic()) && share.feeds(partition.index());
+    }
+
+    /// Whether the lane has to start afresh once the partition has lost records.
+    public boolean isHaltedBy(Partition partition) {
+        return contains(partition) || copiesTo(partition);
+    }
+
     /// All of them, as far as the log knows of partitions that a bridged topic has gained.
     public List<Partition> all(Log log) {
         Stage stage = stage();

@@ -97,7 +97,7 @@ final class Lookout {
         logbook.open().forEach(found -> lost.add(found.lost().partition()));
         for (Lane lane : lanes) {
             if (lost.contains(layout.clusterLedger())
-                    || lost.stream().anyMatch(new LaneLogs(layout, lane.id())::contains)) {
+                    || lost.stream().anyMatch(new LaneLogs(layout, lane.id())::isHaltedBy)) {
                 held.add(lane);
                 lane.setHold(Lane.Hold.HALTED);
                 context.logbookCheckpoints().forget(lane.id());

@@ -51,11 +51,13 @@ final class Resumption {
     private final List<Partition> sinks;
     private final List<Sighting> losses;
     private final Logbook.@Nullable LanePage page;
+    private final boolean hasLostCopies;
     /// The landmarks of the lane's page, unless an acceptance has come since.
     private final List<Sighting> sightings;
 
     private final Map<Partition, Recheck> rechecks = new LinkedHashMap<>();
     private final Map<Partition, RewindSearch> regrowths = new LinkedHashMap<>();
+    private @Nullable LaterCopies laterCopies;
     private Phase phase = new Emptying();
 
     Resumption(Log log, Layout layout, Lane lane, Logbook logbook) {
@@ -69,6 +71,9 @@ final class Resumption {
                 .map(Logbook.Found::lost)
                 .filter(lost -> logs.contains(lost.partition()))
                 .toList();
+        this.hasLostCopies = logbook.open().stream()
+                .map(Logbook.Found::lost)
+                .anyMatch(lost -> lost.hasGoneBack() && logs.copiesTo(lost.partition()));
         Logbook.LanePage stored = logbook.page(lane.id());
         this.page = logbook.lossIn(ledger) == null ? null : stored;
         this.sightings =
@@ -159,7 +164,18 @@ final class Resumption {
 
     private boolean isComplete(Locating found) {
         return regrowths.values().stream().allMatch(RewindSearch::isDone)
-                && found.sinkEnds().stream().allMatch(Fencer::isDone);
+                && found.sinkEnds().stream().allMatch(Fencer::isDone)
+                && hasLookedForCopies();
+    }
+
+    private boolean hasLookedForCopies() {
+        Partition input = lostInput();
+        RewindSearch search = regrowths.get(input);
+        if (input == null || search == null || !logs.layout().hasSourceTime(logs.stage())) {
+            return true;
+        }
+        laterCopies = laterCopies == null ? new LaterCopies(log, input, search.offset(), search.end()) : laterCopies;
+        return laterCopies.advance();
     }
 
     private void record(Locating found) {
@@ -178,6 +194,13 @@ final class Resumption {
         for (Sighting lost : losses) {
             footing = lost.diverged() == null ? footing : footing.outdated(lost.diverged());
         }
+        for (int sink = 0; sink < sinks.size() && canFillGaps(); sink++) {
+            RewindSearch search = regrowths.get(sinks.get(sink));
+            footing = search == null ? footing : footing.withGap(sink, search.offset());
+        }
+        if (hasLostCopies) {
+            footing = footing.uncopied();
+        }
         boolean holdsCounts =
                 losses.stream().allMatch(Sighting::expired) && lane.ledger().format() >= Formats.FOURTH;
         lane.resume(
@@ -185,6 +208,12 @@ final class Resumption {
                 ends,
                 losses,
                 holdsCounts ? sinks.stream().map(this::unexpiredFrom).toList() : null);
+    }
+
+    /// A writer's next batch may have reached a sink before it noticed the loss there. A bin's last record then
+    /// proves nothing about those before it. A bridge's rejects have no digests to be told apart by.
+    private boolean canFillGaps() {
+        return logs.stage().kind() != Stage.Kind.BRIDGE && lane.ledger().format() >= Formats.FOURTH;
     }
 
     /// Only in a source whose time is the brokers' does a stamp tell which outputs the surviving records gave.
@@ -202,6 +231,9 @@ final class Resumption {
     /// A checkpoint that holds its landmark was taken before the loss began, or after the input had grown again.
     private Checkpoint fit(Checkpoint old, List<Long> sinkEnds) {
         RewindSearch input = regrowths.get(lostInput());
+        if (input != null && laterCopies != null && laterCopies.areThere()) {
+            return old.with(input.end(), scanStarts(old, sinkEnds), null);
+        }
         return input != null
                         && (old.landmark() == null
                                 || requireNonNull(rechecks.get(lostInput())).hasLost(old.landmark()))

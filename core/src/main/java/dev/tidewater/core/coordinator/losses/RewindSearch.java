@@ -73,6 +73,11 @@ final class RewindSearch {
         return high;
     }
 
+    /// Where the partition ended when the search began.
+    long end() {
+        return end.join();
+    }
+
     /// The batch before that, unless it has been trimmed.
     @Nullable
     Landmark lastSurvivor() {

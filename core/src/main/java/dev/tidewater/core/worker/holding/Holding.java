@@ -130,14 +130,12 @@ public final class Holding implements Consumer<Output> {
         }
     }
 
-    /// Once one output differs, so do the digests of all later ones.
     private boolean isInSink(Output output) {
         OutputInDoubt there = inDoubt.get(output.channel);
-        if (there != null && there.holds(output)) {
-            return true;
+        if (there != null && there.endsBy(output)) {
+            inDoubt.remove(output.channel);
         }
-        inDoubt.remove(output.channel);
-        return false;
+        return there != null && there.holds(output);
     }
 
     /// Has the copy's output compared from now on, and what it holds too. Returns false if it has dropped what would

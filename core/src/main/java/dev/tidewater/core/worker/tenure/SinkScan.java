@@ -80,6 +80,9 @@ final class SinkScan implements AutoCloseable {
         final Map<Integer, Cut.Witness> witnesses = new TreeMap<>();
         long timeMs;
         long rejectsFrom;
+        /// The cut does not count records that are in doubt, so a later scan has to find them again.
+        boolean hasDoubts;
+
         Count count = Count.AWAITED;
 
         Found(Holding holding, Cut last, BinStatus status) {
@@ -314,8 +317,9 @@ final class SinkScan implements AutoCloseable {
             if (header != null) {
                 OutputPosition at = OutputPosition.read(header);
                 ifOurs(at, bin -> {
-                    if (isOutdated(bin, at)) {
+                    if (isOutdated(bin, at) || ledger.rewinds().mayFollowGap(sink, output.offset(), at.generation())) {
                         bin.holding.doubt(sink, at);
+                        bin.hasDoubts = true;
                     } else {
                         bin.note(sink, at, output);
                     }
@@ -354,7 +358,11 @@ final class SinkScan implements AutoCloseable {
         return new LedgerRecord.Scanned(
                 first.generation,
                 BinSet.of(ready.stream().mapToInt(bin -> bin.holding.number)),
-                ready.stream().map(bin -> bin.cut(ends).scannedFrom(fences)).toList(),
+                ready.stream()
+                        .map(bin -> bin.hasDoubts
+                                ? bin.cut(bin.last.sinkOffsets())
+                                : bin.cut(ends).scannedFrom(fences))
+                        .toList(),
                 count == Count.EXACT);
     }
 
