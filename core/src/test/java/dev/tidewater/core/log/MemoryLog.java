@@ -46,6 +46,7 @@ public final class MemoryLog implements Log {
 
     public boolean fencesHang;
     public boolean knowsClock = true;
+    public long clockOffsetMs;
     /// One for each reader that has been opened.
     public final List<Partition> reads = new ArrayList<>();
 
@@ -221,6 +222,11 @@ public final class MemoryLog implements Log {
         }
         topics.fenced.add(other);
         return endOffset(partition);
+    }
+
+    @Override
+    public long clockOffsetMs() {
+        return clockOffsetMs;
     }
 
     @Override

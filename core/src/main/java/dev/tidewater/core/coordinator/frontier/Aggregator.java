@@ -31,6 +31,7 @@ public final class Aggregator {
 
     private final Layout layout;
     private final Clock clock;
+    private final Log log;
     private final ExchangeBoard board;
     private final SortedMap<Integer, ExchangeFrontier> exchanges = new TreeMap<>();
     /// For each exchange, itself and all those before it, whose frontiers it needs.
@@ -50,6 +51,7 @@ public final class Aggregator {
         this.board = board;
         this.layout = layout;
         this.clock = new AwakeClock(clock);
+        this.log = log;
         Signer signer = new Signer(layout.spec());
         Map<LaneId, Ticker> tickers = new HashMap<>();
         Function<LaneId, Ticker> tickerOf = id -> tickers.computeIfAbsent(
@@ -156,7 +158,7 @@ public final class Aggregator {
         }
         boolean worked = false;
         for (ExchangeFrontier exchange : awaited()) {
-            worked |= exchange.round(board.intervalMs(), nowMs, clock.wallMs());
+            worked |= exchange.round(board.intervalMs(), nowMs, presentMs());
         }
         if (notices.isDue(nowMs)) {
             board.post(notice());
@@ -168,7 +170,7 @@ public final class Aggregator {
     public long idleNs() {
         long idleMs = board.reporters.outdated().isEmpty() ? NOTICE_MS : 1;
         for (ExchangeFrontier exchange : awaited()) {
-            idleMs = Math.min(idleMs, exchange.idleMs(board.intervalMs(), clock.nowMs(), clock.wallMs()));
+            idleMs = Math.min(idleMs, exchange.idleMs(board.intervalMs(), clock.nowMs(), presentMs()));
         }
         return TimeUnit.MILLISECONDS.toNanos(idleMs);
     }
@@ -180,7 +182,12 @@ public final class Aggregator {
                                 each.stage().index(), each.stage().topic(), each.frontierMs()))
                         .toList(),
                 awaited().stream()
-                        .flatMap(each -> each.problem(clock.wallMs()).stream())
+                        .flatMap(each -> each.problem(presentMs()).stream())
                         .toList());
+    }
+
+    /// By the brokers' clock, which lanes' times follow.
+    private long presentMs() {
+        return clock.wallMs() + log.clockOffsetMs();
     }
 }

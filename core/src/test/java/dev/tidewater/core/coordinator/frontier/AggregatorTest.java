@@ -171,6 +171,17 @@ class AggregatorTest {
                 .contains("job.exchange.x1 has waited 10 s for bins 2-3 of lane 0/1 to report their output");
     }
 
+    @Test
+    void aWantIsDueByTheBrokersClock() {
+        log.clockOffsetMs = 600_000;
+        long dueMs = clock.wallMs() + 600_000;
+        report(FIRST, ALL, dueMs - 1_000);
+        report(SECOND, ALL, dueMs + 1);
+        want(1, dueMs);
+        run(500);
+        assertThat(records(FIRST)).contains(new Control.Tick());
+    }
+
     private void report(LaneId lane, BinSet bins, long timeMs) {
         report(1, lane, bins, timeMs);
     }
