@@ -6,4 +6,4 @@
 
 **Fix.** `LossCheck` does, before and after the comparison. It costs one request for each topic.
 
-**Test.** Only the script that found it, which now sees `verify` fail.
+**Test.** The end of `OwnJobTest`.

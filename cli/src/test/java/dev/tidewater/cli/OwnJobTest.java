@@ -91,6 +91,12 @@ class OwnJobTest {
             }
             tidewater("verify", "--patience", "2m");
             checkOutput(kafka);
+            try (Admin admin = Admin.create(kafka)) {
+                admin.createPartitions(Map.of("orders", NewPartitions.increaseTo(LANES + 1)))
+                        .all()
+                        .get();
+            }
+            assertThat(attempt("verify").status()).as("with a changed source").isOne();
         } finally {
             local.destroy();
         }
