@@ -25,7 +25,6 @@ final class CallWatch {
     private static final long LEAST_WAIT_NS = 1_000_000_000L;
 
     static final String STATE = "dev.tidewater.state.";
-    private static final String FORK_JOIN = "java.util.concurrent.ForkJoin";
 
     /// Loaded only once a call has been long.
     private static final class Meters {
@@ -34,6 +33,7 @@ final class CallWatch {
 
     private final Guard guard;
     private final Patience patience;
+    private final Helpers helpers = new Helpers();
     private long call;
     private int looks;
     private long userNs;
@@ -99,7 +99,7 @@ final class CallWatch {
         }
         long addedNs = Math.clamp(nowUserNs - userNs, 0, MOST_NS_PER_LOOK);
         userNs = nowUserNs;
-        addedNs += isAsleep(thread) ? sleptNs / 2 : 0;
+        addedNs += asleepNs(thread, sleptNs) / 2;
         spentNs += addedNs;
         boolean isBlocked = addedNs == 0 && !isGivenUp && Waits.isBlocked(guard, Meters.THREADS);
         blockedNs += isBlocked ? sleptNs : 0;
@@ -139,14 +139,17 @@ final class CallWatch {
                 : patience.limitNs(stack, limits, System.nanoTime());
     }
 
-    /// Waiting for the state, or for helpers that may be starved, is not the call's own doing.
-    private static boolean isAsleep(Thread thread) {
+    /// How much of the time since the last look the call has slept by its own doing, which a wait for the state is not.
+    private long asleepNs(Thread thread, long sleptNs) {
         Thread.State state = thread.getState();
         if (state != Thread.State.WAITING && state != Thread.State.TIMED_WAITING) {
-            return false;
+            return 0;
         }
         StackTraceElement[] stack = thread.getStackTrace();
-        return !passesThrough(stack, STATE) && !passesThrough(stack, FORK_JOIN);
+        if (passesThrough(stack, STATE)) {
+            return 0;
+        }
+        return Helpers.areAwaitedIn(stack) ? helpers.countedNs(sleptNs, Meters.THREADS) : sleptNs;
     }
 
     /// Stops the call before the heap is full, which any other thread might be the first to find.
@@ -207,7 +210,7 @@ final class CallWatch {
         return false;
     }
 
-    private static boolean passesThrough(StackTraceElement[] stack, String classPrefix) {
+    static boolean passesThrough(StackTraceElement[] stack, String classPrefix) {
         for (StackTraceElement frame : stack) {
             if (frame.getClassName().startsWith(classPrefix)) {
                 return true;

@@ -7,11 +7,17 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Pipe;
 import java.time.Duration;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -50,6 +56,50 @@ class GuardTest {
                 .isInstanceOf(LimitExceeded.class)
                 .hasStackTraceContaining("GuardTest");
         assertThat(guard.run(() -> {})).isNull();
+    }
+
+    static Stream<Callable<?>> endlessWaits() {
+        return Stream.of(
+                () -> new LinkedBlockingQueue<>().take(),
+                () -> new SynchronousQueue<>().take(),
+                () -> new CompletableFuture<>().get(),
+                () -> new CompletableFuture<>().join());
+    }
+
+    @ParameterizedTest
+    @MethodSource("endlessWaits")
+    void aCallThatSleepsForEverIsStopped(Callable<?> wait) throws Exception {
+        assertThat(outcomeOf(new FutureTask<>(wait))).isInstanceOf(LimitExceeded.class);
+    }
+
+    @Test
+    void aCallIsStoppedWhoseParallelStreamLoopsOnAnotherThread() throws Exception {
+        AtomicBoolean isOver = new AtomicBoolean();
+        try {
+            assertThat(outcomeOf(() -> loopOnHelper(isOver))).isInstanceOf(LimitExceeded.class);
+        } finally {
+            isOver.set(true);
+        }
+    }
+
+    /// The caller's own part ends as soon as the other has begun.
+    private static void loopOnHelper(AtomicBoolean isOver) {
+        AtomicBoolean hasBegun = new AtomicBoolean();
+        Thread caller = Thread.currentThread();
+        Stream.of(1, 2).parallel().forEach(_ -> {
+            boolean isHelper = !Thread.currentThread().equals(caller);
+            hasBegun.compareAndSet(false, isHelper);
+            while (!(isHelper ? isOver : hasBegun).get()) {
+                Thread.onSpinWait();
+            }
+        });
+    }
+
+    private static @Nullable Throwable outcomeOf(Runnable call) throws Exception {
+        FutureTask<@Nullable Throwable> outcome =
+                new FutureTask<>(() -> Guard.ofThisThread().runWithin(SHORT, call));
+        Thread.ofPlatform().daemon().start(outcome);
+        return outcome.get(60, TimeUnit.SECONDS);
     }
 
     /// A thread that waits for a lock stands in for one that gets no processor, or waits for a disk.
