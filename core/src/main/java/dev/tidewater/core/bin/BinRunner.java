@@ -76,6 +76,14 @@ public final class BinRunner {
         layout.stages().forEach(stage -> new Programs(layout, stage, 0));
     }
 
+    /// Gives back the memory that large inputs have made its buffers take. No input may be under way.
+    public void trim() {
+        step.trim();
+        committer.trim();
+        Buffers.trim(scratch);
+        Buffers.trim(entry);
+    }
+
     public Suspects suspects() {
         return programs.suspects;
     }

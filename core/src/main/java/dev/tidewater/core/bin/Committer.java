@@ -44,6 +44,14 @@ final class Committer {
         return 1 + (step.effects.bytes.length() + step.cells.written.length()) / BYTES_PER_ITEM;
     }
 
+    /// See [Buffers].
+    void trim() {
+        Buffers.trim(output.key);
+        Buffers.trim(output.value);
+        Buffers.trim(output.note);
+        Buffers.trim(prefix);
+    }
+
     /// Commits the step, or rejects its input. The output goes to `kept` instead of the bin, if that is given. Returns
     /// false if the step met a cold cell.
     boolean finish(Bin bin, @Nullable String rejection, Slice input, @Nullable ByteWriter kept) {

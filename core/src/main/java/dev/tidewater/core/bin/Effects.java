@@ -40,6 +40,15 @@ final class Effects {
         outputs.fields = new int[Pairs.FIRST_FIELDS];
     }
 
+    /// See [Buffers].
+    void trim() {
+        if (bytes.array().length > Buffers.KEPT_BYTES
+                || outputs.fields.length > Pairs.WIDTH * Buffers.KEPT_ITEMS
+                || timers.size() > Buffers.KEPT_ITEMS) {
+            release();
+        }
+    }
+
     void clear() {
         bytes.truncate(0);
         outputs.size = 0;

@@ -22,6 +22,12 @@ final class Step {
     /// Bounds the reads that one attempt starts, and so the memory that waits for it.
     private static final int MOST_COLD_EXPECTED = 256;
 
+    /// An input starts again after each cold cell, which costs all of its reads so far, and needs their cells to be
+    /// still in memory. So once it has made this many, or found this many bytes, it waits for the disk instead.
+    private static final int MOST_REPEATED_READS = 1 << 10;
+
+    private static final int MOST_REPEATED_BYTES = 4 << 20;
+
     final Guard guard = Guard.ofThisThread();
     final Effects effects = new Effects(guard);
     final StepCells cells = new StepCells(guard);
@@ -57,6 +63,8 @@ final class Step {
 
     private @Nullable Bin bin;
     private int coldExpected;
+    private long reads;
+    private long foundBytes;
 
     void begin(Bin inputBin, long time, Slice inputKey) {
         bin = inputBin;
@@ -70,6 +78,8 @@ final class Step {
         isOfAgenda = false;
         isCold = false;
         coldExpected = 0;
+        reads = 0;
+        foundBytes = 0;
     }
 
     /// The bin that the input belongs to.
@@ -98,16 +108,28 @@ final class Step {
         windows.release();
     }
 
+    /// See [Buffers].
+    void trim() {
+        effects.trim();
+        cells.trim();
+        windows.trim();
+    }
+
     /// Reads the cell that is named, or gives null if there is none. Abandons the input if it cannot tell.
     @Nullable
     Slice read() {
-        BinState.Lookup lookup = lookUp();
+        BinState.Lookup lookup = lookUp(isTooLongToRepeat() && !isRehearsal && !isCold);
+        reads++;
         if (lookup == BinState.Lookup.COLD) {
             isCold = true;
             noteFetch();
             throw new Abandoned();
         }
         return lookup == BinState.Lookup.FOUND ? cells.value : null;
+    }
+
+    private boolean isTooLongToRepeat() {
+        return reads >= MOST_REPEATED_READS || foundBytes >= MOST_REPEATED_BYTES;
     }
 
     /// Abandons the input, as if a cell were cold, if its key's due timers may not have run.
@@ -121,7 +143,7 @@ final class Step {
 
     /// Starts to fetch the cell that is named, if it is cold.
     void expect() {
-        if (coldExpected < MOST_COLD_EXPECTED && lookUp() == BinState.Lookup.COLD) {
+        if (coldExpected < MOST_COLD_EXPECTED && !isTooLongToRepeat() && lookUp(false) == BinState.Lookup.COLD) {
             coldExpected++;
             noteFetch();
         }
@@ -131,9 +153,11 @@ final class Step {
         wasSurprised |= !isRehearsal && cells.bin().hasStartedFetch();
     }
 
-    private BinState.Lookup lookUp() {
+    private BinState.Lookup lookUp(boolean waits) {
         try {
-            return cells.read();
+            BinState.Lookup lookup = cells.read(waits);
+            foundBytes += cells.value.length();
+            return lookup;
         } catch (RuntimeException e) {
             failure = e;
             throw new Abandoned();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.wire.ByteReader;
 import java.util.Arrays;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class StepCells {
     /// An input that reads more than this leaves what it has read to the collector.
     private static final int MAX_FOUND_BYTES = 1 << 20;
+
+    /// Searching so many writes costs less than an index of them.
+    static final int FEW_WRITES = 8;
 
     /// Its entry and then its value are among the [#written] bytes.
     private static final class Write {
@@ -41,6 +45,9 @@ final class StepCells {
     private ByteWriter found = new ByteWriter();
     private Write[] writes = {};
     private int count;
+    /// Of the writes, once there are more than a few.
+    private @Nullable HashChains index;
+
     private @Nullable BinState cells;
 
     /// Where the entry starts in the name.
@@ -64,13 +71,30 @@ final class StepCells {
     void release() {
         count = 0;
         writes = new Write[0];
+        index = null;
         written.release();
         name.release();
+    }
+
+    /// See [Buffers].
+    void trim() {
+        count = 0;
+        index = null;
+        if (writes.length > Buffers.KEPT_ITEMS) {
+            writes = new Write[0];
+        }
+        Buffers.trim(written);
+        Buffers.trim(found);
+        Buffers.trim(name);
+        Buffers.trim(value);
+        Buffers.trim(content);
+        Buffers.trim(nameBytes);
     }
 
     void begin(BinState binCells, Slice key) {
         cells = binCells;
         count = 0;
+        index = null;
         place = BinState.NOWHERE;
         written.truncate(0);
         found.truncate(0);
@@ -96,27 +120,57 @@ final class StepCells {
 
     /// Reads the cell that is named into [#value].
     BinState.Lookup read() {
+        return read(false);
+    }
+
+    /// @param waits whether it is read by [BinState#getNow]
+    BinState.Lookup read(boolean waits) {
         if (found.length() > MAX_FOUND_BYTES) {
             found = new ByteWriter();
         }
         int at = found.length();
-        BinState.Lookup lookup = readInto(found);
+        BinState.Lookup lookup = readInto(found, waits);
         value.set(found.array(), at, found.length() - at);
         return lookup;
     }
 
-    private BinState.Lookup readInto(ByteWriter into) {
-        for (int i = count - 1; i >= 0; i--) {
-            Write write = writes[i];
-            if (isNamed(write)) {
-                into.putBytes(written.array(), write.valueAt, write.end - write.valueAt);
-                return write.removes ? BinState.Lookup.ABSENT : BinState.Lookup.FOUND;
-            }
+    private BinState.Lookup readInto(ByteWriter into, boolean waits) {
+        Write write = count <= FEW_WRITES ? searchWrites() : lookUpWrite();
+        if (write != null) {
+            into.putBytes(written.array(), write.valueAt, write.end - write.valueAt);
+            return write.removes ? BinState.Lookup.ABSENT : BinState.Lookup.FOUND;
         }
         BinState bin = requireNonNull(cells);
-        BinState.Lookup lookup = bin.get(nameBytes.set(name), into);
+        nameBytes.set(name);
+        BinState.Lookup lookup = waits ? bin.getNow(nameBytes, into) : bin.get(nameBytes, into);
         place = bin.lastPlace();
         return lookup;
+    }
+
+    /// The last write to the cell that is named, if any.
+    private @Nullable Write searchWrites() {
+        for (int i = count - 1; i >= 0; i--) {
+            if (isNamed(writes[i])) {
+                return writes[i];
+            }
+        }
+        return null;
+    }
+
+    /// The same among many.
+    private @Nullable Write lookUpWrite() {
+        index = index == null ? new HashChains() : index;
+        while (index.size() < count) {
+            Write write = writes[index.size()];
+            index.add(write.state + KeyHash.of(written.array(), write.entryAt, write.valueAt - write.entryAt));
+        }
+        int hash = state + KeyHash.of(name.array(), entryAt, name.length() - entryAt);
+        for (int i = index.last(hash); i != HashChains.NONE; i = index.before(i)) {
+            if (isNamed(writes[i])) {
+                return writes[i];
+            }
+        }
+        return null;
     }
 
     private boolean isNamed(Write write) {

@@ -34,6 +34,10 @@ final class StepWindows {
         Change(Window window) {
             this.window = window;
         }
+
+        boolean isOf(int node, long startMs) {
+            return window.startMs() == startMs && window.node() == node;
+        }
     }
 
     /// Takes each new total.
@@ -44,6 +48,8 @@ final class StepWindows {
     private final Slice total = new Slice();
     private Change[] changes = {};
     private int count;
+    /// Of the changes, once there are more than a few.
+    private @Nullable HashChains index;
     /// The change for the window that was last looked for. It is [#count] if that has none yet.
     private int current;
 
@@ -55,24 +61,32 @@ final class StepWindows {
 
     void begin() {
         count = 0;
+        index = null;
         written.truncate(0);
     }
 
     /// Gives back the memory that it has grown to.
     void release() {
         count = 0;
+        index = null;
         changes = new Change[0];
         written.release();
+    }
+
+    /// See [Buffers].
+    void trim() {
+        if (changes.length > Buffers.KEPT_ITEMS || written.array().length > Buffers.KEPT_BYTES) {
+            release();
+        }
+        Buffers.trim(total);
     }
 
     /// The total of the key's window that closes after `nowMs`, or null if that has no row.
     @Nullable
     Slice find(WindowTables tables, int node, long startMs, long nowMs) {
-        for (current = 0; current < count; current++) {
-            Change change = changes[current];
-            if (change.window.startMs() == startMs && change.window.node() == node) {
-                return totalOf(change);
-            }
+        current = placeOf(node, startMs);
+        if (current < count) {
+            return totalOf(changes[current]);
         }
         int hash = WindowIndex.hash(KeyHash.of(key.array(), key.offset(), key.length()), node, startMs);
         int place = tables.index.find(hash, key, node, startMs, nowMs);
@@ -82,6 +96,28 @@ final class StepWindows {
         WindowTable table = tables.index.tableOf(place);
         prepare(table.window, table).row = WindowIndex.rowOf(place);
         return table.total(WindowIndex.rowOf(place), total);
+    }
+
+    /// The place of a window's change, or [#count] if it has none.
+    private int placeOf(int node, long startMs) {
+        if (count <= StepCells.FEW_WRITES) {
+            int at = 0;
+            while (at < count && !changes[at].isOf(node, startMs)) {
+                at++;
+            }
+            return at;
+        }
+        index = index == null ? new HashChains() : index;
+        while (index.size() < count) {
+            Window window = changes[index.size()].window;
+            index.add(WindowIndex.hash(0, window.node(), window.startMs()));
+        }
+        for (int at = index.last(WindowIndex.hash(0, node, startMs)); at != HashChains.NONE; at = index.before(at)) {
+            if (changes[at].isOf(node, startMs)) {
+                return at;
+            }
+        }
+        return count;
     }
 
     private Change prepare(Window window, @Nullable WindowTable table) {

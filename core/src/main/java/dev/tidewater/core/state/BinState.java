@@ -4,7 +4,7 @@ import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
 import org.jspecify.annotations.Nullable;
 
-/// One bin's cells: a map from bytes to bytes, which may be larger than memory. No call waits for I/O.
+/// One bin's cells: a map from bytes to bytes, which may be larger than memory. Only [#getNow] waits for I/O.
 public interface BinState extends AutoCloseable {
     int NOWHERE = 0;
 
@@ -18,6 +18,12 @@ public interface BinState extends AutoCloseable {
 
     /// Reads a cell, and appends its value to `into` if it is found.
     Lookup get(Slice cell, ByteWriter into);
+
+    /// The same, but it waits for this worker's disk, and need not keep the cell in memory. It is [Lookup#COLD] only if
+    /// the disk cannot answer.
+    default Lookup getNow(Slice cell, ByteWriter into) {
+        return get(cell, into);
+    }
 
     /// After a [#get] that was [Lookup#COLD]: whether it started the fetch, and did not find one under way.
     default boolean hasStartedFetch() {

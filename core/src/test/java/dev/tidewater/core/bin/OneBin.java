@@ -66,10 +66,16 @@ final class OneBin {
     }
 
     private Bin newBin() {
-        return new Bin(
-                cells,
-                stage,
-                budget,
+        return newBin(cells);
+    }
+
+    Bin newBin(MapCells itsCells, Consumer<Output> receiver) {
+        return new Bin(itsCells, stage, budget, receiver);
+    }
+
+    Bin newBin(MapCells itsCells) {
+        return newBin(
+                itsCells,
                 output -> outputs.get(output.channel)
                         .add(output.timeMs + " " + text(output.key) + "=" + text(output.value)));
     }

@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker.cursor;
 
+import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.message.Account.Hold;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Cursors implements AutoCloseable {
     private final WriterContext context;
     private final Outlet outlet;
+    private final BinRunner runner;
     private final List<Cursor> cursors = new ArrayList<>();
     private final FollowerPace catchUp;
     private boolean isCatchingUp;
@@ -27,7 +29,8 @@ public final class Cursors implements AutoCloseable {
     private boolean isAwaitedNews;
     private int turn;
 
-    public Cursors(WriterContext context, Outlet outlet) {
+    public Cursors(WriterContext context, Outlet outlet, BinRunner runner) {
+        this.runner = runner;
         this.context = context;
         this.outlet = outlet;
         this.catchUp = new FollowerPace(context.clock());
@@ -157,6 +160,7 @@ public final class Cursors implements AutoCloseable {
         }
         Cursor ahead = (canMerge(cursor) && cursor.hasLanesTime()) ? nearestAhead(cursor) : null;
         boolean worked = cursor.advance(ahead == null ? Long.MAX_VALUE : ahead.position(), items);
+        runner.trim();
         if (ahead != null && cursor.position() >= ahead.position()) {
             merge(cursor, ahead);
             return true;

@@ -80,7 +80,7 @@ public final class LaneWorker implements AutoCloseable {
         this.stage = context.layout().stage(id.stage());
         this.runner = new BinRunner(context.layout(), id, context.signer());
         this.outlet = new Outlet(context.log(), context.layout(), id, runner::isTimed);
-        this.cursors = new Cursors(context, outlet);
+        this.cursors = new Cursors(context, outlet, runner);
         this.ledgerReader = new LedgerReader(context.log(), context.layout(), id);
         ledgerReader.passSummaries();
         this.ledger = ledgerReader.ledger();
@@ -127,6 +127,7 @@ public final class LaneWorker implements AutoCloseable {
     public boolean finishTurn(long nowMs) {
         boolean worked = bridge != null && bridge.doWork(holding(Stage.HOUSEKEEPING_BIN), nowMs);
         tenures.advanceHandoffs(nowMs);
+        runner.trim();
         worked |= rejecter.advance(nowMs);
         controls.record(checkpointer.advance(nowMs));
         marker.advance(nowMs);

@@ -1,0 +1,133 @@
+package dev.tidewater.core.bin;
+
+import static java.util.Objects.requireNonNullElse;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.State;
+import dev.tidewater.core.bin.OneBin.Event;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.Stage;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LargeInputsTest {
+    private static final int OUT = 1;
+    private static final MapState<Long, Long> COUNTS = new MapState<>("counts", Codecs.longs(), Codecs.longs());
+    private static final MapState<Long, byte[]> FRAMES = new MapState<>("frames", Codecs.longs(), Codecs.bytes());
+
+    private record Body(Consumer<Context<String, String>> onEvent) implements KeyedFunction<String, String, String> {
+        @Override
+        public List<State> states() {
+            return List.of(COUNTS, FRAMES);
+        }
+
+        @Override
+        public void onEvent(String value, Context<String, String> context) {
+            onEvent.accept(context);
+        }
+
+        @Override
+        public void onTimer(long tag, Context<String, String> context) {
+            context.emit("timer " + tag);
+        }
+    }
+
+    private static OneBin running(Consumer<Context<String, String>> body) {
+        return new OneBin(0, 1 << 20, in -> in.process("body", new Body(body)).sink("out", Codecs.strings()));
+    }
+
+    private static boolean tryOnce(OneBin one) {
+        return one.runner.apply(one.bin, 0, Event.of(1, "k", ""), 1);
+    }
+
+    /// A search of all earlier writes for each read would pass the call's limit many times over.
+    @Test
+    void anInputMayReadAndWriteAsManyEntriesAsItsChangesHaveRoomFor() {
+        OneBin one = running(context -> {
+            for (long i = 0; i < 240_000; i++) {
+                context.put(COUNTS, i % 200_000, requireNonNullElse(context.get(COUNTS, i % 200_000), 0L) + 1);
+            }
+            context.remove(COUNTS, 7L);
+            long sum = 0;
+            for (long i = 0; i < 200_000; i++) {
+                sum += requireNonNullElse(context.get(COUNTS, i), 0L);
+            }
+            context.emit("" + sum);
+        });
+
+        assertThat(tryOnce(one)).as("it was not stopped").isTrue();
+        assertThat(one.outputs.get(OUT)).containsExactly("1 k=239998");
+        assertThat(one.outputs.get(Stage.REJECTS)).isEmpty();
+    }
+
+    /// Memory holds only the cells that it reads first, so the input would start again for ever.
+    @ParameterizedTest
+    @CsvSource({"5000, 10, 2000", "20, 1000000, 10"})
+    void anInputThatReadsMoreThanMemoryHoldsEnds(int frames, int frameBytes, int framesInMemory) {
+        int[] reads = {0};
+        OneBin one = running(context -> {
+            long bytes = 0;
+            for (long i = 0; i < frames; i++) {
+                bytes += requireNonNullElse(context.get(FRAMES, i), new byte[0]).length;
+            }
+            context.emit("" + bytes);
+        });
+        MapCells cells = new MapCells() {
+            @Override
+            public Lookup get(Slice cell, ByteWriter into) {
+                return reads[0]++ < framesInMemory ? getNow(cell, into) : Lookup.COLD;
+            }
+
+            @Override
+            public Lookup getNow(Slice cell, ByteWriter into) {
+                into.reserve(frameBytes);
+                return Lookup.FOUND;
+            }
+        };
+        one.bin = one.newBin(cells);
+
+        assertThat(tryOnce(one)).isTrue();
+        assertThat(one.outputs.get(OUT)).containsExactly("1 k=" + frames * frameBytes);
+    }
+
+    @Test
+    void aLaneKeepsNoBufferThatALargeValueHasGrown() {
+        List<WeakReference<byte[]>> buffers = new ArrayList<>();
+        OneBin one = running(context -> {
+            context.get(FRAMES, 0L);
+            context.put(FRAMES, 0L, new byte[3_000_000]);
+            context.emit("x".repeat(3_000_000));
+        });
+        MapCells cells = new MapCells() {
+            @Override
+            public Lookup get(Slice cell, ByteWriter into) {
+                into.reserve(3_000_000);
+                buffers.add(new WeakReference<>(into.array()));
+                return Lookup.FOUND;
+            }
+
+            @Override
+            public void put(Slice cell, Slice value) {
+                buffers.add(new WeakReference<>(value.array()));
+            }
+        };
+        one.bin = one.newBin(cells, output -> buffers.add(new WeakReference<>(output.value.array())));
+        assertThat(tryOnce(one)).isTrue();
+
+        one.runner.trim();
+        System.gc();
+
+        assertThat(buffers).hasSize(3).allMatch(buffer -> buffer.refersTo(null));
+        assertThat(tryOnce(one)).isTrue();
+    }
+}
