@@ -70,11 +70,6 @@ public final class TopicSetup {
         });
     }
 
-    /// A rack's name says nothing of its power, and two replicas may be all that has a record.
-    public Durability defaultDurability() {
-        return Durability.SYNCED;
-    }
-
     /// Creates those of the job's topics that do not exist, waits for their leaders, and then does as [#check].
     public Map<String, TopicIdentity> create(Layout layout, Durability durability) {
         create(layout.topics(), durability);

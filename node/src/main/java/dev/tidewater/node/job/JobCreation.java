@@ -109,7 +109,7 @@ public final class JobCreation {
         Optional<Fencing> asked = config.find(Setting.FENCING);
         asked.ifPresent(way -> FenceSelfTest.run(config.kafka().withFencing(way), graph.name()));
         Fencing fencing = asked.orElseGet(() -> FenceSelfTest.choose(config.kafka(), graph.name()));
-        Durability durability = config.find(Setting.DURABILITY).orElseGet(new TopicSetup(topics)::defaultDurability);
+        Durability durability = config.find(Setting.DURABILITY).orElse(Durability.SYNCED);
         progress.accept(
                 "Creating the topics of %s: %s, %s".formatted(graph.name(), layout.spec(), Values.word(durability)));
         Map<String, TopicIdentity> created = new TopicSetup(topics).create(layout, durability);
