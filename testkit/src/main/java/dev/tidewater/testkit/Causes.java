@@ -26,6 +26,11 @@ final class Causes {
                 .array();
     }
 
+    /// The stage whose timer a cause goes back to, or -1 if it goes back to an event.
+    static int timerStageOf(byte[] cause) {
+        return cause[0] == 0 ? ByteBuffer.wrap(cause).getInt(1) : -1;
+    }
+
     /// The cause of the `index`th record that an input sent to exchanges.
     static byte[] ofRecord(byte[] inputCause, int index) {
         return ByteBuffer.allocate(inputCause.length + 4)

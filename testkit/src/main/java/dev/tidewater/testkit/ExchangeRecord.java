@@ -9,7 +9,7 @@ import java.util.List;
 /// A value on its way to a later stage. `cause` sets its place among that stage's records of the same time.
 @SuppressWarnings("ArrayRecordComponent") // Compared only through ORDER.
 public record ExchangeRecord(int stage, long timeMs, byte[] cause, byte[] key, byte[] value) {
-    /// The order in which a stage applies its records.
+    /// By time and cause. A stage applies them so, except that those from deeper stages' timers lead their time.
     public static final Comparator<ExchangeRecord> ORDER = Comparator.comparingLong(ExchangeRecord::timeMs)
             .thenComparing(ExchangeRecord::cause, Arrays::compareUnsigned);
 

@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.graph.Rules;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +21,8 @@ public final class LaterStages {
 
     private final Map<Lane, Integer> versions = new HashMap<>();
 
+    private final Topology topology;
+
     private static final class Stage {
         final StageRun run;
         final Queue<ExchangeRecord> waiting = new PriorityQueue<>(ExchangeRecord.ORDER);
@@ -29,7 +34,7 @@ public final class LaterStages {
     }
 
     public LaterStages(Graph graph, Consumer<Output> onOutput) {
-        Topology topology = new Topology(graph);
+        topology = new Topology(graph);
         for (int index = 0; index < topology.roots().size(); index++) {
             if (topology.roots().get(index) instanceof Node.Exchange) {
                 stages.put(index, new Stage(new StageRun(topology, new Lane(index, 0), onOutput, this::accept)));
@@ -68,12 +73,28 @@ public final class LaterStages {
         stages.forEach((index, stage) -> {
             stage.frontierMs = times.frontierMs(index);
             while (!stage.waiting.isEmpty() && stage.waiting.element().timeMs() < stage.frontierMs) {
-                ExchangeRecord record = stage.waiting.remove();
-                stage.run.fireThrough(record.timeMs());
-                stage.run.apply(record.timeMs(), record.cause(), record.key(), record.value());
+                applyNextTime(stage);
             }
             stage.run.fireThrough(stage.frontierMs);
         });
+    }
+
+    private void applyNextTime(Stage stage) {
+        long timeMs = stage.waiting.element().timeMs();
+        List<ExchangeRecord> records = new ArrayList<>();
+        while (!stage.waiting.isEmpty() && stage.waiting.element().timeMs() == timeMs) {
+            records.add(stage.waiting.remove());
+        }
+        records.sort(Comparator.comparingInt(record -> -precedence(stage, record)));
+        stage.run.fireThrough(timeMs);
+        records.forEach(record -> stage.run.apply(timeMs, record.cause(), record.key(), record.value()));
+    }
+
+    /// A sender has run its own timers before the records that earlier stages' timers caused.
+    private int precedence(Stage stage, ExchangeRecord record) {
+        int origin = Causes.timerStageOf(record.cause());
+        boolean counts = origin >= 0 && stage.run.rules(record.key(), record.timeMs()) >= Rules.FOURTH;
+        return counts ? topology.depthOf(origin) : 0;
     }
 
     List<StageRun> runs() {

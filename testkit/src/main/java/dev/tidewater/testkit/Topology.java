@@ -15,6 +15,7 @@ final class Topology {
     private final List<List<Node>> readers = new ArrayList<>();
     private final List<List<State>> states = new ArrayList<>();
     private final List<Set<Integer>> sources = new ArrayList<>();
+    private final List<Integer> depths = new ArrayList<>();
     private final int[] stages;
 
     Topology(Graph graph) {
@@ -24,7 +25,7 @@ final class Topology {
             readers.add(new ArrayList<>());
             states.add(node instanceof Node.Keyed keyed ? keyed.function().states() : List.of());
             switch (node) {
-                case Node.Source source -> startStage(source, Set.of(roots.size()));
+                case Node.Source source -> startStage(source, Set.of(roots.size()), 0);
                 case Node.Exchange exchange -> join(exchange);
                 case Node.Transform transform -> follow(transform.input(), node);
                 case Node.Keyed keyed -> follow(keyed.input(), node);
@@ -33,10 +34,11 @@ final class Topology {
         }
     }
 
-    private void startStage(Node root, Set<Integer> upstream) {
+    private void startStage(Node root, Set<Integer> upstream, int depth) {
         stages[root.id()] = roots.size();
         roots.add(root);
         sources.add(upstream);
+        depths.add(depth);
     }
 
     private void join(Node.Exchange exchange) {
@@ -45,7 +47,11 @@ final class Topology {
             readers.get(input).add(exchange);
             upstream.addAll(sources.get(stages[input]));
         });
-        startStage(exchange, upstream);
+        int deepest = exchange.feeds().stream()
+                .mapToInt(feed -> depthOf(stages[feed.input()]))
+                .max()
+                .orElseThrow();
+        startStage(exchange, upstream, deepest + 1);
     }
 
     private void follow(int input, Node node) {
@@ -73,6 +79,11 @@ final class Topology {
 
     List<State> statesOf(int node) {
         return states.get(node);
+    }
+
+    /// The most exchanges between a source and a stage.
+    int depthOf(int stage) {
+        return depths.get(stage);
     }
 
     /// The source stages whose input can reach a stage.

@@ -60,7 +60,11 @@ final class DueRunner {
                 && (!bin.windows.isSorted() || closer.hasRowBefore(bin, moment.entry(0)))) {
             return closeRows(bin, moment.entry(0), limit);
         }
-        return applyInTurn(bin, moment, limit);
+        return isInOrder(moment) ? applyInTurn(bin, moment, limit) : light + 1;
+    }
+
+    private boolean isInOrder(Moment moment) {
+        return moment.isSorted() && moment.arrange(programs.at(moment.timeMs).recordOrder);
     }
 
     private int closeRows(Bin bin, @Nullable Slice nextTimer, int limit) {
@@ -201,7 +205,8 @@ final class DueRunner {
         int done = 0;
         for (Moment moment : bin.agenda.whole(throughMs)) {
             moment.sortStep();
-            for (int index = 0; moment.isSorted() && index < moment.size() && done < limit; index++, done++) {
+            boolean isInOrder = isInOrder(moment);
+            for (int index = 0; isInOrder && index < moment.size() && done < limit; index++, done++) {
                 if (moment.earlyOutput(index) == null && !isCovered(moment, index)) {
                     entry.read(moment.entry(index));
                     visitor.visit(
@@ -210,7 +215,7 @@ final class DueRunner {
                             keys.add(KeyHash.of(entry.key.array(), entry.key.offset(), entry.key.length())));
                 }
             }
-            if (!moment.isSorted() || done == limit) {
+            if (!isInOrder || done == limit) {
                 break;
             }
         }

@@ -8,7 +8,7 @@ import dev.tidewater.core.wire.ByteReader;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
-/// The forms of agenda entries and of causes. Both compare as unsigned bytes, in the order in which they apply.
+/// The forms of agenda entries and of causes. They apply in the order of their unsigned bytes, but for [RecordOrder].
 ///
 /// ```
 /// timer cause   0, stage, key length, key, ~node, tag with its sign flipped
@@ -95,6 +95,10 @@ final class Entries {
 
     static boolean startsWith(Slice timer, Slice prefix) {
         return mismatch(prefix, timer) == prefix.length();
+    }
+
+    static Slice causeOf(Slice record) {
+        return new Slice().set(record.array(), record.offset() + 1, causeLength(record));
     }
 
     private static int causeLength(Slice record) {

@@ -35,6 +35,8 @@ final class Moment {
     private @Nullable KeyTable keys;
 
     private int indexed;
+    /// Null while its entries are in the order of their bytes.
+    private @Nullable RecordOrder order;
 
     Moment(long timeMs) {
         this.timeMs = timeMs;
@@ -43,6 +45,9 @@ final class Moment {
     void add(Slice entry) {
         if (next > 0) {
             throw new AssertionError("an entry came after its time had begun");
+        }
+        if (order != null) {
+            unsort();
         }
         if (size == places.length) {
             places = Arrays.copyOf(places, 2 * size);
@@ -66,6 +71,25 @@ final class Moment {
             insertUnsorted();
         }
         return unsorted;
+    }
+
+    /// Puts sorted records into the order of their time's rules. Records come before those are known, and a rehearsal
+    /// may even go by a version that never begins. Returns false if they have to be sorted again first.
+    boolean arrange(@Nullable RecordOrder wanted) {
+        if (next > 0 || Entries.isTimer(entryAt(0))) {
+            return true;
+        }
+        if (order == null && wanted != null && wanted.arrange(places, size, shelf::entry)) {
+            order = wanted;
+        } else if (order != null && wanted == null) {
+            unsort();
+        }
+        return isSorted();
+    }
+
+    private void unsort() {
+        order = null;
+        sorted = 0;
     }
 
     private void insertUnsorted() {

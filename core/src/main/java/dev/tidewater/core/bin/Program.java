@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class Program {
     final int version;
     final Layout layout;
+    final @Nullable RecordOrder recordOrder;
     private final Step step;
     private final Suspects suspects;
     private final Stage stage;
@@ -61,6 +62,7 @@ final class Program {
         this.step = step;
         this.suspects = suspects;
         this.layout = layout;
+        this.recordOrder = RecordOrder.of(layout);
         this.stage = stage;
         this.loader = layout.graph().loader();
         Node root = layout.graph().nodes().get(stage.root());
