@@ -26,12 +26,31 @@ public final class TopicTrimmer {
         return trim(neededOffsets, keepAtLeast, 0);
     }
 
-    /// The same, but leaves `spareRecords` more in each partition than either limit asks for.
+    /// The same, but also leaves each partition's records from a timestamp on.
+    public Map<Partition, Long> trim(
+            Map<Partition, Long> neededOffsets, Duration keepAtLeast, Map<Partition, Long> keptFromMs) {
+        Map<TopicPartition, OffsetSpec> sought = keptFromMs.entrySet().stream()
+                .collect(toMap(kept -> nameOf(kept.getKey()), kept -> OffsetSpec.forTimestamp(kept.getValue())));
+        Map<Partition, Long> needed = new HashMap<>(neededOffsets);
+        join(topics.admin().listOffsets(sought).all()).forEach((name, first) -> {
+            if (first.offset() >= 0) {
+                needed.computeIfPresent(
+                        new Partition(name.topic(), name.partition()), (_, offset) -> Math.min(offset, first.offset()));
+            }
+        });
+        return trim(needed, keepAtLeast);
+    }
+
+    private static TopicPartition nameOf(Partition partition) {
+        return new TopicPartition(partition.topic(), partition.index());
+    }
+
+    /// The same as the first, but leaves `spareRecords` more in each partition than either limit asks for.
     public Map<Partition, Long> trim(Map<Partition, Long> neededOffsets, Duration keepAtLeast, long spareRecords) {
         // Offsets of a topic that was made again would delete records that nobody has read.
         neededOffsets.keySet().stream().map(Partition::topic).distinct().forEach(topics::identify);
-        Map<Partition, TopicPartition> names = neededOffsets.keySet().stream()
-                .collect(toMap(key -> key, key -> new TopicPartition(key.topic(), key.index())));
+        Map<Partition, TopicPartition> names =
+                neededOffsets.keySet().stream().collect(toMap(key -> key, TopicTrimmer::nameOf));
         // The end comes first: if no record is recent, it must not include one that has arrived since.
         Map<TopicPartition, Long> ends = topics.offsets(names.values(), OffsetSpec.latest());
         long recentMs = Math.max(0, System.currentTimeMillis() - keepAtLeast.toMillis());

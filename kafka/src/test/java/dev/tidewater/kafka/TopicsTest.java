@@ -130,6 +130,20 @@ class TopicsTest extends OnSharedBrokers {
     }
 
     @Test
+    void trimmingSparesWhatComesFromATimeOn() {
+        Partition partition = rig.partition();
+        rig.write(rig.open(), partition, "a", "b");
+        Map<Partition, Long> all = Map.of(partition, 2L);
+
+        assertThat(brokers.trimmer.trim(all, Duration.ZERO, Map.of(partition, 1L)))
+                .containsEntry(partition, 0L);
+        assertThat(brokers.trimmer.trim(Map.of(partition, 1L), Duration.ZERO, Map.of()))
+                .containsEntry(partition, 1L);
+        assertThat(brokers.trimmer.trim(all, Duration.ZERO, Map.of(partition, Long.MAX_VALUE)))
+                .containsEntry(partition, 2L);
+    }
+
+    @Test
     void trimmingSparesWhatIsNeededOrRecent() {
         Partition partition = rig.partition();
         rig.write(rig.open(), partition, "a", "b", "c", "d");

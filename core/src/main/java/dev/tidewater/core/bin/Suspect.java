@@ -108,10 +108,6 @@ public final class Suspect {
         return timeMs > id.timeMs() && startsWith(recordCause, keysTimers());
     }
 
-    public boolean hasKey(Slice other) {
-        return !other.isNull() && Arrays.equals(key, other.toArray());
-    }
-
     /// What the causes of its key's timers start with.
     private byte[] keysTimers() {
         return ByteBuffer.allocate(TIMER_KEY_AT + key.length)

@@ -7,8 +7,10 @@ import dev.tidewater.core.coordinator.retention.NeededInput;
 import dev.tidewater.core.coordinator.retention.RecoveryNeeds;
 import dev.tidewater.core.coordinator.retention.StoreHealth;
 import dev.tidewater.core.ledger.LedgerReader;
+import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.state.StoreFindings;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -43,6 +45,21 @@ public final class Needs {
     public long onSwept(LaneId lane, RecoveryNeeds checked, StoreFindings findings) {
         context.store().onSwept(lane, findings);
         return findings.isWhole() ? checked.inputFrom() : 0;
+    }
+
+    /// Records with this timestamp or a later one have to stay in a lane, whatever its checkpoints hold.
+    ///
+    /// An exchange tells a sender's successor which inputs have succeeded. Up to the lane's time its frontier
+    /// does so. From then on only the records do, although they may be in its checkpoints' agendas.
+    public long keptFromMs(LaneId lane) {
+        if (context.layout().stage(lane.stage()).kind() != Stage.Kind.EXCHANGE) {
+            return Long.MAX_VALUE;
+        }
+        long reachedMs = reader(lane).ledger().groups().stream()
+                .mapToLong(group -> group.status().current().timeMs())
+                .min()
+                .orElse(0);
+        return Math.max(0, reachedMs - Log.SKEW_MS);
     }
 
     public StoreHealth store() {

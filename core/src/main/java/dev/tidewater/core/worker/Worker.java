@@ -350,6 +350,16 @@ public final class Worker implements AutoCloseable {
         return lanes.stream().anyMatch(lane -> lane.holdings().stream().anyMatch(holding -> holding.isAssigned()));
     }
 
+    /// Whether its own bins in the sources have applied all that their lanes hold, and all the timers that are due.
+    public boolean isLevelWithSources() {
+        return lanes.stream()
+                .filter(lane -> lane.stage.kind() == Stage.Kind.SOURCE)
+                .flatMap(lane -> lane.holdings().stream())
+                .filter(holding -> holding.isAssigned())
+                .map(holding -> holding.copy())
+                .allMatch(copy -> copy != null && copy.cursor.isAtEnd() && copy.cursor.isSettled());
+    }
+
     /// Why this writer is finished, or null. The driver then closes it, its log and its state, and starts another.
     public @Nullable String retired() {
         return retirement.finished();

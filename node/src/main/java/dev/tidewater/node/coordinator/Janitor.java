@@ -111,13 +111,19 @@ final class Janitor implements Runnable {
     private void trimInput(Map<LaneId, Long> spareBefore) {
         try {
             Map<Partition, Long> needed = new HashMap<>();
+            Map<Partition, Long> keptFromMs = new HashMap<>();
             spareBefore.forEach((lane, offset) -> {
                 Stage stage = cluster.layout().stage(lane.stage());
                 if (stage.kind() != Stage.Kind.BRIDGE) {
                     needed.merge(stage.partition(lane.index()), offset, Math::min);
                 }
+                if (stage.kind() == Stage.Kind.EXCHANGE) {
+                    keptFromMs.put(
+                            stage.partition(lane.index()),
+                            loop.view(leader -> leader.needs().keptFromMs(lane)));
+                }
             });
-            trimmer.trim(needed, cluster.config().get(Setting.INPUT_RETENTION));
+            trimmer.trim(needed, cluster.config().get(Setting.INPUT_RETENTION), keptFromMs);
         } catch (RuntimeException e) {
             LOG.warn("Old input stays until the next round: {}", e.toString());
         }

@@ -10,7 +10,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.state.StoreFindings;
 import dev.tidewater.sim.log.SimPartition;
-import dev.tidewater.sim.workload.Poison;
+import dev.tidewater.sim.log.Stored;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -45,7 +45,7 @@ public final class Janitor {
                     StoreFindings findings =
                             world.store().sweep(lane, needed.checkpoints(), suspects.getOrDefault(lane, Set.of()));
                     long spareBefore = needs.onSwept(lane, needed, findings);
-                    world.input(lane).trim(isRetained(lane) ? 0 : spareBefore);
+                    trimInput(lane, spareBefore, needs.keptFromMs(lane));
                     onDeletion.accept(lane);
                 });
             }
@@ -57,12 +57,17 @@ public final class Janitor {
         });
     }
 
-    /// Whether an input may be rejected depends on what exchanges still hold, which is a day of records by default.
     /// A bridged topic is not Tidewater's to trim: the workload does that.
-    private boolean isRetained(LaneId lane) {
-        Stage.Kind kind = world.layout().stage(lane.stage()).kind();
-        return kind == Stage.Kind.BRIDGE
-                || (kind == Stage.Kind.EXCHANGE && Poison.isIn(world.layout().graph()));
+    private void trimInput(LaneId lane, long spareBefore, long keptFromMs) {
+        if (world.layout().stage(lane.stage()).kind() != Stage.Kind.BRIDGE) {
+            SimPartition input = world.input(lane);
+            input.trim(input.records().stream()
+                    .takeWhile(record -> record.offset() < spareBefore)
+                    .filter(record -> record.timestampMs() >= keptFromMs)
+                    .mapToLong(Stored::offset)
+                    .findFirst()
+                    .orElse(spareBefore));
+        }
     }
 
     /// Where ledgers are summarised often, it leaves so little to spare that even readers that keep up are overtaken.

@@ -88,6 +88,10 @@ public final class WriterThread implements Link {
         return worker.holdsBins();
     }
 
+    public boolean isLevelWithSources() {
+        return worker.isLevelWithSources();
+    }
+
     public Writer writer() {
         return writer;
     }

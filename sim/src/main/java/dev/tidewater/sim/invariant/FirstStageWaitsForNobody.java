@@ -11,6 +11,7 @@ import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.cluster.World;
+import dev.tidewater.sim.cluster.WriterThread;
 import dev.tidewater.sim.workload.Workload;
 import dev.tidewater.testkit.Output;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class FirstStageWaitsForNobody implements Invariant {
 
     /// Pauses all processes of a settled cluster but one worker, sends more input, and expects that worker's part.
     public void probe(Workload workload) {
+        awaitSteadyState();
         WorkerNode survivor = world.dice().pick(cluster.workers());
         List<Node> others =
                 cluster.nodes().stream().filter(node -> !node.equals(survivor)).toList();
@@ -43,6 +45,19 @@ public final class FirstStageWaitsForNobody implements Invariant {
         world.scheduler().runFor(LONGER_THAN_ANY_TIMEOUT_NS);
         expectItsPart(survivor, workload);
         others.forEach(node -> node.machine().resume());
+    }
+
+    /// A cluster that owes no output may still be replaying ticks, or input whose output has been sent.
+    private void awaitSteadyState() {
+        long deadlineNs = world.scheduler().nowNs() + Progress.LIMIT_NS;
+        while (!cluster.workers().stream()
+                .flatMap(worker -> worker.threads().stream())
+                .allMatch(WriterThread::isLevelWithSources)) {
+            if (world.scheduler().nowNs() > deadlineNs) {
+                throw broken("a writer has not caught up with its sources");
+            }
+            world.scheduler().runFor(SECOND / 100);
+        }
     }
 
     private void expectItsPart(WorkerNode survivor, Workload workload) {

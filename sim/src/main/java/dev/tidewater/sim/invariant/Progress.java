@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /// living owner, and nobody holds a bin or a pin that it has no use for.
 public final class Progress implements Invariant {
     private static final long LOOK_EVERY_NS = 200 * Scheduler.MS;
-    private static final long LIMIT_NS = 90 * Scheduler.SECOND;
+    static final long LIMIT_NS = 90 * Scheduler.SECOND;
 
     private final Cluster cluster;
     private final Ledgers ledgers;

@@ -81,6 +81,8 @@ public final class Cursor implements BinCursor, AutoCloseable {
     /// Whether the record at the position has begun to take effect.
     private boolean isMidRecord;
 
+    private boolean isPassingWanted;
+
     private boolean settlesSoon;
     private boolean mayDefer;
     private boolean hasFreshEventsWaiting;
@@ -137,8 +139,9 @@ public final class Cursor implements BinCursor, AutoCloseable {
         mayDefer = stage.kind() == Stage.Kind.SOURCE
                 && !order.waits()
                 && !isStandby
-                && presentMs - timeMs() < FRESH_MS
-                && timeMs() - frontierMs() < LONGEST_DEFERRAL_MS;
+                && (isPassingWanted
+                        || (presentMs - timeMs() < FRESH_MS && timeMs() - frontierMs() < LONGEST_DEFERRAL_MS));
+        isPassingWanted = false;
         Activity before = context.account().turnTo(activity(Activity.EVENTS));
         allowance.grant(items);
         dispatcher.setLooksFar(isPrompt && !isWarm);
@@ -191,8 +194,8 @@ public final class Cursor implements BinCursor, AutoCloseable {
     }
 
     @Override
-    public LogReader readAhead() {
-        return open(position);
+    public void letEventsPass() {
+        isPassingWanted = true;
     }
 
     private LogReader open(long offset) {
@@ -527,6 +530,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
         return stage.kind() != Stage.Kind.EXCHANGE && !isAtEnd() && context.presentMs() - timeMs() >= FRESH_MS;
     }
 
+    @Override
     public boolean isAtEnd() {
         return reader != null && reader.atEnd();
     }

@@ -1,7 +1,6 @@
 package dev.tidewater.core.worker.holding;
 
 import dev.tidewater.core.bridge.Skip;
-import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.model.SourceOrder;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +21,9 @@ public interface BinCursor {
     /// Whether its bins reflect exactly the records before the position, with no timer left over.
     boolean isSettled();
 
+    /// Whether it has read all that the lane holds.
+    boolean isAtEnd();
+
     /// Whether events are passing timers that are due.
     boolean isDeferring();
 
@@ -33,8 +35,8 @@ public interface BinCursor {
     @Nullable
     Skip takeSkip();
 
-    /// A further reader, from the first record that its bins have not applied in full.
-    LogReader readAhead();
+    /// Has the events of its next slice pass timers that are due, as fresh ones do.
+    void letEventsPass();
 
     /// Ends its pacing, since output waits for it or it has only to keep up with the lane.
     void makePrompt();

@@ -26,8 +26,11 @@ public final class Ownership {
     private long rejectsFrom;
     /// The latest of the tenure's start and the time of all that it has sent.
     private long timeMs;
-    /// The time of the latest output that it has sent itself, or 0 if it is known to have sent all before that.
+    /// The time of the latest output or frontier that it has sent itself, or 0 if it is known to have sent all before
+    /// that.
     private long sentMs;
+    /// The latest frontier that it has reported for an exchange. That counts on all before it, as output does.
+    private long reportedMs;
     /// Output from this time on is the successor's.
     private long endMs = OPEN_ENDED;
 
@@ -84,6 +87,18 @@ public final class Ownership {
         timeMs = Math.max(timeMs, output.timeMs);
         sentMs = Math.max(sentMs, output.timeMs);
         return true;
+    }
+
+    /// Notes a frontier that is to be reported. The leader may append it at any time, so no release may lie before it.
+    public void onReported(long frontierMs) {
+        if (frontierMs > reportedMs) {
+            reportedMs = frontierMs;
+            sentMs = Math.max(sentMs, frontierMs);
+        }
+    }
+
+    public long reportedMs() {
+        return reportedMs;
     }
 
     /// Has a bridge's reject follow those that have been sent, unless it is one of them. Returns whether it is new.
@@ -208,7 +223,7 @@ public final class Ownership {
         if (hasEnd()) {
             return true;
         }
-        if (agreedMs < Math.max(untouchedMs, timeMs)) {
+        if (agreedMs < Math.max(untouchedMs, timeMs) || agreedMs < reportedMs) {
             return false;
         }
         endMs = agreedMs;
@@ -227,6 +242,9 @@ public final class Ownership {
     /// Sends no more, and returns the cut for a bin that has applied everything before `frontierMs`.
     public Cut stop(long frontierMs) {
         long cutMs = isSilent ? timeMs : Math.max(timeMs, Math.min(frontierMs, endMs));
+        if (!hasSentPast(frontierMs)) {
+            cutMs = Math.max(cutMs, reportedMs); // An earlier copy may have been further.
+        }
         stopped = true;
         return cutAt(cutMs, channel -> next[channel]);
     }

@@ -30,6 +30,7 @@ final class ExchangeScan implements AutoCloseable {
     private static final int MARKS = 1 << 15;
 
     private final long untilMs;
+    private final boolean isPassable;
     private final LaneId home;
     final LaneId lane;
     private final WriterContext context;
@@ -56,7 +57,9 @@ final class ExchangeScan implements AutoCloseable {
 
     /// @param home the suspect's lane
     /// @param untilMs when the present tenure began, by the log's clock
-    ExchangeScan(WriterContext context, LaneId lane, LaneId home, Suspect suspect, long untilMs) {
+    /// @param isPassable whether events may send to the lane ahead of the suspect, so that only frontiers matter
+    ExchangeScan(WriterContext context, LaneId lane, LaneId home, Suspect suspect, long untilMs, boolean isPassable) {
+        this.isPassable = isPassable;
         this.home = home;
         this.context = context;
         this.lane = lane;
@@ -78,7 +81,7 @@ final class ExchangeScan implements AutoCloseable {
         try {
             return read(reader == null ? goBack() : reader);
         } catch (TrimmedException e) {
-            start = e.start(); // Retention has passed since, and so has a frontier unless the job stood still.
+            start = e.start(); // A frontier that is left has passed all that was trimmed.
             goBack();
         } catch (LogGapException _) {
             finish(true);
@@ -110,7 +113,7 @@ final class ExchangeScan implements AutoCloseable {
                 finish(false);
                 return true;
             }
-            if (showsPassing(record)) {
+            if (showsPassing(record) && !isPassable) {
                 finish(true);
                 return true;
             }
@@ -159,6 +162,11 @@ final class ExchangeScan implements AutoCloseable {
 
     boolean isOver() {
         return isOver;
+    }
+
+    /// The highest that it has read.
+    long frontierMs() {
+        return frontierMs;
     }
 
     boolean isPassed() {

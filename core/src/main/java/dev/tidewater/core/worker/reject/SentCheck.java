@@ -3,7 +3,6 @@ package dev.tidewater.core.worker.reject;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.Suspect;
-import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.model.Channel;
@@ -13,8 +12,8 @@ import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.holding.Ownership;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -33,7 +32,6 @@ final class SentCheck implements AutoCloseable {
     private final LaneLedger ledger;
     private final BinRunner runner;
     private final Map<Suspect, List<ExchangeScan>> scans = new HashMap<>();
-    private final Map<Suspect, KeyScan> keyScans = new LinkedHashMap<>();
     /// For each lane of an exchange, the last one that found nothing.
     private final Map<LaneId, ExchangeScan> latestScans = new HashMap<>();
 
@@ -60,67 +58,64 @@ final class SentCheck implements AutoCloseable {
         boolean isPassable = suspect.isTimer()
                 && stage.kind() == Stage.Kind.SOURCE
                 && !copy.cursor.order().waits();
-        int[] channels = IntStream.range(0, stage.channels().size())
+        int[] channels = allChannels()
                 .filter(channel -> !isPassable || runner.isTimedAt(channel, timeMs))
                 .toArray();
         if (copy.cursor.position() < holding.checkpointOffset()
                 || (isPassable && timeMs <= ledger.status(suspect.bin).current().timeMs())
                 || timeMs < holding.reachedMs()
+                || (!isPassable && timeMs < ownership.reportedMs())
                 || timeMs
                         < (isPassable
                                 ? ledger.firedMs(suspect.bin)
                                 : ledger.lastCut(suspect.bin).timeMs())
-                || IntStream.of(channels)
-                        .anyMatch(channel -> !ownership.hasReplayed(copy.bin, channel)
-                                || isWitnessedLater(suspect.bin, copy.bin, channel))) {
+                || isBehind(suspect.bin, copy.bin, ownership, IntStream.of(channels))) {
             return Answer.SENT;
         }
-        long passedMs =
-                isPassable && runner.mayEventsNeed(suspect) ? unreplayedMs(suspect.bin, copy.bin, ownership) : 0;
-        if (passedMs > timeMs) {
-            // An event of the timer's own key has run it first, so any output after that event counts on it.
-            KeyScan scan = keyScans.computeIfAbsent(
-                    suspect, _ -> new KeyScan(copy.cursor.readAhead(), suspect, runner, passedMs));
-            if (scan.isFound() || !scan.isOver()) {
-                return scan.isFound() ? Answer.SENT : Answer.NOT_KNOWN_YET;
-            }
+        // An event of the timer's own key runs it first, so all that follows that event counts on it. Other events pass
+        // it here as they did before, and so it has run if the copy then stays behind what was sent.
+        boolean mayHaveRunEarly = isPassable && runner.mayEventsNeed(suspect);
+        if (mayHaveRunEarly
+                && (isBehind(suspect.bin, copy.bin, ownership, allChannels())
+                        || ownership.reportedMs() > copy.timeMs())) {
+            copy.cursor.letEventsPass();
+            return Answer.SENT;
         }
         if (timeMs > successionMs + Log.SKEW_MS) {
             return Answer.NOT_SENT;
         }
-        List<ExchangeScan> own = scans.computeIfAbsent(suspect, _ -> open(suspect, channels));
+        List<ExchangeScan> own = scans.computeIfAbsent(suspect, _ -> open(suspect, channels, mayHaveRunEarly));
         if (own.stream().anyMatch(ExchangeScan::isPassed)) {
+            return Answer.SENT;
+        }
+        if (mayHaveRunEarly && own.stream().anyMatch(scan -> scan.frontierMs() > copy.timeMs())) {
+            copy.cursor.letEventsPass();
             return Answer.SENT;
         }
         return own.stream().allMatch(ExchangeScan::isOver) ? Answer.NOT_SENT : Answer.NOT_KNOWN_YET;
     }
 
-    /// The time of the latest output that an earlier tenure sent and the copy has yet to produce, or 0.
-    private long unreplayedMs(int number, Bin bin, Ownership ownership) {
-        Cut cut = ledger.lastCut(number);
-        boolean isBehindCut =
-                IntStream.range(0, stage.channels().size()).anyMatch(channel -> !ownership.hasReplayed(bin, channel));
-        return cut.witnesses().stream()
-                .filter(witness -> witness.count() > bin.produced(witness.channel()))
-                .mapToLong(Cut.Witness::timeMs)
-                .reduce(isBehindCut ? cut.timeMs() : 0, Math::max);
+    private IntStream allChannels() {
+        return IntStream.range(0, stage.channels().size());
     }
 
-    /// Whether the takeover's scan found a record in an exchange that the copy has yet to produce.
-    private boolean isWitnessedLater(int number, Bin bin, int channel) {
-        return ledger.lastCut(number).witnesses().stream()
-                .anyMatch(witness -> witness.channel() == channel && witness.count() > bin.produced(channel));
+    /// Whether the copy has yet to produce a record that was sent, or that the takeover's scan found in an exchange.
+    private boolean isBehind(int number, Bin bin, Ownership ownership, IntStream channels) {
+        return channels.anyMatch(channel -> !ownership.hasReplayed(bin, channel)
+                || ledger.lastCut(number).witnesses().stream()
+                        .anyMatch(witness -> witness.channel() == channel && witness.count() > bin.produced(channel)));
     }
 
-    private List<ExchangeScan> open(Suspect suspect, int[] channels) {
+    private List<ExchangeScan> open(Suspect suspect, int[] channels, boolean mayHaveRunEarly) {
         List<ExchangeScan> opened = new ArrayList<>();
-        for (int channel : channels) {
+        for (int channel : mayHaveRunEarly ? allChannels().toArray() : channels) {
             if (stage.channels().get(channel) instanceof Channel.Exchange(int to)) {
+                boolean isPassable = Arrays.binarySearch(channels, channel) < 0;
                 for (int index = 0; index < context.layout().stage(to).lanes(); index++) {
                     LaneId lane = new LaneId(to, index);
                     ExchangeScan latest = latestScans.get(lane);
                     if (latest == null || !latest.clears(suspect, successionMs)) {
-                        opened.add(new ExchangeScan(context, lane, home, suspect, successionMs));
+                        opened.add(new ExchangeScan(context, lane, home, suspect, successionMs, isPassable));
                     }
                 }
             }
@@ -131,9 +126,6 @@ final class SentCheck implements AutoCloseable {
     /// Reads on, and returns whether it got anywhere.
     boolean advance() {
         boolean worked = false;
-        for (KeyScan scan : keyScans.values()) {
-            worked |= scan.advance();
-        }
         for (List<ExchangeScan> own : scans.values()) {
             for (ExchangeScan scan : own) {
                 if (scan.advance()) {
@@ -148,10 +140,6 @@ final class SentCheck implements AutoCloseable {
     }
 
     void forget(Suspect suspect) {
-        KeyScan ahead = keyScans.remove(suspect);
-        if (ahead != null) {
-            ahead.close();
-        }
         List<ExchangeScan> own = scans.remove(suspect);
         if (own != null) {
             own.forEach(ExchangeScan::close);
@@ -160,7 +148,6 @@ final class SentCheck implements AutoCloseable {
 
     @Override
     public void close() {
-        List.copyOf(keyScans.keySet()).forEach(this::forget);
         List.copyOf(scans.keySet()).forEach(this::forget);
     }
 }

@@ -1,5 +1,7 @@
 package dev.tidewater.core.worker.report;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
@@ -44,6 +46,14 @@ public final class FrontierReporter {
             return holding != null && holding.sendsThrough(cursor.timeMs());
         }
 
+        private static void commit(Cursor cursor, long frontierMs) {
+            for (Holding holding : cursor.members()) {
+                if (holding.isSending()) {
+                    requireNonNull(holding.ownership()).onReported(frontierMs);
+                }
+            }
+        }
+
         void probe() {
             List<WorkerMessage.Frontier> now = new ArrayList<>(1);
             for (Cursor cursor : lane.cursors.all()) {
@@ -53,8 +63,12 @@ public final class FrontierReporter {
                                 exchange, lane.id, FORWARDER, cursor.order().stampMs()));
                     }
                 } else if (!cursor.sending().isEmpty()) {
-                    now.add(new WorkerMessage.Frontier(
-                            exchange, lane.id, cursor.sending(), lane.sentBeforeMs(cursor, channel)));
+                    WorkerMessage.Frontier frontier = new WorkerMessage.Frontier(
+                            exchange, lane.id, cursor.sending(), lane.sentBeforeMs(cursor, channel));
+                    now.add(frontier);
+                    if (!probed.contains(frontier)) {
+                        commit(cursor, frontier.timeMs());
+                    }
                 }
             }
             if (!now.equals(probed) && probes.size() < MAX_PROBES) {

@@ -44,6 +44,7 @@ import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.ExchangeValue;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.core.worker.WorkerRig;
+import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -239,6 +240,28 @@ class RejecterTest {
     }
 
     @Test
+    @KnownBug(id = "K1-18", failsWith = "decisions after 100 duty cycles")
+    void aDecisionDoesNotWaitForOtherBinsBacklogInAnExchange() {
+        Slice key = Slice.of("any".getBytes(UTF_8));
+        ByteWriter cause = new ByteWriter();
+        new Block(0, 1, 2).writeCause(cause, key);
+        ByteWriter total = new ByteWriter();
+        ExchangeValue.writeHead(total, ExchangeValue.TOTAL, 11, new Slice().set(cause));
+        rig.time.wallMs = 10;
+        for (int i = 0; i < 60_000; i++) {
+            rig.log.appender(rig.layout.stage(1).partition(0)).append(key, new Slice().set(total));
+        }
+        job.error = new NoClassDefFoundError("Rare");
+        takeOver(cut(0));
+        send(rig, "a", "!");
+        int soon = rig.decisions().size();
+        rig.pass(100);
+
+        assertThat(rig.decisions()).hasSize(1);
+        assertThat(soon).as("decisions after 100 duty cycles").isOne();
+    }
+
+    @Test
     void notEvenByAWriterThatKnowsItsTenureOnlyFromASummary() {
         Partition exchange = rig.layout.stage(1).partition(0);
         rig.time.wallMs = 60_000;
@@ -288,6 +311,43 @@ class RejecterTest {
         send(rig, "sets it");
         sendAt(40, first);
         sendAt(40, second);
+        sendAt(50, "last");
+        rig.time.wallMs = 5_000;
+        rig.pass(10_000);
+
+        assertThat(rig.decisions()).hasSize(rejects);
+    }
+
+    /// The earlier owner has echoed the first event, and so many more of one millisecond.
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, 0", "3, 0"})
+    void itCountsOnItWhereverInThatMillisecondItsKeysEventCame(long echoed, int rejects) {
+        rig = new WorkerRig(new BrokenAlarm());
+        takeOver(new Cut(40, List.of(0L, 1 + echoed, 0L, 0L), List.of(0, 0, 0, 0)));
+        send(rig, "sets it");
+        List.of("other", "key", "third").forEach(key -> sendAt(40, key));
+        sendAt(50, "last");
+        rig.time.wallMs = 5_000;
+        rig.pass(10_000);
+
+        assertThat(rig.decisions()).hasSize(rejects);
+    }
+
+    /// An event that has run it may have sent nothing to the exchange, and might send something without it.
+    @ParameterizedTest
+    @CsvSource({"40, 1", "41, 0"})
+    void soDoesAFrontierThatHasPassedItsKeysEvent(long frontierMs, int rejects) {
+        rig = new WorkerRig(new BrokenAlarm(true));
+        rig.time.wallMs = 50;
+        new Control.Frontier(frontierMs)
+                .appendTo(
+                        rig.log.appender(rig.layout.stage(1).partition(0)),
+                        new Signer(rig.layout.spec()),
+                        new LaneId(1, 0));
+        takeOver(cut(0));
+        sendAt(10, "key");
+        sendAt(30, "other");
+        sendAt(40, "key");
         sendAt(50, "last");
         rig.time.wallMs = 5_000;
         rig.pass(10_000);
@@ -467,7 +527,11 @@ class RejecterTest {
     }
 
     /// Echoes each event. The first sets a timer, which fails on this worker.
-    private static final class BrokenAlarm implements Job, KeyedFunction<String, String, String> {
+    private record BrokenAlarm(boolean hasExchange) implements Job, KeyedFunction<String, String, String> {
+        BrokenAlarm() {
+            this(false);
+        }
+
         @Override
         public String name() {
             return "alarm";
@@ -478,6 +542,11 @@ class RejecterTest {
             KeyedStream<String, String> in = flow.source("in", Codecs.strings(), Codecs.strings());
             in.sink("echoes", Codecs.strings());
             in.process("alarm", this).sink("rings", Codecs.strings());
+            if (hasExchange) {
+                in.filter(_ -> false)
+                        .keyBy("again", _ -> "all", Codecs.strings(), Codecs.strings())
+                        .sink("all", Codecs.strings());
+            }
         }
 
         @Override

@@ -1,0 +1,10 @@
+# K1-18: poisoned seeds that do not settle in 90 s
+
+**Open.**
+
+- **Found by** the simulator's sweeps for 0.3.0. With poison forced, seed 4195699 still misses the limit at 83441dd, and seed 199 passes there.
+- **How it shows.** A new owner reads its exchanges, from a failing input's time to its tenure's start, before it rejects that input. Other bins' records pile up there while the frontier waits,
+  and each further change of owner reads them again. At three records a fetch, one search took about 25 s. No output is wrong.
+- **Considered, and not built.** The takeover's witnesses already cover the bin's own records, so only the highest frontier and totals are needed. The last frontier is not the highest,
+  since a new leader may start lower. The receivers' checkpoints know it, but lie in ledgers that the sender does not read.
+- **Test.** `RejecterTest.aDecisionDoesNotWaitForOtherBinsBacklogInAnExchange` is expected to fail.
