@@ -40,7 +40,7 @@ partition's order, at the time where the lane stopped. That is milliseconds on a
 - A source that waits has a later stage's latency, and stands still while the leader or the owner of any lane's bin 0 is away. One misplaced record is enough, for good.
 - A new job's sources do so until they are proven. One with fewer than 16 events stays so.
 - Events of such a source do not pass a crowd of timers. After an outage, its whole backlog goes through the bins' agendas before any output.
-- While a lane waits, the reject of a record with no key, an unreadable key or too many bytes has the lane's time, which is 0 before the first frontier.
+- While a lane waits, the reject of a record with no key, an unreadable key or too many bytes has the lane's time, which is 1 before the first frontier. With 0, seed 1184 took a handoff that fell back for one that was on time.
 - Format: two control records, `order` in checkpoints, `trialEvents` in the job record, and dated origins in sources. Each writer reports each source lane's mode once a second.
 
 **Tests.** `StraysTest` works out windows, sessions, joins, `dropRepeats` and each key's order from the brokers' timestamps. `MistimedTest` covers `verify`, and the simulator has `StraysKeepTheirTime`.

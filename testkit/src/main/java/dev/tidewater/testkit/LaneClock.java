@@ -25,7 +25,7 @@ final class LaneClock {
         stampMs = Math.max(stampMs, timestampMs);
         hasStrays |= isStray || signal instanceof Signal.Dated || signal instanceof Signal.Await;
         trialLeft = signal instanceof Signal.Proceed ? 0 : Math.max(0, trialLeft - (isKeyed ? 1 : 0));
-        timeMs = waits() ? Math.max(timeMs, 0) : stampMs;
+        timeMs = waits() ? Math.max(timeMs, 1) : stampMs;
     }
 
     boolean waits() {

@@ -16,6 +16,9 @@ public record SourceOrder(Mode mode, long stampMs, int events) {
         WAITING
     }
 
+    /// The time of a lane that waits and has had no frontier. Its rejects have it, and 0 would stand for no time.
+    public static final long FIRST_MS = 1;
+
     public static final SourceOrder INDEPENDENT = new SourceOrder(Mode.INDEPENDENT, 0, 0);
 
     /// Before a lane's first record.

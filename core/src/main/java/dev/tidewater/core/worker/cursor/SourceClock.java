@@ -34,6 +34,6 @@ record SourceClock(BinRunner runner, int trialEvents) {
         if (!after.waits()) {
             return Math.max(before.stampMs(), record.timestampMs());
         }
-        return control instanceof Control.Frontier(long passedMs) ? passedMs - 1 : 0;
+        return control instanceof Control.Frontier(long passedMs) ? passedMs - 1 : SourceOrder.FIRST_MS;
     }
 }

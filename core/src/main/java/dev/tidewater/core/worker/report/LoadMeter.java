@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker.report;
 
+import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.message.Account.Buffer;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.LaneId;
@@ -79,12 +80,17 @@ public final class LoadMeter {
         for (LaneWorker lane : lanes) {
             Cursor slowest = lane.stage.kind() == Stage.Kind.SOURCE ? slowest(lane) : null;
             if (slowest != null
-                    && slowest.timeMs() > 0
-                    && !Objects.equals(sampledThrough.put(lane.id, slowest.position()), slowest.position())) {
+                    && slowest.timeMs() > SourceOrder.FIRST_MS
+                    && !Objects.equals(sampledThrough.put(lane.id, progressOf(slowest)), progressOf(slowest))) {
                 samples.add(new Sample(slowest.timeMs(), context.presentMs(), lane.outlet.promptBarrier()));
                 sampledMs = nowMs;
             }
         }
+    }
+
+    /// A lane that waits applies nothing until its time moves.
+    private static long progressOf(Cursor cursor) {
+        return cursor.order().waits() ? cursor.timeMs() : cursor.position();
     }
 
     private static void record(Histogram histogram, long ms) {
@@ -178,7 +184,7 @@ public final class LoadMeter {
 
     private long lagMs(LaneWorker lane) {
         Cursor slowest = lane.stage.kind() == Stage.Kind.EXCHANGE ? null : slowest(lane);
-        return slowest == null || slowest.isAtEnd() || slowest.timeMs() == 0
+        return slowest == null || slowest.isAtEnd() || slowest.timeMs() <= SourceOrder.FIRST_MS
                 ? lane.bridgeLagMs()
                 : Math.max(0, context.presentMs() - slowest.timeMs());
     }
