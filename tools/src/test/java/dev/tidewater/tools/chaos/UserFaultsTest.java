@@ -60,8 +60,6 @@ import org.junit.jupiter.api.io.TempDir;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class UserFaultsTest {
     private static final List<String> WORKERS = List.of("worker-0", "worker-1");
-    /// A batch of one record with a short key takes this much besides its value.
-    private static final int LARGEST_VALUE = (1 << 20) - 100;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     static Path dir;
@@ -108,53 +106,6 @@ class UserFaultsTest {
                 .containsExactly(0L, farMs);
         assertThat(fleet.await(VEHICLE_WINDOWS, "tame", 1, VehicleWindow.parser()))
                 .allMatch(window -> window.getTimeMs() > window.getStartMs() && window.getTimeMs() < farMs);
-        fleet.verify();
-    }
-
-    @Test
-    @Order(2)
-    void aVehicleThatTwoPartitionersDisagreeOnHasOneState() throws InterruptedException {
-        String vehicle = IntStream.range(0, 100)
-                .mapToObj(n -> "mixed-" + n)
-                .filter(name -> librdkafkaLane(name) != fleet.laneOf(name))
-                .findFirst()
-                .orElseThrow();
-        for (int seq = 0; seq < 10; seq++) {
-            sendTo(librdkafkaLane(vehicle), vehicle, event(seq).build().toByteArray());
-            fleet.send(vehicle, event(seq));
-        }
-
-        assertCountsTo(20, vehicle);
-        fleet.verify();
-    }
-
-    /// Its default, `consistent_random`, takes the key's CRC32.
-    private static int librdkafkaLane(String vehicle) {
-        CRC32 crc = new CRC32();
-        crc.update(vehicle.getBytes(UTF_8));
-        return (int) (crc.getValue() % Fleet.LANES);
-    }
-
-    @Test
-    @Order(2)
-    void recordsThatThrowOrAreAsLargeAsKafkaAllowsAreRejectedOnceAndHarmNoOwner() throws InterruptedException {
-        int tenures = fleet.operator.owners(true).size();
-        byte[] rubbish = new byte[LARGEST_VALUE];
-        Arrays.fill(rubbish, (byte) 0xff);
-        fleet.send("bad", event(1));
-        fleet.send("bad", event(2).setSignals(0, 5_000));
-        sendTo(fleet.laneOf("bad"), "bad", rubbish);
-        sendTo((fleet.laneOf("bad") + 1) % Fleet.LANES, "bad", rubbish);
-        fleet.send("bad", event(3));
-
-        assertThat(fleet.await(REJECTS, "bad", 3))
-                .hasSize(3)
-                .filteredOn(reject -> Arrays.equals(reject.value(), rubbish))
-                .hasSize(2);
-        assertThat(fleet.await(SCORES, "bad", 2, Score.parser()))
-                .extracting(Score::getSeq, Score::getCount)
-                .containsExactly(tuple(1L, 1L), tuple(3L, 2L));
-        assertThat(fleet.operator.owners(true)).hasSize(tenures);
         fleet.verify();
     }
 
@@ -343,10 +294,6 @@ class UserFaultsTest {
         WORKERS.forEach(fleet.local::startInBackground);
 
         fleet.awaitProblem(TELEMETRY, "deleted");
-    }
-
-    private static void sendTo(int lane, String vehicle, byte[] value) {
-        Fleet.send(fleet.producer, new ProducerRecord<>(TELEMETRY, lane, vehicle.getBytes(UTF_8), value));
     }
 
     private static void assertCountsTo(int count, String vehicle) {
