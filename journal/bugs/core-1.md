@@ -35,6 +35,11 @@ Once a lane is independent, its source's first misplaced records count late if t
 partition's order, at the time where the lane stopped. That is milliseconds on a sound cluster, and up to the length of an outage if the home lane gets no misplaced record itself.
 `verify` now fails for it (`mistimed`), as it does for the copies of earlier releases. `StraysTest` has the case as a known bug. `flow.bridge` has no such gap.
 
+`UserFaultsTest` met it on a sound cluster: a stray that followed 20,000 well-placed records counted 53 ms late. Its two tests with misplaced records now have a job of their own
+(`MisplacedRecordsTest`), since another of its tests needs lanes that wait for no other.
+
+If a waiting lane loses records, its earlier output may rest on a copy or a frontier that is gone. In seed 6913 a bin then found that its replay differed, and asked for a second `accept-loss`.
+
 ## Cost
 
 - A source that waits has a later stage's latency, and stands still while the leader or the owner of any lane's bin 0 is away. One misplaced record is enough, for good.

@@ -1,51 +1,20 @@
 package dev.tidewater.tools.chaos;
 
-import static dev.tidewater.fleet.FleetJob.ALERTS;
-import static dev.tidewater.fleet.FleetJob.FLEET_WINDOWS;
 import static dev.tidewater.fleet.FleetJob.REJECTS;
 import static dev.tidewater.fleet.FleetJob.SCORES;
 import static dev.tidewater.fleet.FleetJob.TELEMETRY;
-import static dev.tidewater.fleet.FleetJob.VEHICLE_WINDOWS;
-import static dev.tidewater.tools.StockKafka.await;
 import static dev.tidewater.tools.chaos.Fleet.event;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.tidewater.core.coordinator.planning.Start;
-import dev.tidewater.core.coordinator.view.PlanView;
-import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.model.LaneId;
-import dev.tidewater.fleet.proto.Alert;
-import dev.tidewater.fleet.proto.FleetWindow;
 import dev.tidewater.fleet.proto.Score;
-import dev.tidewater.fleet.proto.VehicleWindow;
-import dev.tidewater.node.Waits;
-import dev.tidewater.node.config.Setting;
-import dev.tidewater.node.local.Blueprint;
-import dev.tidewater.tools.StockKafka;
-import java.io.File;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32;
-import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -89,7 +58,9 @@ class MisplacedRecordsTest {
             fleet.send(vehicle, event(seq));
         }
 
-        assertThat(fleet.await(SCORES, vehicle, 20, Score.parser())).extracting(Score::getCount).isEqualTo(LongStream.rangeClosed(1, 20).boxed().toList());
+        assertThat(fleet.await(SCORES, vehicle, 20, Score.parser()))
+                .extracting(Score::getCount)
+                .isEqualTo(LongStream.rangeClosed(1, 20).boxed().toList());
         fleet.verify();
     }
 

@@ -108,9 +108,9 @@ public final class Aggregator {
             if (exchange != null && mayCount(frontier.lane(), report.writer())) {
                 exchange.onReport(frontier, clock.nowMs());
             }
-            // No successor forwards more than an evicted writer has reported.
+            // After an accepted loss, a successor forwards again what an evicted writer had reported.
             SourceFrontier source = sources.get(frontier.exchange());
-            if (source != null) {
+            if (source != null && mayCount(frontier.lane(), report.writer())) {
                 source.frontier.onReport(frontier, clock.nowMs());
             }
         }
@@ -137,9 +137,9 @@ public final class Aggregator {
         List<Reporters.Reporter> outdated = board.reporters.outdated();
         if (!outdated.equals(forgotten)) {
             forgotten = outdated;
-            outdated.forEach(reporter -> exchanges.values().forEach(exchange -> exchange.forget(reporter.lane())));
+            outdated.forEach(reporter -> awaited().forEach(exchange -> exchange.forget(reporter.lane())));
         }
-        if (!forgotten.isEmpty() && exchanges.values().stream().allMatch(ExchangeFrontier::hasForgotten)) {
+        if (!forgotten.isEmpty() && awaited().stream().allMatch(ExchangeFrontier::hasForgotten)) {
             board.reporters.onForgotten(forgotten);
             forgotten = List.of();
         }

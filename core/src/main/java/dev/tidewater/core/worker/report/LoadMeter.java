@@ -1,9 +1,9 @@
 package dev.tidewater.core.worker.report;
 
-import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.message.Account.Buffer;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.cursor.Cursor;
