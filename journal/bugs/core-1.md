@@ -39,6 +39,8 @@ partition's order, at the time where the lane stopped. That is milliseconds on a
 (`MisplacedRecordsTest`), since another of its tests needs lanes that wait for no other.
 
 If a waiting lane loses records, its earlier output may rest on a copy or a frontier that is gone. In seed 6913 a bin then found that its replay differed, and asked for a second `accept-loss`.
+It passes now that lost copies are forwarded again and an evicted forwarder's reports are forgotten, as do 1,252 other seeds with a loss. By reading only: a bin 0 whose
+replay check needs a lost frontier reports nothing, and could keep its source waiting. No seed has shown that.
 
 ## Cost
 
