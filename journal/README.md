@@ -120,6 +120,8 @@ These entries hold methods and findings more than choices.
 | [Checking outputs](checking-outputs.md) | Why `verify` fixes its ends as offsets, and matches records in order. |
 | [Simulation](simulation.md) | Each sweep of seeds, the bugs that it found, and which missing rules it notices. |
 | [Faults on real processes](chaos.md) | How `chaos` works, and what it found. |
+| [Runs of 0.3.0 under faults](fault-runs.md) | Their faults, inputs and longest waits. |
+| [Bugs](bugs/) | One file for each: how it showed, its cause, its fix or why it is open, and its test. |
 | [The operators under faults](operators-under-faults.md) | One job with every operator, for the simulator and for `chaos`. |
 | [Power cuts](power-cut.md) | Why the log is synced by default: `replicated` lost acknowledged records, and `synced` lost none. |
 | [The check from outside](outside-check.md) | The promises, checked by a harness with none of Tidewater's classes. |

@@ -69,7 +69,7 @@ No run lost or doubled an input, or had a wrong output. `Doctor`'s 24 corruption
 
 ### At `0547ca8`
 
-[The manual](../docs/guarantees.md#results) has the figures of seeds 70901 to 70909, 70921, 70922 and 70924. These are the other runs, which passed too.
+[Another entry](fault-runs.md) has the figures of seeds 70901 to 70909, 70921, 70922 and 70924. These are the other runs, which passed too.
 
 | Run | Seed | Faults | Inputs acknowledged | Longest wait for a score |
 |---|--:|--:|--:|--:|

@@ -7,13 +7,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/// A store that answers at once.
+/// A store that answers at once, or while it is away not at all.
 final class MemoryLogbook implements LogbookStore {
     private final Map<String, Logbook.Entry> entries = new TreeMap<>();
+    boolean isAway;
 
     @Override
     public CompletableFuture<List<Logbook.Entry>> read() {
-        return CompletableFuture.completedFuture(List.copyOf(entries.values()));
+        return isAway ? new CompletableFuture<>() : CompletableFuture.completedFuture(List.copyOf(entries.values()));
     }
 
     @Override

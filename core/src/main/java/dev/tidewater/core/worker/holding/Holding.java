@@ -157,6 +157,7 @@ public final class Holding implements Consumer<Output> {
     public boolean start(Ownership tenure) {
         Cut cut = tenure.start();
         phase = new Owning(tenure);
+        events = 0; // Those that it applied as a follower were another owner's load.
         ownershipChanged();
         if (copy != null && !held.covers(copy.bin, cut, checkpointOffset)) {
             return false;

@@ -27,6 +27,7 @@ import dev.tidewater.core.worker.Crowd;
 import dev.tidewater.core.worker.Echo;
 import dev.tidewater.core.worker.WorkerRig;
 import dev.tidewater.core.worker.context.WorkerSettings;
+import dev.tidewater.testing.KnownBug;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -91,6 +92,18 @@ class SinkScanTest {
 
         assertThat(tenures()).map(Span::worker).containsExactly("other", "self");
         assertThat(tenures().getFirst().checkpointedMs()).isEqualTo(CHECKPOINT_MS);
+    }
+
+    @Test
+    @KnownBug(id = "K1-35", failsWith = "outputs of the fenced tenure")
+    void theHistoryCountsAFencedTenuresOutputEvenIfItsSuccessorCannotLoadTheBin() {
+        takeOver();
+        rig.time.nowMs += SinkScan.LONGEST_WAIT_MS;
+        rig.work();
+
+        assertThat(tenures().getFirst().toOrdinals().get(Echo.SINK))
+                .as("outputs of the fenced tenure")
+                .isEqualTo(5L);
     }
 
     @Test

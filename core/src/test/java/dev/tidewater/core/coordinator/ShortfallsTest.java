@@ -1,0 +1,83 @@
+package dev.tidewater.core.coordinator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.model.Json;
+import dev.tidewater.testing.KnownBug;
+import org.junit.jupiter.api.Test;
+
+/// What a leader should do, and does not yet.
+class ShortfallsTest {
+    /// A bin's events wait some 50 ms at its handoff. With a fifth of all bins in one second, that is over 1% of them.
+    @Test
+    @KnownBug(id = "K2-38", failsWith = "bins handed over in the first second")
+    void aDrainToStandbysHandsOverAFewBinsAtATime() {
+        Rig rig = Rig.running(4, 1);
+        rig.run(5_000);
+        int before = rig.worker("w0").bins();
+        rig.await(rig.leader().drain("w0"));
+        rig.run(1_000);
+
+        assertThat(before - rig.worker("w0").bins())
+                .as("bins handed over in the first second")
+                .isLessThanOrEqualTo(rig.leader().status().bins() / 10);
+    }
+
+    @Test
+    @KnownBug(id = "K2-27", failsWith = "bins that wait though their standbys are warm")
+    void aNewLeaderPromotesStandbysWhileTheStoreIsAway() {
+        Rig rig = Rig.running(3, 1);
+        rig.run(5_000);
+        rig.logbook.isAway = true;
+        rig.coordinators.remove(rig.leader());
+        rig.kill("w0");
+        rig.run(20_000);
+
+        assertThat(rig.leader().status().binsWaiting())
+                .as("bins that wait though their standbys are warm")
+                .isZero();
+    }
+
+    /// Each bin has a mebibyte.
+    @Test
+    @KnownBug(id = "K2-30", failsWith = "bins on a disk that has room for 90")
+    void aTakeoverOverfillsNoDiskWhileAnotherHasRoom() {
+        Rig rig = Rig.running(3, 0);
+        rig.writers.values().forEach(writer -> writer.diskBytes = 1L << 40);
+        rig.writer("w1").diskBytes = 90L << 20;
+        rig.run(2_000);
+        rig.kill("w0");
+        rig.run(2_000);
+
+        assertThat(rig.worker("w1").bins())
+                .as("bins on a disk that has room for 90")
+                .isLessThanOrEqualTo(90);
+    }
+
+    @Test
+    @KnownBug(id = "E1", failsWith = "problems once the spare coordinator is dead")
+    void theLossOfTheSpareCoordinatorShows() {
+        Rig rig = Rig.running(2, 0);
+        rig.coordinators.keySet().removeIf(coordinator -> !coordinator.isLeader());
+        rig.run(120_000);
+
+        assertThat(rig.leader().status().problems())
+                .as("problems once the spare coordinator is dead")
+                .isNotEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "E6", failsWith = "the status after a takeover")
+    void theStatusSaysWhyAWorkerWasEvicted() {
+        Rig rig = Rig.running(3, 0);
+        rig.kill("w0");
+        rig.run(5_000);
+        String reason = rig.records(LedgerRecord.Evicted.class).getFirst().reason();
+
+        assertThat(new String(Json.write(rig.leader().status()), UTF_8))
+                .as("the status after a takeover")
+                .contains(reason);
+    }
+}

@@ -1,0 +1,9 @@
+# K2-27: A new leader places nothing while the store is away
+
+**Open.**
+
+- **Found by** a reading of the manual and the journal.
+- **How it shows.** With the store down, losing the leader and a worker leaves even warm standbys unused.
+- **Cause.** A leader reads the logbook before it records a fence, lest it go on across a loss that only the store knows of.
+- **What was tried.** No fix yet.
+- **Test.** `ShortfallsTest.aNewLeaderPromotesStandbysWhileTheStoreIsAway` is expected to fail.

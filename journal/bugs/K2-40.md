@@ -1,0 +1,3 @@
+# K2-40: Another break of promise 4
+
+See [K2-38](K2-38.md).
