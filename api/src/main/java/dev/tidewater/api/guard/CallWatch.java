@@ -3,6 +3,7 @@ package dev.tidewater.api.guard;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 
 /// Follows one [Guard]'s present call, and stops it if it runs too long or fills the heap.
 ///
@@ -21,8 +22,7 @@ final class CallWatch {
     /// For how long a call may go on after it was first stopped, which leaves time to close its resources.
     private static final long GRACE_NS = 2_000_000_000L;
 
-    /// However often calls have been stopped in its method, a shorter wait is not worth a process.
-    private static final long LEAST_WAIT_NS = 1_000_000_000L;
+    private static final Pattern ENGINE = Pattern.compile("dev\\.tidewater\\.(api|core|state|testkit)\\.");
 
     static final String STATE = "dev.tidewater.state.";
 
@@ -32,7 +32,6 @@ final class CallWatch {
     }
 
     private final Guard guard;
-    private final Patience patience;
     private final Helpers helpers = new Helpers();
     private long call;
     private int looks;
@@ -46,9 +45,8 @@ final class CallWatch {
     private long allocatedBefore;
     private boolean isHungry;
 
-    CallWatch(Guard guard, Patience patience) {
+    CallWatch(Guard guard) {
         this.guard = guard;
-        this.patience = patience;
     }
 
     /// Loads what it takes to follow and stop a call.
@@ -108,19 +106,19 @@ final class CallWatch {
             guard.timedNs = System.nanoTime();
         }
         checkHeap(thread, limits, allocated);
-        if (spentNs >= limits.leastTime().toNanos()) {
+        if (spentNs >= limits.time().toNanos()) {
             checkTime(thread, limits);
         }
         if (!isGivenUp && spentNs + blockedNs - GRACE_NS >= stoppedAtNs) {
             giveUp("it went on after every error that was thrown in it", thread.getStackTrace(), true);
-        } else if (isBlocked && blockedNs >= limits.leastTime().toNanos()) {
+        } else if (isBlocked && blockedNs >= limits.time().toNanos()) {
             checkWait(thread, limits);
         }
     }
 
     private void checkWait(Thread thread, Limits limits) {
         StackTraceElement[] stack = thread.getStackTrace();
-        if (blockedNs >= Math.max(limitNs(stack, limits), LEAST_WAIT_NS)) {
+        if (blockedNs >= limitNs(stack, limits)) {
             String place = thread.getState() == Thread.State.BLOCKED ? "for a monitor" : "in native code";
             giveUp("it had waited " + place + " for " + blockedNs / 1_000_000 + " ms", stack, false);
         }
@@ -129,14 +127,14 @@ final class CallWatch {
     private void giveUp(String why, StackTraceElement[] stack, boolean isOwnDoing) {
         isGivenUp = true;
         if (guard.call() == call) {
-            guard.giveUp(new Hang(why, Patience.methodOf(stack), Failure.textOf(stack), isOwnDoing));
+            guard.giveUp(new Hang(why, methodOf(stack), Failure.textOf(stack), isOwnDoing));
         }
     }
 
-    private long limitNs(StackTraceElement[] stack, Limits limits) {
+    private static long limitNs(StackTraceElement[] stack, Limits limits) {
         return isInitialising(stack)
                 ? (long) (limits.time().toNanos() * INITIALISER_STRETCH)
-                : patience.limitNs(stack, limits, System.nanoTime());
+                : limits.time().toNanos();
     }
 
     /// How much of the time since the last look the call has slept by its own doing, which a wait for the state is not.
@@ -167,17 +165,14 @@ final class CallWatch {
     }
 
     private void checkTime(Thread thread, Limits limits) {
-        StackTraceElement[] stack = thread.getStackTrace();
-        long limitNs = limitNs(stack, limits);
-        if (spentNs >= limitNs
-                && stop(thread, new LimitExceeded("it had run for " + spentNs / 1_000_000 + " ms"), () -> true)) {
-            patience.onStopped(stack, limitNs, System.nanoTime());
+        if (spentNs >= limitNs(thread.getStackTrace(), limits)) {
+            stop(thread, new LimitExceeded("it had run for " + spentNs / 1_000_000 + " ms"), () -> true);
         }
     }
 
     /// The error must land in this very call, and not where the engine is changing what outlives the call.
-    private boolean stop(Thread thread, LimitExceeded error, BooleanSupplier isDeserved) {
-        return Watchdog.THREAD.stop(thread, error, () -> {
+    private void stop(Thread thread, LimitExceeded error, BooleanSupplier isDeserved) {
+        var _ = Watchdog.THREAD.stop(thread, error, () -> {
             StackTraceElement[] stack = thread.getStackTrace();
             if (guard.call() != call || passesThrough(stack, STATE) || isLeaving(stack) || !isDeserved.getAsBoolean()) {
                 return false;
@@ -199,6 +194,17 @@ final class CallWatch {
             }
         }
         return true;
+    }
+
+    /// The innermost one that is neither Java's nor the engine's.
+    private static String methodOf(StackTraceElement[] stack) {
+        for (StackTraceElement frame : stack) {
+            if (frame.getModuleName() == null
+                    && !ENGINE.matcher(frame.getClassName()).lookingAt()) {
+                return frame.getClassName() + "." + frame.getMethodName();
+            }
+        }
+        return "";
     }
 
     private static boolean isInitialising(StackTraceElement[] stack) {

@@ -37,11 +37,6 @@ public final class Guard {
         Watchdog.shouldPrepare = true;
     }
 
-    /// Has calls in a method run out of time sooner, since so many have lately hung there.
-    public static void expectHangs(String method, int times) {
-        Watchdog.PATIENCE.onHung(method, times, System.nanoTime());
-    }
-
     /// Names who hears of a call that hangs, on another thread, and says whether it will replace the process.
     public void onHang(Predicate<Hang> listener) {
         rescuer = listener;

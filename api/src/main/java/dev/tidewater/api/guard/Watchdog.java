@@ -11,7 +11,6 @@ final class Watchdog {
     private static final Duration SHORT_TICK = Duration.ofMillis(2);
 
     private static final List<CallWatch> WATCHES = new CopyOnWriteArrayList<>();
-    static final Patience PATIENCE = new Patience();
 
     static volatile boolean shouldPrepare;
 
@@ -24,7 +23,7 @@ final class Watchdog {
     private Watchdog() {}
 
     static Guard watch(Guard guard) {
-        WATCHES.add(new CallWatch(guard, PATIENCE));
+        WATCHES.add(new CallWatch(guard));
         return guard;
     }
 

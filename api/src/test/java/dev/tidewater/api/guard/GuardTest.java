@@ -1,10 +1,14 @@
 package dev.tidewater.api.guard;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.Pipe;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -16,6 +20,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -23,8 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class GuardTest {
-    private static final Limits SHORT =
-            new Limits(Duration.ofMillis(60), Duration.ofMillis(60), 1 << 20, 1, Limits.LEAST_EFFECT_BYTES);
+    private static final Limits SHORT = new Limits(Duration.ofMillis(60), 1 << 20, 1, Limits.LEAST_EFFECT_BYTES);
 
     private final Guard guard = Guard.ofThisThread();
 
@@ -134,7 +138,7 @@ class GuardTest {
                 }
             }
         };
-        CompletableFuture<Hang> first = hangOf(read, new Limits(Duration.ofSeconds(2), SHORT.time(), 1 << 20, 1, 0));
+        CompletableFuture<Hang> first = hangOf(read, new Limits(Duration.ofSeconds(2), 1 << 20, 1, 0));
         isLocked.await();
         CompletableFuture<Hang> second = hangOf(read, SHORT);
 
@@ -170,6 +174,47 @@ class GuardTest {
         assertThat(hang.failure(Failure.Blame.LIKELY).stack()).contains("GuardTest");
     }
 
+    @Test
+    @KnownBug(id = "K1-22", failsWith = "the hang in a stream that nobody reads")
+    void aWaitInAPrintStreamIsAHangInTheEnd() throws Exception {
+        Pipe pipe = Pipe.open();
+        PrintStream out = new PrintStream(Channels.newOutputStream(pipe.sink()), false, UTF_8);
+        try (var _ = pipe.source()) {
+            assertThat(hangOf(() -> out.print("x".repeat(1 << 22)), SHORT)
+                            .thenApply(_ -> true)
+                            .completeOnTimeout(false, 1, TimeUnit.SECONDS)
+                            .get())
+                    .as("the hang in a stream that nobody reads")
+                    .isTrue();
+        }
+    }
+
+    /// A listener that keeps the watchdog waiting stands in for a machine that gives it no processor.
+    @Test
+    @KnownBug(id = "K1-19", failsWith = "the stop of the hungry call")
+    void aCallThatPassesItsShareOfTheHeapIsStoppedWhileTheWatchdogIsStarved() throws Exception {
+        CompletableFuture<Boolean> isStarved = new CompletableFuture<>();
+        CompletableFuture<Boolean> isOver = new CompletableFuture<>();
+        Pipe pipe = Pipe.open();
+        Thread.ofPlatform().daemon().start(() -> {
+            Guard.ofThisThread().onHang(_ -> isStarved.complete(true) && isOver.join());
+            Guard.ofThisThread()
+                    .runWithin(SHORT, new FutureTask<>(() -> pipe.source().read(ByteBuffer.allocate(1))));
+        });
+        try (var _ = pipe.sink()) {
+            isStarved.get();
+            byte[][] held = new byte[16][];
+            long blocks = Runtime.getRuntime().maxMemory() / 10 / (1 << 20);
+            Limits noHeap = new Limits(Limits.USUAL.time(), 1 << 20, 0, 0);
+            Runnable hungry = () -> LongStream.range(0, blocks).forEach(i -> held[(int) i % 16] = new byte[1 << 20]);
+            assertThat(guard.runWithin(noHeap, hungry) instanceof LimitExceeded)
+                    .as("the stop of the hungry call")
+                    .isTrue();
+        } finally {
+            isOver.complete(true);
+        }
+    }
+
     private static CompletableFuture<Hang> hangOf(Runnable call, Limits limits) {
         CompletableFuture<Hang> hang = new CompletableFuture<>();
         Thread.ofPlatform().daemon().start(() -> {
@@ -181,21 +226,18 @@ class GuardTest {
     }
 
     @Test
-    void theLimitHalvesOnlyInAMethodThatHasBeenStoppedLately() {
-        Patience patience = new Patience();
-        StackTraceElement[] looping = {new StackTraceElement("Job", "loop", null, 1)};
-        StackTraceElement[] other = {new StackTraceElement("Job", "slow", null, 1)};
-        long[] limitsMs = new long[8];
-        for (int i = 0; i < limitsMs.length; i++) {
-            long limitNs = patience.limitNs(looping, Limits.USUAL, 0);
-            patience.onStopped(looping, limitNs, 0);
-            limitsMs[i] = limitNs / 1_000_000;
+    void aSlowCallHasItsWholeLimitWhereOthersHaveBeenStopped() {
+        for (int i = 0; i < 6; i++) {
+            assertThat(guard.runWithin(SHORT, () -> sleep(Long.MAX_VALUE))).isInstanceOf(LimitExceeded.class);
         }
-        assertThat(limitsMs).containsExactly(10_000, 5_000, 2_500, 1_250, 625, 312, 250, 250);
-        long usualNs = Limits.USUAL.time().toNanos();
-        assertThat(patience.limitNs(other, Limits.USUAL, 0)).isEqualTo(usualNs);
-        assertThat(patience.limitNs(looping, Limits.GENEROUS, 0)).isEqualTo(2 * usualNs);
-        assertThat(patience.limitNs(looping, Limits.USUAL, Patience.MEMORY.toNanos() + 1))
-                .isEqualTo(usualNs);
+        assertThat(guard.runWithin(Limits.USUAL, () -> sleep(1_000))).isNull();
+    }
+
+    private static void sleep(long ms) {
+        try {
+            Thread.sleep(ms);
+        } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
     }
 }

@@ -80,6 +80,7 @@ public final class BinRunner {
     public void trim() {
         step.trim();
         committer.trim();
+        dueRunner.trim();
         Buffers.trim(scratch);
         Buffers.trim(entry);
     }

@@ -42,6 +42,14 @@ final class DueRunner {
         this.committer = committer;
     }
 
+    /// See [Buffers].
+    void trim() {
+        Buffers.trim(kept);
+        Buffers.trim(entry.cause);
+        Buffers.trim(entry.key);
+        Buffers.trim(entry.value);
+    }
+
     /// See [BinRunner#applyDue].
     int apply(Bin bin, int limit) {
         return Math.ceilDiv(applyNext(bin, limit), LIGHT_PER_ITEM);

@@ -34,7 +34,7 @@ public final class HungCalls {
     }
 
     /// Those in the same method at about the same time, or on the same input. It is one of them.
-    public List<HungCall> relatedTo(HungCall call) {
+    private List<HungCall> relatedTo(HungCall call) {
         return calls.stream()
                 .filter(other -> other.hang().method().equals(call.hang().method()))
                 .filter(other -> Math.abs(other.atMs() - call.atMs()) <= RELATED_MS
@@ -42,9 +42,11 @@ public final class HungCalls {
                 .toList();
     }
 
-    /// Whether the job's code is at fault. Any number of waits on one worker may be its machine's doing.
+    /// Whether its input is at fault. Any number of waits on one worker may be its machine's doing, and a wait on
+    /// another input proves nothing against this one.
     public boolean isProven(HungCall call) {
-        long workers = relatedTo(call).stream()
+        long workers = calls.stream()
+                .filter(other -> call.input() != null && call.input().equals(other.input()))
                 .map(other -> other.writer().worker())
                 .distinct()
                 .count();
@@ -60,8 +62,10 @@ public final class HungCalls {
         if (isProven(call)) {
             return Failure.Blame.LIKELY;
         }
-        boolean hasTriedEnough =
-                call.writer().worker().equals(worker) && relatedTo(call).size() >= PROCESSES_TO_SET_ASIDE;
+        long tries = relatedTo(call).stream()
+                .filter(other -> other.writer().worker().equals(worker))
+                .count();
+        boolean hasTriedEnough = call.writer().worker().equals(worker) && tries >= PROCESSES_TO_SET_ASIDE;
         return hasTriedEnough ? Failure.Blame.MACHINE : null;
     }
 

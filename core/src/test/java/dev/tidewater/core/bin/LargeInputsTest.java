@@ -12,10 +12,12 @@ import dev.tidewater.api.State;
 import dev.tidewater.core.bin.OneBin.Event;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.testing.KnownBug;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -98,6 +100,18 @@ class LargeInputsTest {
 
         assertThat(tryOnce(one)).isTrue();
         assertThat(one.outputs.get(OUT)).containsExactly("1 k=" + frames * frameBytes);
+    }
+
+    @Test
+    @KnownBug(id = "K1-20", failsWith = "the heap that the crowd takes")
+    void aCrowdOfOneMillisecondStaysWithinTheAgendasBudget() {
+        OneBin one = running(context -> LongStream.range(0, 100_000).forEach(tag -> context.setTimer(10, tag)));
+        tryOnce(one);
+        while (one.outputs.get(OUT).isEmpty()) {
+            one.runner.applyDue(one.bin, 0, 1);
+        }
+
+        assertThat(one.heapBytes()).as("the heap that the crowd takes").isLessThan(2 << 20);
     }
 
     @Test

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.guard.Failure;
 import dev.tidewater.api.guard.Hang;
 import dev.tidewater.api.guard.InputId;
+import dev.tidewater.api.guard.Limits;
 import dev.tidewater.core.model.Writer;
+import dev.tidewater.testing.KnownBug;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class HungCallsTest {
@@ -15,14 +18,15 @@ class HungCallsTest {
     private final Rejections rejections = new Rejections();
 
     @Test
-    void aWaitIsBlamedOnItsInputOnceTwoWorkersHaveHungInThatMethodAtAboutOneTime() {
+    void aWaitIsBlamedOnItsInputOnlyOnceTwoWorkersHaveHungOnThatInput() {
         HungCall first = hang(1, "a", 0, "read");
-        hang(2, "b", 0, "write");
-        hang(3, "b", HungCalls.RELATED_MS + 1, "read", 6);
+        HungCall other = hang(2, "b", 1, "read", 6);
+        hang(3, "c", 2, "read", 7);
         assertThat(calls.blame(first, "a", rejections)).isNull();
 
-        hang(4, "b", 1, "read", 6);
+        hang(4, "b", 3, "read");
         assertThat(calls.blame(first, "a", rejections)).isEqualTo(Failure.Blame.LIKELY);
+        assertThat(calls.blame(other, "a", rejections)).isNull();
     }
 
     @Test
@@ -52,6 +56,22 @@ class HungCallsTest {
         rejections.add(new Rejection(0, InputId.of(4, new byte[0]), 0, "", "", KEY, "", null));
 
         assertThat(calls.blame(first, "a", rejections)).isNull();
+    }
+
+    @Test
+    @KnownBug(id = "K1-38", failsWith = "the time spent in hangs")
+    void fiveInputsThatHangAreDecidedWithinThirtySeconds() {
+        int hangs = 0;
+        for (int input = 0; input < 5; input++) {
+            HungCall call;
+            do {
+                hangs++;
+                call = hang(hangs, "worker-" + hangs % 2, 0, "read", input);
+            } while (!calls.isProven(call));
+        }
+        assertThat(Limits.USUAL.time().multipliedBy(hangs))
+                .as("the time spent in hangs")
+                .isLessThanOrEqualTo(Duration.ofSeconds(30));
     }
 
     private HungCall hang(long writer, String worker, long atMs, String method) {

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class CatchRewriterTest {
-    private static final Limits SHORT = new Limits(Duration.ofMillis(200), Duration.ofMillis(200), 1 << 20, 1, 1 << 20);
+    private static final Limits SHORT = new Limits(Duration.ofMillis(200), 1 << 20, 1, 1 << 20);
 
     @TempDir
     Path dir;

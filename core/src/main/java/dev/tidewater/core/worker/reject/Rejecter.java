@@ -1,14 +1,12 @@
 package dev.tidewater.core.worker.reject;
 
 import dev.tidewater.api.guard.Failure;
-import dev.tidewater.api.guard.Guard;
 import dev.tidewater.api.guard.Hang;
 import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.Suspect;
 import dev.tidewater.core.bin.Suspects;
 import dev.tidewater.core.ledger.HungCall;
-import dev.tidewater.core.ledger.HungCalls;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerReader;
 import dev.tidewater.core.ledger.LedgerRecord;
@@ -117,18 +115,10 @@ public final class Rejecter implements AutoCloseable {
         sentCheck.onSuccession(Math.max(lastRecordMs, context.presentMs()));
         ledger.rejections().kept().forEach(this::onRejected);
         heedHangs();
-        ledger.hung().all().forEach(this::expectMore);
     }
 
     private void heedHangs() {
         suspects.heed(ledger.hung(), context.writer().worker(), ledger.rejections());
-    }
-
-    private void expectMore(HungCall call) {
-        if (context.presentMs() - call.atMs() < HungCalls.RELATED_MS) {
-            Guard.expectHangs(
-                    call.hang().method(), ledger.hung().relatedTo(call).size());
-        }
     }
 
     /// The record of a hang, if that is in this lane. Another thread calls it.
@@ -148,10 +138,7 @@ public final class Rejecter implements AutoCloseable {
                 onRejected(rejected.rejection());
                 heedHangs();
             }
-            case LedgerRecord.Hung(HungCall call) -> {
-                heedHangs();
-                expectMore(call);
-            }
+            case LedgerRecord.Hung _ -> heedHangs();
             case LedgerRecord.Released _, LedgerRecord.Scanned _ -> sentCheck.onSuccession(lastRecordMs);
             default -> {}
         }

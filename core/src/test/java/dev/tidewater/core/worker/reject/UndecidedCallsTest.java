@@ -1,0 +1,165 @@
+package dev.tidewater.core.worker.reject;
+
+import static dev.tidewater.core.worker.WorkerRig.BIN;
+import static dev.tidewater.core.worker.WorkerRig.OTHER;
+import static dev.tidewater.core.worker.WorkerRig.SELF;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.Params;
+import dev.tidewater.api.State;
+import dev.tidewater.api.guard.Hang;
+import dev.tidewater.api.guard.InputId;
+import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.ledger.HungCall;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.worker.WorkerRig;
+import dev.tidewater.testing.KnownBug;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/// Calls that are decided wrongly, or not at all.
+class UndecidedCallsTest {
+    private static final long TIME_MS = 10;
+
+    private final Echo job = new Echo();
+    private final WorkerRig rig = new WorkerRig(job);
+
+    @Test
+    @KnownBug(id = "K1-11", failsWith = "the good input's output")
+    void anInputThatHungOnlyOnTheTwoWorkersOfOneSickMachineIsNotRejected() {
+        hangOnFirstInput(new Writer(10, "sick-0", 0));
+        hangOnFirstInput(new Writer(11, "sick-1", 0));
+        rig.assign(1, SELF, Tenure.AT_ONCE);
+        send("good");
+        rig.pass(60_000);
+
+        assertThat(rig.values("out")).as("the good input's output").containsExactly("good");
+    }
+
+    @Test
+    @KnownBug(id = "K1-12", failsWith = "the output after the stop")
+    void aStoppedCallLeavesNothingInTheJobsFields() {
+        rig.assign(1, SELF, Tenure.AT_ONCE);
+        send("vast", "good");
+
+        assertThat(rig.values("echo.rejects")).containsExactly("vast");
+        assertThat(rig.values("out")).as("the output after the stop").containsExactly("good");
+    }
+
+    @Test
+    @KnownBug(id = "K1-21", failsWith = "the only worker's rejects")
+    void theOnlyWorkerRejectsAnInputThatHasHungInEachOfItsProcesses() {
+        IntStream.range(10, 30).forEach(process -> hangOnFirstInput(new Writer(process, SELF.worker(), 0)));
+        rig.assign(1, SELF, Tenure.AT_ONCE);
+        send("hangs");
+        rig.pass(10_000);
+
+        assertThat(rig.values("echo.rejects")).as("the only worker's rejects").containsExactly("hangs");
+    }
+
+    @Test
+    @KnownBug(id = "K1-23", failsWith = "the next input's output")
+    void aBinGoesOnPastAnInputThatWasSentAndFailsOnEveryReplay() {
+        int channels = rig.layout.stage(0).channels().size();
+        List<Long> sent = IntStream.range(0, channels)
+                .mapToObj(channel -> channel == Stage.REJECTS + 1 ? 1L : 0L)
+                .toList();
+        follow();
+        rig.record(new LedgerRecord.Evicted(1, OTHER.id(), "silent"));
+        rig.assign(2, SELF, Tenure.AT_ONCE);
+        rig.record(new LedgerRecord.Fenced(
+                OTHER.id(), Collections.nCopies(rig.layout.stage(0).sinks(0).size(), 0L)));
+        rig.record(new LedgerRecord.Scanned(2, BIN, List.of(new Cut(0, sent, Collections.nCopies(channels, 0))), true));
+        send("fails", "good");
+        IntStream.range(0, 10).forEach(_ -> rig.pass(60_000));
+
+        assertThat(job.calls).contains("fails");
+        assertThat(rig.values("out")).as("the next input's output").contains("good");
+    }
+
+    @Test
+    @KnownBug(id = "K2-29", failsWith = "the standby's calls")
+    void aStandbyStaysOutOfACallThatItsOwnerMayStillBeIn() {
+        follow();
+        rig.await(BinSet.EMPTY);
+        send("hangs");
+        rig.pass(1_000);
+
+        assertThat(job.calls).as("the standby's calls").isEmpty();
+    }
+
+    private void follow() {
+        rig.assign(1, OTHER, Tenure.AT_ONCE);
+        rig.record(new LedgerRecord.Follow(1, BIN, SELF));
+    }
+
+    private void hangOnFirstInput(Writer writer) {
+        byte[] cause = ByteBuffer.allocate(1 + 2 * Integer.BYTES + Long.BYTES)
+                .put((byte) 1)
+                .array();
+        Hang hang = new Hang("it waited", "read", "", false);
+        rig.record(new LedgerRecord.Hung(
+                new HungCall(writer, TIME_MS, 0, TIME_MS, InputId.of(TIME_MS, cause), 0, null, hang)));
+    }
+
+    private void send(String... values) {
+        rig.time.wallMs = TIME_MS;
+        for (String value : values) {
+            rig.log
+                    .appender(rig.layout.stage(0).partition(0))
+                    .append(Slice.of("key".getBytes(UTF_8)), Slice.of(value.getBytes(UTF_8)));
+        }
+        rig.work();
+    }
+
+    /// Passes each value through a buffer, which is empty again after every call that ends.
+    private static final class Echo implements Job, KeyedFunction<String, String, String> {
+        final List<String> calls = new ArrayList<>();
+        private final StringBuilder buffer = new StringBuilder();
+
+        @Override
+        public String name() {
+            return "echo";
+        }
+
+        @Override
+        public void define(Flow flow, Params params) {
+            flow.source("in", Codecs.strings(), Codecs.strings())
+                    .process("echo", this)
+                    .sink("out", Codecs.strings());
+        }
+
+        @Override
+        public List<State> states() {
+            return List.of();
+        }
+
+        @Override
+        public void onEvent(String value, Context<String, String> context) {
+            calls.add(value);
+            if (value.equals("fails")) {
+                throw new NoClassDefFoundError("Rare");
+            }
+            context.emit(buffer.append(value).toString());
+            while (value.equals("vast")) {
+                context.emit("x".repeat(1 << 20));
+            }
+            buffer.setLength(0);
+        }
+    }
+}

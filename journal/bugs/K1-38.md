@@ -1,0 +1,7 @@
+# K1-38: bad records hold other keys for longer than 30 s
+
+- **Found by** a review of the documented limits.
+- **Cause.** A call runs on the thread of all its bins, and each hang costs a restart.
+- **Still open.** The fix of [K1-11](K1-11.md) made it worse: two records that hang held other keys for 42 s. Shorter limits reject good inputs. A fix
+  has to run suspects on another thread or process, which was not tried.
+- **Test.** `HungCallsTest.fiveInputsThatHangAreDecidedWithinThirtySeconds` is expected to fail.
