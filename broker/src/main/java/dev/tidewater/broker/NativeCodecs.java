@@ -1,17 +1,42 @@
 package dev.tidewater.broker;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Says where the libraries for zstd and snappy unpack their native code. By themselves they use the temporary folder,
 /// which on a hardened machine is read-only or runs no programs. Without native code, lz4 and gzip still work.
 public final class NativeCodecs {
     private static final List<String> PROPERTIES = List.of("ZstdTempFolder", "org.xerial.snappy.tempdir");
 
+    private static final long ROOM_BYTES = 4 << 20;
+    private static final Logger LOG = LoggerFactory.getLogger(NativeCodecs.class);
+
     private NativeCodecs() {}
+
+    /// Loads them now if the disk has room, since it may have none when the first such batch comes.
+    public static void load(Path data) throws IOException {
+        if (Files.getFileStore(data).getUsableSpace() >= ROOM_BYTES) {
+            for (CompressionType codec : List.of(CompressionType.ZSTD, CompressionType.SNAPPY)) {
+                try (OutputStream out = Compression.of(codec)
+                        .build()
+                        .wrapForOutput(new ByteBufferOutputStream(0), RecordBatch.CURRENT_MAGIC_VALUE)) {
+                    out.write(0);
+                } catch (RuntimeException | Error e) { // Snappy has an Error of its own.
+                    LOG.warn("Records that are compressed with {} cannot be read here: {}", codec, e.toString());
+                }
+            }
+        }
+    }
 
     /// Has them use a folder in a node's own, unless that disk runs no programs or the operator has named another.
     public static void unpackUnder(Path data) throws IOException {

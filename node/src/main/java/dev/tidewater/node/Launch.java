@@ -122,6 +122,8 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                 "-Xms" + (memory.heapBytes() >> 20) + "m",
                 "-Xmx" + (memory.heapBytes() >> 20) + "m",
                 "-XX:MaxDirectMemorySize=" + memory.totalBytes(),
+                // The C library would keep what the compiler has freed, and the large cells that have been evicted.
+                "-XX:TrimNativeHeapInterval=1000",
                 // For jobs that use it. The JVM notes this in one line of the log.
                 "--add-modules=jdk.incubator.vector"));
         // No exit on running out of memory: that may be the doing of one input. Elsewhere the error ends the process.
@@ -140,8 +142,6 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                                 // A busy machine misses that goal whatever the size, and G1 would go down to one
                                 // region, and collect twenty times a second.
                                 "-XX:NewSize=" + (memory.heapBytes() >> 20) / 5 + "m",
-                                // The C library would keep what the compiler has freed: a tenth of a small worker.
-                                "-XX:TrimNativeHeapInterval=1000",
                                 // In smaller regions each fetch is a huge object, and starts a marking of the heap.
                                 "-XX:G1HeapRegionSize=4m",
                                 "-XX:ParallelGCThreads=2",

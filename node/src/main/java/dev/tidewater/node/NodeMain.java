@@ -41,6 +41,7 @@ public final class NodeMain {
         try (var _ = DataLock.take(data, LOCK_TIME)) {
             Files.deleteIfExists(data.resolve(READY_FILE));
             NativeCodecs.unpackUnder(data);
+            NativeCodecs.load(data);
             Thread warmUp = Thread.ofPlatform().name("warm-up").start(WarmUp::run);
             Cluster cluster = awaitJob(new Cluster(config, data.resolve("jar-copies")));
             warmUp.join();

@@ -34,6 +34,14 @@ class LaunchTest {
     }
 
     @Test
+    void aLargeWorkerGivesBackWhatItHasFreedToo(@TempDir Path dir) throws Exception {
+        Path file = Files.writeString(dir.resolve("tidewater.conf"), "worker-memory = 1g\nthreads = 1\n");
+
+        assertThat(new Launch(Role.WORKER, "worker-0", file, Map.of()).command(List.of()))
+                .contains("-XX:+UseZGC", "-XX:TrimNativeHeapInterval=1000");
+    }
+
+    @Test
     void aWorkersExceptionsKeepTheirMessagesInCompiledCode(@TempDir Path dir) throws Exception {
         Path file = Files.writeString(dir.resolve("tidewater.conf"), "worker-memory = 300m\n");
         List<String> command = new Launch(Role.WORKER, "worker-0", file, Map.of())

@@ -157,7 +157,7 @@ public final class Backend implements StateBackend, AutoCloseable {
     @Override
     public void heed(StoreNotice notice) {
         if (notice.whole()) {
-            disk.onStoreWhole();
+            disk.onStoreWhole(notice.ageMs());
         }
         repairer.ask(notice.damaged());
     }
@@ -204,7 +204,8 @@ public final class Backend implements StateBackend, AutoCloseable {
 
     @Override
     public @Nullable String trouble() {
-        return jobs.trouble();
+        String trouble = jobs.trouble();
+        return trouble != null ? trouble : queue.trouble();
     }
 
     /// Stops all work, checkpoints included, and frees the memory. The writer's files stay in the cache for a while.

@@ -14,6 +14,7 @@ import dev.tidewater.core.state.Retained;
 import dev.tidewater.core.state.StateBackend.Capture;
 import dev.tidewater.core.state.StateBackend.Restored;
 import dev.tidewater.core.state.StateBackend.Urgency;
+import dev.tidewater.core.state.StoreNotice;
 import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.memory.Cell;
 import dev.tidewater.state.upkeep.Collector;
@@ -119,6 +120,20 @@ class BackendTest extends OnFakeTime {
     }
 
     @Test
+    void aRequestThatHangsIsNamedUntilItEnds() throws IOException {
+        Driver a = boot(disk, 2 * MIB);
+        List<String> troubles = new ArrayList<>();
+        store.whileWriting = () -> {
+            time.skip(31_000);
+            troubles.add(String.valueOf(a.backend.trouble()));
+        };
+        a.checkpoint(List.of(a.filled(0, 1, 10)));
+
+        assertThat(troubles).isNotEmpty().allMatch(trouble -> trouble.contains("checkpoint store"));
+        assertThat(a.backend.trouble()).isNull();
+    }
+
+    @Test
     void aFetchedCellWaitsForItsReader() throws IOException {
         Driver a = boot(disk, 2 * MIB);
         BinState bin = a.filled(0, 10_000, 1_000);
@@ -214,6 +229,7 @@ class BackendTest extends OnFakeTime {
             Collector.collect(store, Driver.LANE, new Retained(Map.of(id, BinSet.of(0)), published, Set.of()));
             bin.close();
             from.pass(1_000);
+            from.backend.heed(new StoreNotice(true, 0, List.of()));
             bin = to.restore(id, 0, Urgency.PACED);
             to.await(bin::isWarm);
             to.pass(1_000);

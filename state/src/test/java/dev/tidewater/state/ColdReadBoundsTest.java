@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.state.BinState;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.StateBackend.Urgency;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /// Asks for far more cold cells than memory holds, as a writer does that rehearses a backlog.
@@ -49,6 +53,34 @@ class ColdReadBoundsTest extends OnFakeTime {
 
         driver.pass(1_000);
         assertThat(bin.mayReadAhead()).isTrue();
+    }
+
+    /// Each read from the store lasts while the others that have been started get their turns.
+    @Test
+    void largeCellsAreNotAllReadFromTheStoreAtOnce() throws IOException {
+        Driver gone = boot(disk, 64 * MIB);
+        CheckpointId id = gone.checkpoint(List.of(gone.filled(0, 20, MIB)));
+        otherDisk.full = true;
+        Driver heir = boot(otherDisk, 8 * MIB);
+        BinState bin = heir.restore(id, 0, Urgency.NOW);
+        heir.assertFilled(bin, 20, MIB);
+        AtomicInteger reading = new AtomicInteger();
+        AtomicInteger most = new AtomicInteger();
+        store.unreadable = _ -> {
+            if (StackWalker.getInstance()
+                    .walk(all -> all.takeWhile(frame -> !frame.getClassName().endsWith("FakeTime"))
+                            .anyMatch(frame -> frame.getClassName().endsWith("ColdReads")))) {
+                most.accumulateAndGet(reading.incrementAndGet(), Math::max);
+                IntStream.range(0, 20).forEach(_ -> time.step(0));
+                reading.decrementAndGet();
+            }
+            return false;
+        };
+        IntStream.range(0, 20).forEach(key -> bin.get(Driver.key(key), new ByteWriter()));
+        heir.pass(1_000);
+
+        assertThat(most).hasValue(1);
+        heir.assertFilled(bin, 20, MIB);
     }
 
     private static BinState askForAll(Driver driver) {

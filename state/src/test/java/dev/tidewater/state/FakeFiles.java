@@ -28,6 +28,8 @@ public final class FakeFiles implements Disk, CheckpointStore {
     long refusedReads;
     public long bytesRead;
     long bytesWritten;
+    /// The most bytes that one read has had to hold.
+    int longestTransfer;
 
     long bytes() {
         return files.values().stream().mapToLong(file -> file.length).sum();
@@ -82,6 +84,7 @@ public final class FakeFiles implements Disk, CheckpointStore {
             throw new EOFException(name);
         }
         bytesRead += length;
+        longestTransfer = Math.max(longestTransfer, length);
         System.arraycopy(file, (int) offset, into, 0, length);
     }
 
@@ -108,6 +111,7 @@ public final class FakeFiles implements Disk, CheckpointStore {
     public byte[] get(String folder, String name) throws IOException {
         byte[] file = file(folder + "/" + name);
         bytesRead += file.length;
+        longestTransfer = Math.max(longestTransfer, file.length);
         return file.clone();
     }
 

@@ -19,6 +19,7 @@ import dev.tidewater.core.state.SuspectFile;
 import dev.tidewater.state.disk.DiskCache;
 import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.upkeep.Sweeper;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -144,6 +145,82 @@ class RepairTest extends OnFakeTime {
     }
 
     @Test
+    void aFailedWriteDropsNoCopyUntilALaterCheckHasFoundTheStoreWhole() throws IOException {
+        Driver a = boot(disk, 8 * MIB);
+        CheckpointId id = comeAndGoUnchecked(a);
+        store.files.clear();
+        a.backend.heed(new StoreNotice(true, 60_000, List.of()));
+        disk.full = true;
+        var _ = a.start(a.nextId(), List.of(a.filled(0, 20, 1_000)));
+        a.pass(2_000);
+        assertThat(repair(id, 1, a).isWhole()).isTrue();
+
+        a.pass(2_000);
+        assertThat(disk.files).isEmpty();
+    }
+
+    @Test
+    void laterCopiesDoNotPushOutOneThatTheStoreMayLack() throws IOException {
+        Driver a = boot(disk, 8 * MIB);
+        CheckpointId id = comeAndGoUnchecked(a);
+        store.files.clear();
+        IntStream.range(0, 30).forEach(_ -> comeAndGoUnchecked(a));
+
+        assertThat(repair(id, 1, a).isWhole()).isTrue();
+    }
+
+    @Test
+    void aPackOfManyMegabytesIsRepairedInSmallParts() throws IOException {
+        Driver a = boot(disk, 64 * MIB);
+        CheckpointId id = a.checkpoint(List.of(a.filled(0, 1, 12 * MIB)));
+        byte[] whole = store.files.get(onlyPack());
+        store.files.put(onlyPack(), Arrays.copyOf(whole, 9 * MIB));
+        store.longestTransfer = 0;
+        disk.longestTransfer = 0;
+
+        assertThat(repair(id, 1, a).isWhole()).isTrue();
+        assertThat(Arrays.equals(store.files.get(onlyPack()), whole)).isTrue();
+        assertThat(Math.max(store.longestTransfer, disk.longestTransfer)).isLessThanOrEqualTo(4 * MIB);
+    }
+
+    @Test
+    void aShortPackKeepsThePieceThatThisDiskLacks() throws IOException {
+        Driver gone = boot(new FakeFiles(), 8 * MIB);
+        CheckpointId id = gone.checkpoint(List.of(gone.filled(0, 20, 1_000), gone.filled(1, 20, 900)));
+        Driver b = boot(disk, 8 * MIB);
+        b.await(b.restore(id, 1, Urgency.PACED)::isWarm);
+        Map<String, byte[]> before = copyOfStore();
+        store.files.compute(onlyPack(), (_, pack) -> Arrays.copyOf(pack, pack.length - 5_000));
+
+        assertThat(repair(id, 2, b).isWhole()).isTrue();
+        assertThat(store.files).containsExactlyEntriesOf(before);
+    }
+
+    /// A sweep lists the files, and reads only as many as its rate allows.
+    @Test
+    @KnownBug(id = "K2-6", failsWith = "wrong bytes are noticed before the lane is trimmed")
+    void aLaneWithWrongBytesIsNeverCalledWhole() throws IOException {
+        Driver a = boot(disk, 8 * MIB);
+        CheckpointId id = a.checkpoint(List.of(a.filled(0, 20, 1_000)));
+        Sweeper ofMany = new Sweeper(store, 100_000, time, 1);
+        ofMany.sweep(LANE, retained(id, 1), Set.of());
+        store.files.get(onlyPack())[10] ^= 1;
+        time.skip(15_000);
+
+        assertThat(ofMany.sweep(LANE, retained(id, 1), Set.of()).isWhole())
+                .as("wrong bytes are noticed before the lane is trimmed")
+                .isFalse();
+    }
+
+    private static CheckpointId comeAndGoUnchecked(Driver worker) {
+        BinState bin = worker.filled(0, 100, 1_000);
+        CheckpointId id = worker.checkpoint(List.of(bin));
+        bin.close();
+        worker.pass(2_000);
+        return id;
+    }
+
+    @Test
     void gatheredCopiesStillExpire() throws IOException {
         Driver a = boot(disk, 8 * MIB);
         IntStream.range(0, 20).forEach(_ -> comeAndGo(a, DiskCache.SPARE_MS / 20));
@@ -233,7 +310,7 @@ class RepairTest extends OnFakeTime {
         Driver a = boot(disk, 8 * MIB);
         CheckpointId id = a.checkpoint(List.of(a.filled(0, 20, 1_000)));
         store.files.remove(onlyPack());
-        StoreNotice notice = new StoreNotice(false, sweep(id, 1, Set.of()).damaged());
+        StoreNotice notice = new StoreNotice(false, 0, sweep(id, 1, Set.of()).damaged());
         Driver b = boot(otherDisk, 8 * MIB);
         long reads = store.reads;
         for (int second = 0; second < 50; second++) {
@@ -266,7 +343,7 @@ class RepairTest extends OnFakeTime {
         BinState bin = worker.filled(0, 2, 100);
         CheckpointId id = worker.checkpoint(List.of(bin));
         bin.close();
-        worker.backend.heed(new StoreNotice(true, List.of()));
+        worker.backend.heed(new StoreNotice(true, 0, List.of()));
         worker.pass(pauseMs);
         return id;
     }
@@ -277,7 +354,7 @@ class RepairTest extends OnFakeTime {
         for (int second = 0; second < 10; second++) {
             Set<String> suspects = new HashSet<>();
             for (Driver worker : workers) {
-                worker.backend.heed(new StoreNotice(findings.isWhole(), findings.damaged()));
+                worker.backend.heed(new StoreNotice(findings.isWhole(), 0, findings.damaged()));
             }
             workers[0].pass(1_000);
             Arrays.stream(workers)

@@ -126,6 +126,13 @@ class S3ReadTest {
     }
 
     @Test
+    void aWholeFileIsNotTakenForTheRangeThatWasAskedFor() {
+        answer(HTTP_OK, 200, 200);
+
+        assertThatThrownBy(() -> read("job")).isExactlyInstanceOf(IOException.class);
+    }
+
+    @Test
     void aShortAnswerIsAShortFile() {
         answer(HTTP_PARTIAL, LENGTH / 2, LENGTH / 2);
 

@@ -65,10 +65,11 @@ final class Agenda {
     private @Nullable Moment later;
     private long laterTurn = Turn.NEVER;
     private @Nullable DueIndex due;
+    private boolean isClosed;
     private long pagesWritten;
     private long heapBytes;
-    /// The size at which it is worth asking to spill again, or [#OFFERED].
-    private long offerAtBytes;
+    /// What its last spill could not move, or [#OFFERED]. It asks to spill again once it has enough more than that.
+    private long unspillableBytes;
 
     private long nextTurn = Turn.NEVER;
     /// Every entry up to this time is on the heap and sorted.
@@ -79,7 +80,7 @@ final class Agenda {
     Agenda(BinState cells, AgendaBudget budget) {
         this.cells = cells;
         this.budget = budget;
-        this.offerAtBytes = budget.leastSpillBytes();
+        budget.join();
     }
 
     /// The time of the first entry, or [#NEVER].
@@ -98,8 +99,8 @@ final class Agenda {
     }
 
     private void offerIfGrown() {
-        if (heapBytes > offerAtBytes) {
-            offerAtBytes = OFFERED;
+        if (heapBytes - unspillableBytes > budget.leastSpillBytes()) {
+            unspillableBytes = OFFERED;
             budget.offer(this);
         }
     }
@@ -111,7 +112,10 @@ final class Agenda {
 
     /// Gives its heap back to the budget.
     void close() {
-        budget.withdraw(this);
+        if (!isClosed) {
+            isClosed = true;
+            budget.withdraw(this);
+        }
         grow(-heapBytes);
     }
 
@@ -270,8 +274,8 @@ final class Agenda {
         if (first.size() == 0) {
             moments.pollFirstEntry();
             forget(first);
-            if (offerAtBytes != OFFERED) {
-                offerAtBytes = Math.min(offerAtBytes, heapBytes + budget.leastSpillBytes());
+            if (unspillableBytes != OFFERED) {
+                unspillableBytes = Math.min(unspillableBytes, heapBytes);
             }
             findNext();
             if (due != null && nextTurn > due.throughTurn()) {
@@ -323,9 +327,11 @@ final class Agenda {
         return loaded;
     }
 
-    /// Moves the later half of its entries to pages, but none that is due soon.
+    /// Moves the later half of its entries to pages, or all if they are few, but none that is due soon.
     void spill() {
-        long leftBytes = Math.max(heapBytes / 2, heapBytes - MOST_SPILLED_BYTES);
+        long leftBytes = heapBytes < AgendaBudget.LEAST_SPILL_BYTES
+                ? 0
+                : Math.max(heapBytes / 2, heapBytes - MOST_SPILLED_BYTES);
         ArrayDeque<Moment> leaving = new ArrayDeque<>();
         while (heapBytes > leftBytes && !moments.isEmpty() && Turn.timeMs(moments.lastKey()) > keptThroughMs) {
             Moment last = moments.pollLastEntry().getValue();
@@ -346,7 +352,7 @@ final class Agenda {
         if (bytes.length() > 0) {
             writePage(firstMs, bytes);
         }
-        offerAtBytes = budget.leastSpillBytes() + (heapBytes > leftBytes ? heapBytes : 0);
+        unspillableBytes = heapBytes > leftBytes ? heapBytes : 0;
         offerIfGrown();
     }
 

@@ -8,13 +8,14 @@ import java.util.SequencedSet;
 /// Keys are uneven, most of all after a re-keying, so no bin has a share of its own. Once the budget is spent, the
 /// agendas take turns to move their latest entries to pages.
 public final class AgendaBudget {
-    /// Less than this is not worth a page.
-    private static final long LEAST_SPILL_BYTES = 4 << 10;
+    /// Less than this is worth a page only where agendas are so many that they could not all keep as much.
+    static final long LEAST_SPILL_BYTES = 4 << 10;
 
     private final long limitBytes;
     /// Those that may have enough to spill, in the order of their turns.
     private final SequencedSet<Agenda> grown = new LinkedHashSet<>();
 
+    private int agendas;
     private long agendaBytes;
     private long lentBytes;
 
@@ -43,7 +44,11 @@ public final class AgendaBudget {
     }
 
     long leastSpillBytes() {
-        return Math.min(LEAST_SPILL_BYTES, limitBytes / 2);
+        return Math.min(LEAST_SPILL_BYTES, limitBytes / (2L * Math.max(agendas, 1)));
+    }
+
+    void join() {
+        agendas++;
     }
 
     void offer(Agenda agenda) {
@@ -51,6 +56,7 @@ public final class AgendaBudget {
     }
 
     void withdraw(Agenda agenda) {
+        agendas--;
         grown.remove(agenda);
     }
 

@@ -8,10 +8,12 @@ import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.wire.ByteReader;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +54,19 @@ class AgendaTest {
 
         assertThat(agenda.nextMs()).isEqualTo(Agenda.NEVER);
         assertThat(cells.cells).isEmpty();
+    }
+
+    @Test
+    void manyAgendasWithAFewTimersEachKeepToTheBudget() {
+        AgendaBudget budget = new AgendaBudget(640_000);
+        List<Agenda> agendas = Stream.generate(() -> new Agenda(new MapCells(), budget))
+                .limit(1_000)
+                .toList();
+        for (int id = 0; id < 15_000; id++) {
+            add(agendas.get(id % 1_000), 1 + id, id);
+        }
+
+        assertThat(budget.usedBytes()).isLessThan(650_000);
     }
 
     @Test

@@ -180,6 +180,7 @@ public final class WorkerRig {
     /// It has no store, so its checkpoints never complete.
     public static final class HeapState implements StateBackend {
         public int checkpoints;
+        public CheckpointId newest = CheckpointId.ORIGIN;
         public double stretch = 1;
         public long missingBytes;
 
@@ -204,6 +205,7 @@ public final class WorkerRig {
         @Override
         public CompletableFuture<Void> checkpoint(LaneId lane, CheckpointId id, List<Capture> bins) {
             checkpoints++;
+            newest = id;
             return new CompletableFuture<>();
         }
 

@@ -40,7 +40,7 @@ public final class CoordinatorNode {
         Config config = cluster.config();
         Token token = Token.of(config);
         CoordinatorSettings settings = settings(config);
-        VersionStore versions = cluster.versions();
+        VersionStore versions = cluster.versions().guarded();
         Janitor janitor = new Janitor(cluster, loop);
         InetSocketAddress address = new InetSocketAddress(config.get(Setting.LISTEN), config.get(Setting.LINK_PORT));
         LinkServer link =

@@ -7,12 +7,10 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.node.config.UserError;
-import dev.tidewater.state.store.CheckpointStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 /// The code and parameters of a job's later versions, in the checkpoint store. Each file is named by its SHA-256, and
 /// a version's id is the name of its [Recipe], so what an id stands for cannot change. Thread-safe; its calls block.
 public final class VersionStore {
-    private static final String FOLDER = "versions";
     private static final int FORMAT = 1;
 
     /// What a version is made of.
@@ -42,7 +39,7 @@ public final class VersionStore {
     private final JobRecord job;
     private final JobCode firstCode;
     private final Graph first;
-    private final String url;
+    private final VersionFiles files;
     private final Path scratch;
     private final Map<Definition, Graph> graphs = new ConcurrentHashMap<>();
 
@@ -51,8 +48,15 @@ public final class VersionStore {
         this.job = job;
         this.firstCode = firstCode;
         this.first = first;
-        this.url = url;
+        this.files = new VersionFiles(url);
         this.scratch = scratch;
+    }
+
+    /// For a node: from now on, it puts back what the store loses of the versions that it has used.
+    public VersionStore guarded() {
+        files.keepCopiesIn(scratch);
+        Thread.ofPlatform().daemon().name("version-mender").start(files::mendForEver);
+        return this;
     }
 
     /// The first version and these upgrades.
@@ -69,7 +73,7 @@ public final class VersionStore {
         if (id.equals(JobVersion.FIRST_ID)) {
             return new Recipe(FORMAT, job.fingerprint(), null, job.params());
         }
-        Recipe recipe = Json.read(get(id), Recipe.class);
+        Recipe recipe = Json.read(files.get(id), Recipe.class);
         if (recipe.format() != FORMAT) {
             throw new UserError("A version of the job has format " + recipe.format() + ". Use a newer Tidewater.");
         }
@@ -103,7 +107,7 @@ public final class VersionStore {
 
     /// Never the instance of another version, whose `define` may have kept its parameters in fields.
     private JobCode codeOf(Recipe recipe, int rules) {
-        return recipe.jar() == null ? firstCode.anew(firstCode.hosting(), rules) : load(get(recipe.jar()), rules);
+        return recipe.jar() == null ? firstCode.anew(firstCode.hosting(), rules) : load(files.get(recipe.jar()), rules);
     }
 
     /// A version that has been found able to follow the others, and is not stored yet.
@@ -123,9 +127,9 @@ public final class VersionStore {
         /// Returns its id.
         public String store() {
             if (newJar != null) {
-                put(newJar);
+                files.put(newJar);
             }
-            return put(Json.write(recipe));
+            return files.put(Json.write(recipe));
         }
     }
 
@@ -136,7 +140,7 @@ public final class VersionStore {
         Recipe before = newest(upgrades);
         JobCode code = jar == null ? codeOf(before, rulesAfter(upgrades)) : load(jar, rulesAfter(upgrades));
         check(upgrades, code.graph(params));
-        String name = jar == null ? before.jar() : nameOf(jar);
+        String name = jar == null ? before.jar() : VersionFiles.nameOf(jar);
         return new Draft(new Recipe(FORMAT, code.fingerprint(), name, new TreeMap<>(params)), jar);
     }
 
@@ -158,36 +162,5 @@ public final class VersionStore {
         } catch (IOException e) {
             throw JobCode.cannotLoad("the jar", e);
         }
-    }
-
-    private String put(byte[] content) {
-        String name = nameOf(content);
-        try (CheckpointStore store = CheckpointStore.attach(url)) {
-            store.put(FOLDER, name, out -> out.write(content));
-            return name;
-        } catch (IOException e) {
-            throw new UserError("Cannot write the job's version to the store %s: %s".formatted(url, e), e);
-        }
-    }
-
-    private byte[] get(String name) {
-        if (!name.matches("[0-9a-f]{64}")) {
-            throw new UserError("A version's id is 64 hexadecimal digits.");
-        }
-        byte[] content;
-        try (CheckpointStore store = CheckpointStore.attach(url)) {
-            content = store.get(FOLDER, name);
-        } catch (IOException e) {
-            throw new UserError("Cannot read a version of the job from the store %s: %s".formatted(url, e), e);
-        }
-        if (!nameOf(content).equals(name)) {
-            throw new UserError("%s/%s in the store %s is damaged. Put back the file that has this SHA-256."
-                    .formatted(FOLDER, name, url));
-        }
-        return content;
-    }
-
-    private static String nameOf(byte[] content) {
-        return HexFormat.of().formatHex(JobCode.sha256().digest(content));
     }
 }

@@ -70,6 +70,10 @@ public final class Directory {
         return root.resolve("cluster.json");
     }
 
+    Path lockFile() {
+        return root.resolve(".lock");
+    }
+
     List<Node> nodes() {
         try {
             if (!Files.exists(listingFile())) {
@@ -98,8 +102,7 @@ public final class Directory {
             Files.createDirectories(
                     root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             Files.createDirectories(root.resolve("logs"));
-            try (FileChannel lock =
-                    FileChannel.open(root.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            try (FileChannel lock = FileChannel.open(lockFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
                 lock.lock();
                 change.run();
             }

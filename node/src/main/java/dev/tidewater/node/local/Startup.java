@@ -78,6 +78,7 @@ final class Startup {
             if (disposable && LocalConfig.nodes(file, Role.BROKER).isEmpty()) {
                 refuseIfLed(new Cluster(file.config(ALL)));
             }
+            StoreHome.claim(directory, file);
             disposable = false;
             start(file, Role.COORDINATOR);
             start(file, Role.WORKER);

@@ -49,7 +49,7 @@ public final class WorkerNode {
                 name,
                 site(config),
                 cluster.layout(),
-                new BackgroundVersions(cluster.versions()),
+                new BackgroundVersions(cluster.versions().guarded()),
                 settings(config, memory),
                 kafka(cluster.kafka(), memory),
                 StateHost.open(

@@ -7,6 +7,7 @@ import dev.tidewater.core.state.DamagedCheckpointException;
 import dev.tidewater.core.state.StoreUse;
 import dev.tidewater.state.disk.Disk;
 import dev.tidewater.state.files.Run;
+import dev.tidewater.state.format.RunIndex;
 import dev.tidewater.state.io.Jobs;
 import dev.tidewater.state.io.ReleasedException;
 import dev.tidewater.state.io.Scheduler.Pool;
@@ -27,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 /// waking a thread costs more than a read; a read that needs the store gets a thread to itself.
 ///
 /// Half of its heap is for reads that wait, beyond which none should be started ahead of its turn. The other half is
-/// for blocks and for answers that the event thread has yet to take, beyond which the readers rest.
+/// for blocks and for answers that the event thread has yet to take, beyond which the readers rest. A block is
+/// charged before it is read. Those that come from the store have an account of their own, of the same size, so that
+/// a store that hangs does not stop local reads.
 final class ColdReads {
     private record Read(CachedBin bin, int hash, Slice key, int ticket) {
         /// With the objects that carry it.
@@ -64,6 +67,12 @@ final class ColdReads {
 
     private record Answer(Read read, Slice value) {}
 
+    private enum Outcome {
+        SERVED,
+        AGAIN,
+        NO_ROOM
+    }
+
     private static final int MAX_READERS = 16;
     private static final long REST_NS = 1_000_000;
 
@@ -72,6 +81,7 @@ final class ColdReads {
     private final CellTable table;
     private final AtomicLong askedBytes = new AtomicLong();
     private final AtomicLong fetchedBytes = new AtomicLong();
+    private final AtomicLong awaitedBytes = new AtomicLong();
 
     private final Queue<Read> queue = new ConcurrentLinkedQueue<>();
     private final AtomicInteger waiting = new AtomicInteger();
@@ -89,7 +99,7 @@ final class ColdReads {
     }
 
     long heapBytes() {
-        return askedBytes.get() + fetchedBytes.get();
+        return askedBytes.get() + fetchedBytes.get() + awaitedBytes.get();
     }
 
     private long halfOfLimit() {
@@ -102,6 +112,16 @@ final class ColdReads {
 
     private boolean mustRest() {
         return fetchedBytes.get() > halfOfLimit();
+    }
+
+    /// Charges an account for a block and for the copy of its cell, unless that account is spent.
+    private boolean reserve(AtomicLong account, RunIndex.Block block) {
+        long limit = halfOfLimit();
+        return account.getAndUpdate(used -> used > limit ? used : used + 2L * block.length()) <= limit;
+    }
+
+    private static void refund(AtomicLong account, RunIndex.Block block) {
+        account.addAndGet(-2L * block.length());
     }
 
     /// Returns the ticket with which the answer comes to [CachedBin#onFetched].
@@ -194,19 +214,22 @@ final class ColdReads {
         List<Guess> guesses = new ArrayList<>(searches.size());
         for (Search search : searches) {
             Read read = search.read();
-            if (!guesses.isEmpty() && mustRest()) {
-                addToQueue(read);
-                continue;
-            }
             Run run = search.nextRun();
-            Run.Located block = run == null ? null : run.locate(read.hash());
+            RunIndex.Block block = run == null ? null : run.keptBlock(read.hash());
             if (run == null) {
                 answers.add(new Answer(read, new Slice()));
-            } else if (block == null) {
+            } else if (block == null || !run.isLocal()) {
                 others.add(read);
+            } else if (!reserve(fetchedBytes, block)) {
+                addToQueue(read);
             } else {
-                guesses.add(new Guess(search, block));
-                fetchedBytes.addAndGet(block.read().into.length);
+                Run.Located located = run.locate(block);
+                if (located != null) {
+                    guesses.add(new Guess(search, located));
+                } else {
+                    refund(fetchedBytes, block);
+                    others.add(read);
+                }
             }
         }
         disk.readAll(guesses.stream().map(Guess::block).toList());
@@ -225,7 +248,7 @@ final class ColdReads {
             }
         }
         post(answers);
-        guesses.forEach(guess -> fetchedBytes.addAndGet(-guess.block().into.length));
+        guesses.forEach(guess -> refund(fetchedBytes, guess.located().block()));
         return misled;
     }
 
@@ -248,36 +271,54 @@ final class ColdReads {
     }
 
     private void serve(Read read) {
-        boolean served;
+        Outcome outcome;
         try {
-            served = !mustRest() && tryRead(read, false);
+            outcome = tryRead(read, false);
         } catch (IOException e) {
-            served = false;
+            outcome = Outcome.AGAIN;
         }
-        if (!served) {
-            jobs.start(StoreUse.AWAITED, 0, () -> mustRest() ? REST_NS : tryRead(read, true) ? Jobs.DONE : 0);
+        if (outcome != Outcome.SERVED) {
+            jobs.start(StoreUse.AWAITED, 0, () -> switch (tryRead(read, true)) {
+                case SERVED -> Jobs.DONE;
+                case AGAIN -> 0;
+                case NO_ROOM -> REST_NS;
+            });
         }
     }
 
     /// Any tree will do: they differ on this cell only if it has been written, and then the answer is ignored.
-    private boolean tryRead(Read read, boolean mayUseStore) throws IOException {
-        Slice value = null;
+    private Outcome tryRead(Read read, boolean mayUseStore) throws IOException {
         try {
             Search search = new Search(read);
-            for (Run run; value == null && (run = search.nextRun()) != null; ) {
+            for (Run run; (run = search.nextRun()) != null; ) {
                 if (!mayUseStore && !run.isLocal()) {
-                    return false;
+                    return Outcome.AGAIN;
                 }
-                value = run.find(read.hash(), read.key());
+                RunIndex.Block block = run.blockFor(read.hash());
+                if (block == null) {
+                    continue;
+                }
+                AtomicLong account = run.isLocal() ? fetchedBytes : awaitedBytes;
+                if (mustRest() || !reserve(account, block)) {
+                    return Outcome.NO_ROOM;
+                }
+                try {
+                    Slice value = Run.search(run.read(block), read.hash(), read.key());
+                    if (value != null) {
+                        post(List.of(new Answer(read, value)));
+                        return Outcome.SERVED;
+                    }
+                } finally {
+                    refund(account, block);
+                }
             }
+            post(List.of(new Answer(read, new Slice())));
         } catch (ReleasedException e) {
-            return false;
+            return Outcome.AGAIN;
         } catch (DamagedCheckpointException e) {
             // The bin says so, and the cell stays cold.
             askedBytes.addAndGet(-read.bytes());
-            return true;
         }
-        post(List.of(new Answer(read, value == null ? new Slice() : value)));
-        return true;
+        return Outcome.SERVED;
     }
 }

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 /// New files go through the page cache while those that did are within an allowance, and otherwise past it.
 public final class DirectoryDisk implements Disk {
     private static final int MAX_OPEN_FILES = 1024;
+    /// The JDK keeps, for each thread, a native buffer as large as the most that it ever gave a channel at once.
+    private static final int MOST_BYTES_AT_ONCE = 256 << 10;
+
     private static final String PROBE = "direct-io-probe";
 
     private final Path directory;
@@ -53,11 +56,24 @@ public final class DirectoryDisk implements Disk {
 
     public static void readFully(FileChannel file, long offset, byte[] into, int length) throws IOException {
         ByteBuffer buffer = ByteBuffer.wrap(into, 0, length);
-        while (buffer.hasRemaining()) {
+        while (buffer.position() < length) {
+            buffer.limit(buffer.position() + Math.min(length - buffer.position(), MOST_BYTES_AT_ONCE));
             if (file.read(buffer, offset + buffer.position()) < 0) {
                 throw new EOFException("the file ends before byte " + (offset + length));
             }
         }
+    }
+
+    /// A stream to a file, which takes little native memory however much is written at once.
+    public static OutputStream outputTo(FileChannel file) {
+        return new FilterOutputStream(Channels.newOutputStream(file)) {
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+                for (int done = 0; done < length; done += MOST_BYTES_AT_ONCE) {
+                    out.write(bytes, offset + done, Math.min(length - done, MOST_BYTES_AT_ONCE));
+                }
+            }
+        };
     }
 
     @Override
@@ -79,7 +95,7 @@ public final class DirectoryDisk implements Disk {
         FileChannel file = isCached
                 ? FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)
                 : DirectIo.create(path);
-        return new FilterOutputStream(isCached ? Channels.newOutputStream(file) : new DirectIo.Output(file)) {
+        return new FilterOutputStream(isCached ? outputTo(file) : new DirectIo.Output(file)) {
             @Override
             public void write(byte[] bytes, int offset, int length) throws IOException {
                 if (isCached) {

@@ -22,9 +22,9 @@ import org.slf4j.LoggerFactory;
 /// The runs on this process's disk, by id, shared by all its writers. Thread-safe.
 ///
 /// A file that nobody claims is deleted at once, unless a restore or a repair might still want it. Such a *spare* file
-/// may be the last copy, so it stays until the store has been found whole a few minutes later. The oldest go sooner
-/// if spare files take much more room than the claimed ones once did, and all go when a write fails. Their number is
-/// no reason to drop any: each move leaves a few tiny ones, and those are gathered into one.
+/// may be the last copy, so nothing drops it until a check that began later has found the store whole. It then stays a
+/// few minutes more, unless spare files take much more room than the claimed ones once did, or a write fails. Their
+/// number is no reason to drop any: each move leaves a few tiny ones, and those are gathered into one.
 ///
 /// What an earlier process left does not count against that room: it has waited longest, but no repair has seen it.
 public final class DiskCache {
@@ -106,7 +106,7 @@ public final class DiskCache {
     private long claimedBytes;
     private long spareBytes;
     private long peakBytes;
-    private volatile long storeWholeMs = Long.MIN_VALUE / 2;
+    private long storeWholeMs = Long.MIN_VALUE / 2;
     private volatile long capacityBytes;
 
     /// Takes stock of the files that an earlier process left. Files with other names are never touched.
@@ -161,20 +161,23 @@ public final class DiskCache {
         }
     }
 
-    public void onStoreWhole() {
-        storeWholeMs = clock.nowMs();
+    /// Takes word that checks which began within the last `ageMs` have found the store whole.
+    public synchronized void onStoreWhole(long ageMs) {
+        storeWholeMs = Math.max(storeWholeMs, clock.nowMs() - ageMs);
     }
 
     synchronized boolean has(long id) {
         return byId.containsKey(id);
     }
 
-    /// All the bytes that have this id, unverified, whether or not anybody claims them.
+    /// The bytes that have this id, unverified, whether or not anybody claims them.
+    synchronized @Nullable Extent find(long id) {
+        return byId.get(id);
+    }
+
+    /// All of those.
     byte @Nullable [] read(long id) {
-        Extent extent;
-        synchronized (this) {
-            extent = byId.get(id);
-        }
+        Extent extent = find(id);
         if (extent == null) {
             return null;
         }
@@ -237,7 +240,7 @@ public final class DiskCache {
 
     /// Makes what room it can, and returns the exception to throw.
     synchronized IOException onWriteFailed(IOException cause) {
-        List.copyOf(spare).forEach(this::dropSpare);
+        spare.stream().filter(this::isBackedByStore).toList().forEach(this::dropSpare);
         return new IOException(this + " cannot be written: " + cause, cause);
     }
 
@@ -290,12 +293,11 @@ public final class DiskCache {
         List<Extent> found = new ArrayList<>();
         long bytes = 0;
         long oldMs = clock.nowMs() - COMPACT_AFTER_MS;
-        boolean mayDropSpare = storeWholeMs > oldMs;
         for (Pack pack : claimed) {
             if (bytes < maxBytes
                     && pack.sinceMs < oldMs
                     && pack.claimedBytes < pack.length / 3
-                    && (mayDropSpare || !holdsSpare(pack))) {
+                    && isBackedByStore(pack)) {
                 pack.extents.stream()
                         .filter(extent -> extent.claims > 0 && isIn(pack, extent))
                         .forEach(found::add);
@@ -383,6 +385,12 @@ public final class DiskCache {
         return pack.extents.stream().anyMatch(extent -> isIn(pack, extent) && isSpare(extent));
     }
 
+    /// Whether the store has been found whole since the last of the file's spare extents became spare.
+    private boolean isBackedByStore(Pack pack) {
+        return pack.extents.stream()
+                .noneMatch(extent -> isIn(pack, extent) && isSpare(extent) && extent.releasedMs > storeWholeMs);
+    }
+
     private boolean isSpare(Extent extent) {
         return extent.claims == 0 && extent.equals(byId.get(extent.id));
     }
@@ -398,7 +406,7 @@ public final class DiskCache {
                         .sum()
                 - maxBytes;
         for (Pack pack : List.copyOf(spare)) {
-            if (hasExpired(pack.sinceMs) || (excessBytes > 0 && !pack.isInherited)) {
+            if (hasExpired(pack.sinceMs) || (excessBytes > 0 && !pack.isInherited && isBackedByStore(pack))) {
                 excessBytes -= pack.isInherited ? 0 : pack.length;
                 dropSpare(pack);
             }

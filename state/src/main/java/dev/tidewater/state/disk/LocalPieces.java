@@ -28,12 +28,11 @@ public record LocalPieces(DiskCache cache, String job) {
         return cache.has(idOf(lane, piece));
     }
 
-    /// Null unless the disk has a sound copy.
-    public byte @Nullable [] read(LaneId lane, Piece piece) {
-        byte[] bytes = cache.read(idOf(lane, piece));
-        return bytes != null && bytes.length == piece.length() && Checksums.of(bytes) == piece.checksum()
-                ? bytes
-                : null;
+    /// The disk's copy of a piece, unverified, by offsets in the store's pack.
+    public Piece.Source copyOf(LaneId lane, Piece piece) {
+        DiskCache.Extent extent = cache.find(idOf(lane, piece));
+        return (offset, into, length) ->
+                extent != null && cache.read(extent, offset - piece.place().offset(), into, length);
     }
 
     /// Null unless the disk has a sound copy.

@@ -157,28 +157,26 @@ public final class Run {
                 () -> loaded.verifies(into, first, end));
     }
 
-    /// The cell's value, which is a null slice if the run removes the cell, or null if the run does not mention it.
-    public @Nullable Slice find(int hash, Slice key) throws IOException {
+    /// The one block that may mention a hash, if any. The index is loaded if need be.
+    public RunIndex.@Nullable Block blockFor(int hash) throws IOException {
         if (!mayContain(hash)) {
             return null;
         }
         RunIndex.Block block = keptBlock(hash);
-        if (block == null) {
-            RunIndex loaded = index();
-            if (!loaded.mayContain(hash)) {
-                return null;
-            }
-            block = loaded.blockFor(hash);
+        if (block != null) {
+            return block;
         }
-        return search(read(block), hash, key);
+        RunIndex loaded = index();
+        return loaded.mayContain(hash) ? loaded.blockFor(hash) : null;
     }
 
-    private RunIndex.@Nullable Block keptBlock(int hash) {
+    /// The block in which a hash would be, or null unless the index is loaded.
+    public RunIndex.@Nullable Block keptBlock(int hash) {
         IndexPool.Kept kept = index;
         return kept == null ? null : kept.blockFor(hash);
     }
 
-    private byte[] read(RunIndex.Block block) throws IOException {
+    public byte[] read(RunIndex.Block block) throws IOException {
         byte[] bytes = new byte[block.length()];
         read(block.start(), bytes.length, bytes, () -> block.verifies(bytes));
         return bytes;
@@ -192,16 +190,13 @@ public final class Run {
         }
     }
 
-    /// The one block that may hold a hash, or null unless the run is local and its index loaded.
-    public @Nullable Located locate(int hash) {
-        RunIndex.Block block = keptBlock(hash);
+    /// Makes room for a block's read from the disk, or returns null unless the run is local.
+    public @Nullable Located locate(RunIndex.Block block) {
         DiskCache.Extent extent = local;
-        return block == null || extent == null
-                ? null
-                : new Located(block, extent.toRead(block.start(), block.length()));
+        return extent == null ? null : new Located(block, extent.toRead(block.start(), block.length()));
     }
 
-    /// As [#find], in one block.
+    /// The cell's value, which is a null slice if the block removes the cell, or null if it does not mention it.
     public static @Nullable Slice search(byte[] bytes, int hash, Slice key) {
         CellReader cell = new CellReader();
         cell.reset(bytes, 0, bytes.length);

@@ -10,15 +10,11 @@ import java.util.zip.CRC32C;
 /// @param run its id if it is a run
 public record Piece(StorePlace place, int length, int checksum, OptionalLong run) implements Spans.Item {
     /// The most that a check reads with one request.
-    static final int CHUNK_BYTES = 4 << 20;
+    public static final int CHUNK_BYTES = 4 << 20;
 
     /// Reads a part of one pack, and returns false if that is gone or too short.
     public interface Source {
         boolean read(int offset, byte[] into, int length) throws IOException;
-    }
-
-    public boolean isSoundIn(byte[] pack) {
-        return Checksums.of(pack, place.offset(), length) == checksum;
     }
 
     /// Reads pieces of one pack, given in ascending order, and returns whether all have their checksums.

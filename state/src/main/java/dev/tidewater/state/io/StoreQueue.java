@@ -13,6 +13,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /// Decides when each of a process's requests goes to the store. Thread-safe.
 ///
@@ -39,6 +40,9 @@ public final class StoreQueue {
     private static final long PROMPT_BYTES = 4 << 20;
     /// Their median counts, so that a short outage is not taken for overload.
     private static final int SAMPLES = 7;
+
+    /// A request that has been in flight for longer is named as trouble.
+    static final long OVERDUE_MS = 30_000;
 
     private record Request(Supplier<StoreUse> use, long bytes, Runnable action, long sinceNs) {}
 
@@ -72,6 +76,10 @@ public final class StoreQueue {
     /// The latest background requests' times, as multiples of a prompt answer's.
     private final double[] lateness = new double[SAMPLES];
 
+    /// When each request in flight was admitted, oldest first.
+    private final Deque<Long> admittedMs = new ArrayDeque<>();
+
+    private volatile long overdueFromMs = Long.MAX_VALUE;
     private int nextSample;
     private long bytesInFlight;
     private volatile double overload = 1;
@@ -106,6 +114,13 @@ public final class StoreQueue {
         return overload;
     }
 
+    /// Says so if a request hangs, which no error would tell of. It takes no lock.
+    public @Nullable String trouble() {
+        return clock.nowMs() < overdueFromMs
+                ? null
+                : "the checkpoint store has not finished a request in " + OVERDUE_MS / 1_000 + " s";
+    }
+
     public synchronized Map<StoreUse, StoreUse.Totals> totals() {
         Map<StoreUse, StoreUse.Totals> totals = new EnumMap<>(StoreUse.class);
         lines.forEach((use, line) -> totals.put(use, line.totals));
@@ -130,6 +145,7 @@ public final class StoreQueue {
                     admitted.add(admit(line, line.waiting.removeFirst()));
                 }
             }
+            overdueFromMs = admittedMs.isEmpty() ? Long.MAX_VALUE : admittedMs.getFirst() + OVERDUE_MS;
         }
         admitted.forEach(task -> scheduler.schedule(Pool.STORE, 0, task));
     }
@@ -153,13 +169,18 @@ public final class StoreQueue {
                 line.totals.requests() + 1,
                 line.totals.bytes() + request.bytes(),
                 line.totals.queuedUs() + (clock.nowNs() - request.sinceNs()) / 1_000);
+        long nowMs = clock.nowMs();
+        admittedMs.add(nowMs);
         return () -> {
             long startNs = clock.nowNs();
             try {
                 request.action().run();
             } finally {
                 long tookNs = clock.nowNs() - startNs;
-                change(() -> onEnded(line, request, tookNs));
+                change(() -> {
+                    admittedMs.remove(nowMs);
+                    onEnded(line, request, tookNs);
+                });
             }
         };
     }

@@ -98,14 +98,14 @@ public final class CheckpointBuilder {
             return List.of();
         }
         int number = files.getAndIncrement();
+        long runId = random.nextLong();
         RunInfo[] info = new RunInfo[1];
         try {
             store.put(StoreFile.folder(lane), new StoreFile(id, number, 0).name(), out -> {
                 RunWriter writer = new RunWriter();
                 writer.start(out);
                 addAll(cells, Arrays.copyOfRange(order, from, to), writer);
-                info[0] =
-                        requireNonNull(writer.finish(random.nextLong(), range)).info();
+                info[0] = requireNonNull(writer.finish(runId, range)).info();
             });
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -11,7 +11,7 @@ import java.util.List;
 /// [NoSuchFileException] and [EOFException] mean that the store is there and the bytes are not. Any other
 /// [IOException] means that the store is away, and the call may be repeated. `toString` names it in error messages.
 public interface CheckpointStore extends AutoCloseable {
-    /// A file's bytes.
+    /// A file's bytes. A store may ask for them more than once, on any thread, but never twice at a time.
     interface Content {
         void writeTo(OutputStream out) throws IOException;
     }

@@ -5,7 +5,6 @@ import dev.tidewater.state.disk.DirectoryDisk;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -68,7 +67,9 @@ final class DirectoryStore implements CheckpointStore {
     @Override
     public byte[] get(String folder, String name) throws IOException {
         try (FileChannel file = openFile(folder, name, false)) {
-            return Channels.newInputStream(file).readAllBytes();
+            byte[] bytes = new byte[Math.toIntExact(file.size())];
+            DirectoryDisk.readFully(file, 0, bytes, bytes.length);
+            return bytes;
         }
     }
 
@@ -114,7 +115,7 @@ final class DirectoryStore implements CheckpointStore {
             }
         } else {
             try (FileChannel file = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-                OutputStream out = new BufferedOutputStream(Channels.newOutputStream(file), 64 << 10);
+                OutputStream out = new BufferedOutputStream(DirectoryDisk.outputTo(file), 64 << 10);
                 content.writeTo(out);
                 out.flush();
                 file.force(true);

@@ -1,34 +1,57 @@
 package dev.tidewater.state.store;
 
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
 import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 import software.amazon.awssdk.core.sync.RequestBody;
 
-/// A file on its way to S3, kept in the pieces that it was written in. One growing array would take up to three
-/// times its size.
-final class S3Body extends OutputStream {
+/// A file on its way to S3, which wants its length and checksum first. A small one is kept in the pieces that it was
+/// written in. A large one might not fit the heap, so it is written again whenever it is read. If it then comes out
+/// short or different, the server refuses it.
+final class S3Body implements AutoCloseable {
+    static final int MOST_KEPT_BYTES = 8 << 20;
+    private static final int PIPE_BYTES = 256 << 10;
+
+    private final CheckpointStore.Content content;
     private final List<byte[]> pieces = new ArrayList<>();
     private final CRC32C checksum = new CRC32C();
     private long size;
 
-    @Override
-    public void write(int oneByte) {
-        write(new byte[] {(byte) oneByte}, 0, 1);
-    }
+    private InputStream pipe = InputStream.nullInputStream();
+    private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
 
-    @Override
-    public void write(byte[] bytes, int offset, int length) {
-        pieces.add(Arrays.copyOfRange(bytes, offset, offset + length));
-        checksum.update(bytes, offset, length);
-        size += length;
+    S3Body(CheckpointStore.Content content) throws IOException {
+        this.content = content;
+        content.writeTo(new OutputStream() {
+            @Override
+            public void write(int oneByte) {
+                write(new byte[] {(byte) oneByte}, 0, 1);
+            }
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                checksum.update(bytes, offset, length);
+                size += length;
+                if (size <= MOST_KEPT_BYTES) {
+                    pieces.add(Arrays.copyOfRange(bytes, offset, offset + length));
+                } else {
+                    pieces.clear();
+                }
+            }
+        });
     }
 
     String checksum() {
@@ -40,9 +63,45 @@ final class S3Body extends OutputStream {
 
     RequestBody toRequestBody() {
         return RequestBody.fromContentProvider(
-                () -> new SequenceInputStream(Collections.enumeration(
-                        pieces.stream().map(ByteArrayInputStream::new).toList())),
-                size,
-                "application/octet-stream");
+                size <= MOST_KEPT_BYTES ? this::readKept : this::writeAgain, size, "application/octet-stream");
+    }
+
+    private InputStream readKept() {
+        return new SequenceInputStream(Collections.enumeration(
+                pieces.stream().map(ByteArrayInputStream::new).toList()));
+    }
+
+    /// A failure to write shows as an early end. If it lasts, the caller's next try meets it in the constructor.
+    private synchronized InputStream writeAgain() {
+        try {
+            close();
+            PipedInputStream in = new PipedInputStream(PIPE_BYTES);
+            PipedOutputStream out = new PipedOutputStream(in);
+            pipe = in;
+            writing = CompletableFuture.runAsync(
+                    () -> {
+                        try (out) {
+                            content.writeTo(out);
+                        } catch (IOException e) {
+                            throw new UncheckedIOException(e);
+                        }
+                    },
+                    Thread.ofPlatform().daemon().name("s3-body")::start);
+            return in;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /// Returns once the content is no longer in use.
+    @Override
+    public synchronized void close() throws IOException {
+        InputStream abandoned = pipe;
+        synchronized (abandoned) {
+            abandoned.close();
+            // A writer that waits for room would notice only after a second.
+            abandoned.notifyAll();
+        }
+        writing.exceptionally(_ -> null).join();
     }
 }

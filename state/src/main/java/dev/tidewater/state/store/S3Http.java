@@ -4,6 +4,8 @@ import dev.tidewater.core.model.Clock;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.HttpExecuteResponse;
@@ -24,12 +26,16 @@ final class S3Http implements SdkHttpClient {
 
     private final SdkHttpClient usual;
     private final SdkHttpClient patient;
+    private final Duration silence;
+    private final ScheduledExecutorService watchdog = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("s3-watchdog").factory());
     private final Clock clock;
     private volatile long patientUntilMs = Long.MIN_VALUE;
 
     S3Http(Duration silence, Clock clock) {
         this.usual = waiting(silence);
         this.patient = waiting(silence.multipliedBy(TIMES_LONGER));
+        this.silence = silence;
         this.clock = clock;
     }
 
@@ -47,7 +53,9 @@ final class S3Http implements SdkHttpClient {
         if (request.httpRequest().method() != SdkHttpMethod.PUT) {
             return usual.prepareRequest(request);
         }
-        ExecutableHttpRequest write = (clock.nowMs() < patientUntilMs ? patient : usual).prepareRequest(request);
+        boolean isPatient = clock.nowMs() < patientUntilMs;
+        ExecutableHttpRequest write = new WatchedWrite(
+                isPatient ? patient : usual, request, silence.multipliedBy(isPatient ? TIMES_LONGER : 1), watchdog);
         return new ExecutableHttpRequest() {
             @Override
             public HttpExecuteResponse call() throws IOException {
@@ -68,6 +76,7 @@ final class S3Http implements SdkHttpClient {
 
     @Override
     public void close() {
+        watchdog.shutdownNow();
         usual.close();
         patient.close();
     }

@@ -1,5 +1,7 @@
 package dev.tidewater.state.store;
 
+import static java.net.HttpURLConnection.HTTP_PARTIAL;
+
 import dev.tidewater.state.io.SystemClock;
 import java.io.EOFException;
 import java.io.IOException;
@@ -130,11 +132,11 @@ final class S3Store implements CheckpointStore {
 
     @Override
     public void put(String folder, String name, Content content) throws IOException {
-        S3Body body = new S3Body();
-        content.writeTo(body);
-        call(() -> client.putObject(
-                request -> request.bucket(bucket).key(key(folder, name)).checksumCRC32C(body.checksum()),
-                body.toRequestBody()));
+        try (S3Body body = new S3Body(content)) {
+            call(() -> client.putObject(
+                    request -> request.bucket(bucket).key(key(folder, name)).checksumCRC32C(body.checksum()),
+                    body.toRequestBody()));
+        }
     }
 
     @Override
@@ -153,6 +155,9 @@ final class S3Store implements CheckpointStore {
         String range = S3Ranges.range(offset, length);
         try (var in = call(() -> client.getObject(
                 request -> request.bucket(bucket).key(key(folder, name)).range(range)))) {
+            if (offset > 0 && in.response().sdkHttpResponse().statusCode() != HTTP_PARTIAL) {
+                throw new IOException("the server, or a proxy before it, ignores the Range header");
+            }
             Long offered = in.response().contentLength();
             if (offered != null && offered < length) {
                 throw new EOFException(name + " ends before byte " + (offset + length));

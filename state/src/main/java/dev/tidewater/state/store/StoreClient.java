@@ -111,16 +111,6 @@ public final class StoreClient {
         }
     }
 
-    public byte[] getOrEmpty(LaneId lane, String name) throws IOException {
-        try {
-            return store.get(StoreFile.folder(lane), name);
-        } catch (NoSuchFileException e) {
-            return new byte[0];
-        } catch (IOException e) {
-            throw failure("read", e);
-        }
-    }
-
     public void put(LaneId lane, String name, CheckpointStore.Content content) throws IOException {
         try {
             store.put(StoreFile.folder(lane), name, content);

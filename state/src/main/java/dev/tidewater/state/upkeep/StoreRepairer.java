@@ -12,9 +12,9 @@ import dev.tidewater.state.format.Piece;
 import dev.tidewater.state.format.Sizes;
 import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.io.StoreQueue;
+import dev.tidewater.state.store.CheckpointStore.Content;
 import dev.tidewater.state.store.StoreClient;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -102,9 +102,9 @@ public final class StoreRepairer {
         try {
             boolean isManifest =
                     file.name().equals(StoreFile.manifestName(file.neededBy().getFirst()));
-            byte[] bytes = isManifest ? mendedManifest(file) : mendedPack(file);
-            if (bytes != null) {
-                store.put(file.lane(), file.name(), out -> out.write(bytes));
+            Content mended = isManifest ? mendedManifest(file) : mendedPack(file);
+            if (mended != null) {
+                store.put(file.lane(), file.name(), mended);
                 store.suspect(file.lane(), file.name());
                 LOG.info("Gave {} in the store what this disk has of it", path);
             }
@@ -115,13 +115,13 @@ public final class StoreRepairer {
         }
     }
 
-    private byte @Nullable [] mendedManifest(DamagedFile file) {
+    private @Nullable Content mendedManifest(DamagedFile file) {
         Manifest manifest = ownManifest(file.lane(), file.neededBy().getFirst());
-        return manifest == null ? null : manifest.encode();
+        return manifest == null ? null : out -> out.write(manifest.encode());
     }
 
     /// Null if this disk has nothing that the store's pack lacks.
-    private byte @Nullable [] mendedPack(DamagedFile file) throws IOException {
+    private @Nullable Content mendedPack(DamagedFile file) throws IOException {
         Set<Piece> pieces = new LinkedHashSet<>();
         for (CheckpointId id : file.neededBy()) {
             piecesOnDisk(file.lane(), id).stream()
@@ -131,19 +131,12 @@ public final class StoreRepairer {
         if (pieces.isEmpty()) {
             return null;
         }
-        byte[] stored = store.getOrEmpty(file.lane(), file.name());
-        int length = pieces.iterator().next().place().file().length();
-        byte[] pack = stored.length == length ? stored : Arrays.copyOf(stored, length);
-        boolean isBetter = false;
-        for (Piece piece : pieces) {
-            byte[] copy =
-                    piece.end() <= stored.length && piece.isSoundIn(pack) ? null : localPieces.read(file.lane(), piece);
-            if (copy != null) {
-                System.arraycopy(copy, 0, pack, piece.place().offset(), copy.length);
-                isBetter = true;
-            }
-        }
-        return isBetter ? pack : null;
+        StoreFile pack = pieces.iterator().next().place().file();
+        return MendedPack.of(
+                pack.length(),
+                (offset, into, length) -> store.read(file.lane(), pack, offset, into, length),
+                pieces,
+                piece -> localPieces.copyOf(file.lane(), piece));
     }
 
     private List<Piece> piecesOnDisk(LaneId lane, CheckpointId id) throws IOException {

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +43,33 @@ class DirectoryDiskTest {
         }
         assertThatThrownBy(() -> disk.read("a", length - 1, new byte[2], 2)).isInstanceOf(EOFException.class);
         disk.close();
+    }
+
+    /// The JDK keeps a native buffer for each thread, as large as the most that it has handed to a channel.
+    @Test
+    void aLargeBlockReachesAChannelInSmallParts(@TempDir Path folder) throws IOException {
+        byte[] block = Driver.value(1, (4 << 20) + 1);
+        byte[] back = new byte[block.length];
+        Path events = folder.resolve("events.jfr");
+        DirectoryDisk cached = new DirectoryDisk(folder, Long.MAX_VALUE);
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileRead").withoutThreshold().with("throttle", "off");
+            recording.enable("jdk.FileWrite").withoutThreshold().with("throttle", "off");
+            recording.start();
+            try (OutputStream out = cached.create("block")) {
+                out.write(block);
+            }
+            cached.read("block", 0, back, back.length);
+            recording.dump(events);
+        }
+        cached.close();
+
+        assertThat(Arrays.equals(back, block)).isTrue();
+        assertThat(RecordingFile.readAllEvents(events).stream()
+                        .filter(event -> folder.resolve("block").toString().equals(event.getString("path")))
+                        .map(event -> event.getLong(event.hasField("bytesRead") ? "bytesRead" : "bytesWritten")))
+                .isNotEmpty()
+                .allMatch(bytes -> bytes <= 256 << 10);
     }
 
     @Test

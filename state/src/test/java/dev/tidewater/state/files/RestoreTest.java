@@ -105,7 +105,7 @@ class RestoreTest extends OnFakeTime {
         assertThat(otherDisk.files).isNotEmpty();
         assertThat(cancelled.cancel(false)).isTrue();
         b.pass(DiskCache.SPARE_MS + 5_000);
-        b.backend.heed(new StoreNotice(true, List.of()));
+        b.backend.heed(new StoreNotice(true, 0, List.of()));
         b.pass(2_000);
         assertThat(otherDisk.files).isEmpty();
         b.assertFilled(b.restore(id, 0, Urgency.NOW), 3_000, 1_000);

@@ -32,8 +32,9 @@ public final class StoreHealth {
     private static final long RETRY_MS = 3_000;
     private static final int NAMES_SHOWN = 3;
 
+    /// @param afterMs it began no sooner, since a lane's sweeps take turns
     /// @param damagedSinceMs for each checkpoint that needs a damaged file
-    private record Sweep(StoreFindings findings, long timeMs, Map<CheckpointId, Long> damagedSinceMs) {}
+    private record Sweep(StoreFindings findings, long afterMs, long timeMs, Map<CheckpointId, Long> damagedSinceMs) {}
 
     private final int laneCount;
     private final Clock clock;
@@ -42,6 +43,7 @@ public final class StoreHealth {
     private long found;
     private long repaired;
     private long lastFoundMs;
+    private long termMs;
 
     private @Nullable StoreNotice notice;
     private long noticeSecond;
@@ -49,6 +51,7 @@ public final class StoreHealth {
     public StoreHealth(int laneCount, Clock clock) {
         this.laneCount = laneCount;
         this.clock = clock;
+        termMs = clock.nowMs();
     }
 
     /// The lanes that should not wait for the next round, each with the files to read.
@@ -70,7 +73,7 @@ public final class StoreHealth {
         findings.damaged().stream()
                 .flatMap(file -> file.neededBy().stream())
                 .forEach(id -> sinceMs.put(id, before.getOrDefault(id, clock.nowMs())));
-        sweeps.put(lane, new Sweep(findings, clock.nowMs(), sinceMs));
+        sweeps.put(lane, new Sweep(findings, last == null ? termMs : last.timeMs(), clock.nowMs(), sinceMs));
         found += findings.found();
         repaired += findings.repaired();
         lastFoundMs = findings.found() > 0 ? clock.wallMs() : lastFoundMs;
@@ -103,6 +106,11 @@ public final class StoreHealth {
             noticeSecond = second;
             notice = new StoreNotice(
                     sweeps.size() == laneCount && findings().allMatch(StoreFindings::isWhole),
+                    clock.nowMs()
+                            - sweeps.values().stream()
+                                    .mapToLong(Sweep::afterMs)
+                                    .min()
+                                    .orElse(termMs),
                     IntStream.range(0, Math.min(all.size(), NOTICE_FILES))
                             .mapToObj(i -> all.get(Math.floorMod(first + i, all.size())))
                             .toList());
@@ -130,6 +138,7 @@ public final class StoreHealth {
 
     /// What an earlier term found may long be out of date.
     public void beginTerm() {
+        termMs = clock.nowMs();
         found = 0;
         repaired = 0;
         lastFoundMs = 0;

@@ -54,6 +54,9 @@ public final class Checkpointer {
     /// A ledger forgets decisions to reject only at checkpoints.
     private static final int MOST_REJECTIONS = 2_048;
 
+    /// So that two runs' checkpoints differ in name even if the clock has been set back between them.
+    private static final long SEQUENCES_PER_MS = 1_000;
+
     private sealed interface Phase {}
 
     /// It lasts longer than `forMs` while the store is overloaded.
@@ -100,6 +103,8 @@ public final class Checkpointer {
         // Writers and lanes start at different points of the interval, so that the store sees an even load.
         long stagger = new SplittableRandom(context.writer().id() * 1_000_003 + lane.hashCode())
                 .nextLong(context.settings().checkpointMs());
+        // A Kafka that is restored from a backup gives out the same writers' ids again, and disks outlive that.
+        this.sequence = context.clock().wallMs() * SEQUENCES_PER_MS;
         this.refreshedMs = context.clock().nowMs();
         this.phase = new Resting(refreshedMs, stagger);
     }

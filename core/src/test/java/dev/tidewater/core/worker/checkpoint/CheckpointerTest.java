@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.worker.Echo;
 import dev.tidewater.core.worker.WorkerRig;
 import dev.tidewater.core.worker.context.WorkerSettings;
@@ -68,6 +69,25 @@ class CheckpointerTest {
         rig.state.stretch = 1;
         rig.work();
         assertThat(rig.state.checkpoints).isOne();
+    }
+
+    /// A disk may still have the files of the first history, and would repair the second's with them.
+    @Test
+    void aWriterWhoseIdIsGivenOutAgainAfterARestoreNamesItsCheckpointsAnew() {
+        assertThat(firstCheckpointAt(1_000)).isNotEqualTo(firstCheckpointAt(2_000));
+    }
+
+    private static CheckpointId firstCheckpointAt(long wallMs) {
+        WorkerRig history = new WorkerRig(new Echo());
+        history.time.wallMs = wallMs;
+        history.assign(1, WorkerRig.SELF, Tenure.AT_ONCE);
+        history.work();
+        history.append(wallMs, 4);
+        history.work();
+        history.time.nowMs += WorkerSettings.DEFAULT.checkpointMs();
+        history.work();
+        assertThat(history.state.checkpoints).isOne();
+        return history.state.newest;
     }
 
     private void workForAnInterval() {

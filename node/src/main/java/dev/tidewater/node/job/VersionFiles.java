@@ -1,0 +1,126 @@
+package dev.tidewater.node.job;
+
+import dev.tidewater.node.Waits;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.state.disk.DirectoryDisk;
+import dev.tidewater.state.store.CheckpointStore;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// The store's jars and recipes, each named by its SHA-256. A node keeps a copy of each that it has read or written,
+/// and puts back those that the store loses. The name vouches for the bytes, so any node may. Thread-safe.
+final class VersionFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(VersionFiles.class);
+    private static final String FOLDER = "versions";
+    private static final Duration LIST_EVERY = Duration.ofSeconds(15);
+    /// Wrong bytes show only to a reader, and jars are large.
+    private static final int LISTS_PER_READ = 40;
+
+    private final String url;
+    /// Open files with no path, which outlast an emptied folder.
+    private final Map<String, FileChannel> copies = new ConcurrentHashMap<>();
+
+    private volatile @Nullable Path copyFolder;
+
+    VersionFiles(String url) {
+        this.url = url;
+    }
+
+    static String nameOf(byte[] content) {
+        return HexFormat.of().formatHex(JobCode.sha256().digest(content));
+    }
+
+    /// Returns its name.
+    String put(byte[] content) {
+        String name = nameOf(content);
+        try (CheckpointStore store = CheckpointStore.attach(url)) {
+            store.put(FOLDER, name, out -> out.write(content));
+        } catch (IOException e) {
+            throw new UserError("Cannot write the job's version to the store %s: %s".formatted(url, e), e);
+        }
+        keep(name, content);
+        return name;
+    }
+
+    byte[] get(String name) {
+        if (!name.matches("[0-9a-f]{64}")) {
+            throw new UserError("A version's id is 64 hexadecimal digits.");
+        }
+        byte[] content;
+        try (CheckpointStore store = CheckpointStore.attach(url)) {
+            content = store.get(FOLDER, name);
+        } catch (IOException e) {
+            throw new UserError("Cannot read a version of the job from the store %s: %s".formatted(url, e), e);
+        }
+        if (!nameOf(content).equals(name)) {
+            throw new UserError("%s/%s in the store %s is damaged. Put back the file that has this SHA-256."
+                    .formatted(FOLDER, name, url));
+        }
+        keep(name, content);
+        return content;
+    }
+
+    void keepCopiesIn(Path folder) {
+        copyFolder = folder;
+    }
+
+    private synchronized void keep(String name, byte[] content) {
+        Path folder = copyFolder;
+        if (folder != null && !copies.containsKey(name)) {
+            try {
+                Path path = Files.createDirectories(folder).resolve(name);
+                try (var out = DirectoryDisk.outputTo(
+                        FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE))) {
+                    out.write(content);
+                }
+                copies.put(name, FileChannel.open(path, StandardOpenOption.DELETE_ON_CLOSE));
+            } catch (IOException e) {
+                LOG.warn("This node keeps no copy of {}/{}: {}", FOLDER, name, e.toString());
+            }
+        }
+    }
+
+    void mendForEver() {
+        for (long round = 1; ; round++) {
+            Waits.sleep(LIST_EVERY);
+            try {
+                mend(round % LISTS_PER_READ == 0);
+            } catch (IOException e) {
+                LOG.debug("The versions in the store are checked later", e);
+            }
+        }
+    }
+
+    /// Puts back the files that are gone, and with `reads` those that have wrong bytes.
+    void mend(boolean reads) throws IOException {
+        if (copies.isEmpty()) {
+            return;
+        }
+        try (CheckpointStore store = CheckpointStore.attach(url)) {
+            List<String> listed = store.list(FOLDER);
+            for (Map.Entry<String, FileChannel> copy : copies.entrySet()) {
+                String name = copy.getKey();
+                if (!listed.contains(name)
+                        || (reads && !nameOf(store.get(FOLDER, name)).equals(name))) {
+                    byte[] content = new byte[Math.toIntExact(copy.getValue().size())];
+                    DirectoryDisk.readFully(copy.getValue(), 0, content, content.length);
+                    if (nameOf(content).equals(name)) {
+                        store.put(FOLDER, name, out -> out.write(content));
+                        LOG.warn("{}/{} was corrupt or gone in the store, and has been put back", FOLDER, name);
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package dev.tidewater.node.local;
+
+import dev.tidewater.core.model.Json;
+import dev.tidewater.node.Role;
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.ConfigFile;
+import dev.tidewater.node.config.PrivateFiles;
+import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.state.store.CheckpointStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/// The note in a store of which folder holds its brokers. A copy of that folder is the same job with other logs, and
+/// would put its own state in the place of the original's.
+///
+/// @param inode of the folder's lock file, which a move within a file system keeps and a copy does not
+/// @param path where the folder was when it was last started
+record StoreHome(long inode, String path) {
+    private static final String FOLDER = "home";
+    private static final String NAME = "folder";
+    private static final String RECEIPT = ".home";
+
+    /// As [#claim], unless this very folder has made one. A node must be able to start while the store is away.
+    static void claimOnce(Directory directory, ConfigFile file) {
+        try {
+            Path receipt = directory.root().resolve(RECEIPT);
+            if (!Files.exists(receipt)
+                    || !Files.readString(receipt).equals(of(directory).text())) {
+                claim(directory, file);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /// Notes a folder with brokers in its store, or refuses if the store is another folder's.
+    static void claim(Directory directory, ConfigFile file) {
+        if (LocalConfig.nodes(file, Role.BROKER).isEmpty()) {
+            return;
+        }
+        Config config = file.config(ConfigFile.ALL);
+        String url = config.find(Setting.STORE_ROUTE).map(config::locate).orElseGet(config::store);
+        try (CheckpointStore store = CheckpointStore.attach(url)) {
+            Path root = directory.root();
+            StoreHome own = of(directory);
+            StoreHome noted = read(store);
+            if (noted != null && noted.inode != own.inode && !isInside(url, root)) {
+                throw new UserError(
+                        ("%s is a copy of the cluster that last ran in %s, and would overwrite its state in the store %s."
+                                        + " To try the copy out, copy the store too, and add --set store-route=THAT_COPY."
+                                        + " Then, or if the other will never run again, delete %s/%s from the store that this one is to use.")
+                                .formatted(root, noted.path, store, FOLDER, NAME));
+            }
+            if (!own.equals(noted)) {
+                store.put(FOLDER, NAME, out -> out.write(Json.write(own)));
+            }
+            PrivateFiles.replace(root.resolve(RECEIPT), own.text());
+        } catch (IOException e) {
+            throw new UserError("Cannot use the store %s: %s".formatted(url, e.getMessage()), e);
+        }
+    }
+
+    private static StoreHome of(Directory directory) throws IOException {
+        return new StoreHome(
+                (Long) Files.getAttribute(directory.lockFile(), "unix:ino"),
+                directory.root().toString());
+    }
+
+    private String text() {
+        return inode + " " + path + System.lineSeparator();
+    }
+
+    private static @Nullable StoreHome read(CheckpointStore store) throws IOException {
+        try {
+            return Json.read(store.get(FOLDER, NAME), StoreHome.class);
+        } catch (NoSuchFileException e) {
+            return null;
+        }
+    }
+
+    /// Such a store has been copied with the folder.
+    private static boolean isInside(String url, Path root) {
+        return !url.startsWith("s3://")
+                && new Directory(url.startsWith("file:") ? Path.of(URI.create(url)) : Path.of(url))
+                        .root()
+                        .startsWith(root);
+    }
+}

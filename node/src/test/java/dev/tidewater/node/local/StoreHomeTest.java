@@ -1,0 +1,76 @@
+package dev.tidewater.node.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.node.config.ConfigFile;
+import dev.tidewater.state.store.CheckpointStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StoreHomeTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void aCopyIsRefusedAndAMovedFolderIsNot() throws IOException {
+        Path store = dir.resolve("store");
+        found(dir.resolve("live"), store.toString());
+        copy(dir.resolve("live"), dir.resolve("copy"));
+
+        assertThatThrownBy(() ->
+                        LocalCluster.attached(dir.resolve("copy"), _ -> {}).start("coordinator-0"))
+                .hasMessageContaining("is a copy of");
+        Files.move(dir.resolve("live"), dir.resolve("moved"));
+        claim(dir.resolve("moved"));
+
+        Files.delete(store.resolve("home/folder"));
+        claim(dir.resolve("copy"));
+        assertThatThrownBy(() -> claim(dir.resolve("moved"))).hasMessageContaining("is a copy of");
+    }
+
+    @Test
+    void aCopyThatHasTheStoreInsideItIsAClusterOfItsOwn() throws IOException {
+        found(dir.resolve("live"), "store");
+        copy(dir.resolve("live"), dir.resolve("copy"));
+
+        claim(dir.resolve("copy"));
+        assertThat(dir.resolve("copy/store/home/folder")).content().contains("copy");
+    }
+
+    @Test
+    void aNodeOfTheOriginalNeedsNoStoreToStart() throws IOException {
+        found(dir.resolve("live"), dir.resolve("store").toString());
+        Directory.delete(dir.resolve("store"));
+
+        Directory live = new Directory(dir.resolve("live"));
+        StoreHome.claimOnce(live, live.readConfig());
+        assertThat(dir.resolve("store")).doesNotExist();
+    }
+
+    private static void found(Path root, String store) throws IOException {
+        Directory directory = new Directory(root);
+        directory.locked(() -> LocalConfig.fresh(directory, Blueprint.DEFAULT)
+                .with(ConfigFile.ALL, "store", store)
+                .write());
+        CheckpointStore.open(root.resolve(store).toString()).close();
+        claim(root);
+    }
+
+    private static void claim(Path root) {
+        Directory directory = new Directory(root);
+        StoreHome.claim(directory, directory.readConfig());
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        try (Stream<Path> all = Files.walk(from)) {
+            for (Path each : all.toList()) {
+                Files.copy(each, to.resolve(from.relativize(each)));
+            }
+        }
+    }
+}
