@@ -128,12 +128,15 @@ final class Agenda {
             remember(turn, moment);
             grow(MOMENT_OVERHEAD_BYTES);
         }
-        moment.add(entry);
+        long bytesBefore = moment.bytes();
+        if (!moment.add(entry)) {
+            return;
+        }
         if (due != null && !due.survives(turn)) {
             due = null;
         }
         preparedThroughMs = Math.min(preparedThroughMs, timeMs - 1);
-        grow(entry.length() + ENTRY_OVERHEAD_BYTES);
+        grow(moment.bytes() - bytesBefore + ENTRY_OVERHEAD_BYTES);
         nextTurn = Math.min(nextTurn, turn);
     }
 

@@ -35,6 +35,9 @@ final class Moment {
     private @Nullable KeyTable keys;
 
     private int indexed;
+    /// Null for records, and for a few timers.
+    private @Nullable TimerSet timers;
+
     /// Null while its entries are in the order of their bytes.
     private @Nullable RecordOrder order;
 
@@ -42,9 +45,13 @@ final class Moment {
         this.timeMs = timeMs;
     }
 
-    void add(Slice entry) {
+    /// Returns false, and changes nothing, for a timer that it has already.
+    boolean add(Slice entry) {
         if (next > 0) {
             throw new AssertionError("an entry came after its time had begun");
+        }
+        if (Entries.isTimer(entry) && hasTimer(entry)) {
+            return false;
         }
         if (order != null) {
             unsort();
@@ -54,6 +61,26 @@ final class Moment {
         }
         places[size++] = shelf.add(entry);
         bytes += entry.length();
+        if (timers != null) {
+            timers.add(places[size - 1]);
+        }
+        return true;
+    }
+
+    private boolean hasTimer(Slice timer) {
+        if (timers == null && size >= LEAST_FOR_TABLE) {
+            timers = new TimerSet(shelf);
+            Arrays.stream(places, 0, size).forEach(timers::add);
+        }
+        if (timers != null) {
+            return timers.contains(timer);
+        }
+        for (int position = 0; position < size; position++) {
+            if (Entries.compare(entryAt(position), timer) == 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /// Sorts a little further, and returns how many entries it handled, or 0 if they were sorted already.
@@ -163,9 +190,9 @@ final class Moment {
         return size >= CROWDED_ENTRIES;
     }
 
-    /// The length of all the entries that it was given.
+    /// What all the entries that it has kept take, with their [TimerSet].
     long bytes() {
-        return bytes;
+        return bytes + (timers == null ? 0 : (long) size * TimerSet.BYTES_PER_TIMER);
     }
 
     /// A view that stays valid.

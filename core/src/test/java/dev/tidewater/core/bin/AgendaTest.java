@@ -142,6 +142,9 @@ class AgendaTest {
             if (first != null) {
                 int id = ByteBuffer.wrap(first.entry(0).toArray()).getInt();
                 assertThat(new Due(timeMs, id)).isEqualTo(expected.remove());
+                while (id < RECORD && new Due(timeMs, id).equals(expected.peek())) {
+                    expected.remove(); // A timer comes once, however often it was set.
+                }
                 agenda.remove(first, 1);
             }
         }

@@ -114,6 +114,23 @@ class LargeInputsTest {
         assertThat(one.heapBytes()).as("the heap that the crowd takes").isLessThan(2 << 20);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1", "100"})
+    void aTimerThatIsSetAgainTakesNoMoreRoom(int tags) {
+        OneBin one = running(context -> LongStream.range(0, tags).forEach(tag -> context.setTimer(10, tag)));
+        tryOnce(one);
+        long once = one.heapBytes();
+        LongStream.range(0, 1_000).forEach(_ -> tryOnce(one));
+
+        assertThat(one.heapBytes()).isEqualTo(once);
+        assertThat(one.cells.cells).isEmpty();
+        one.workOff(10);
+        assertThat(one.outputs.get(OUT))
+                .containsExactlyElementsOf(LongStream.range(0, tags)
+                        .mapToObj(tag -> "10 k=timer " + tag)
+                        .toList());
+    }
+
     @Test
     void aLaneKeepsNoBufferThatALargeValueHasGrown() {
         List<WeakReference<byte[]>> buffers = new ArrayList<>();

@@ -23,14 +23,14 @@ class MomentTest {
 
     private final Moment moment = new Moment(1);
 
-    /// Only the first of some equal entries has an outcome, so equal entries must keep their order.
+    /// Only the first of some equal entries has an outcome, so equal entries must keep their order. None is a timer.
     @ParameterizedTest
     @ValueSource(ints = {1, 511, 512, 513, 1024, 5_000})
     void sortsStablyInBoundedStepsEvenIfEntriesComeMeanwhile(int count) {
         Random random = new Random(count);
         List<Added> added = new ArrayList<>();
         for (int i = 0; i < count; i++) {
-            added.add(add(random.nextInt(), random.nextInt(2)));
+            added.add(add(random.nextInt() | 1, random.nextInt(2)));
             for (int steps = random.nextInt(100) == 0 ? random.nextInt(30) : 0; steps > 0; steps--) {
                 moment.sortStep();
             }

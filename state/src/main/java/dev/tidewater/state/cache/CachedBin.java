@@ -86,6 +86,20 @@ public final class CachedBin implements BinState {
         return Lookup.FOUND;
     }
 
+    @Override
+    public Lookup getNow(Slice key, ByteWriter into) {
+        int hash = hash(key);
+        int reference = table.index.find(hash, number, key);
+        boolean isFiled = reference == 0 ? !resident : Cell.flags(table.pages.address(reference)) == Cell.PENDING;
+        Slice value = isFiled ? files.readLocal(hash, key) : null;
+        if (value == null) {
+            return get(key, into);
+        }
+        lastPlace = NOWHERE;
+        value.copyTo(into);
+        return value.isNull() ? Lookup.ABSENT : Lookup.FOUND;
+    }
+
     private boolean isCell(int reference, Slice key) {
         long cell = table.pages.address(reference);
         return Cell.flags(cell) != Cell.DEAD && Cell.matches(cell, number, key.array(), key.offset(), key.length());

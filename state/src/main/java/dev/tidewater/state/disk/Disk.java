@@ -37,15 +37,18 @@ public interface Disk {
 
     /// Makes the reads that are not done yet, in any order. Those that fail stay undone.
     default void readAll(List<Read> reads) {
-        for (Read read : reads) {
-            try {
-                if (!read.done) {
-                    read(read.name, read.offset, read.into, read.into.length);
-                    read.done = true;
-                }
-            } catch (IOException e) {
-                // The caller finds out why when it tries this one alone.
+        reads.forEach(this::readAlone);
+    }
+
+    /// The same for one.
+    default void readAlone(Read read) {
+        try {
+            if (!read.done) {
+                read(read.name, read.offset, read.into, read.into.length);
+                read.done = true;
             }
+        } catch (IOException e) {
+            // The caller finds out why when it reads that part of the file in the usual way.
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.state.files;
 
+import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.DamagedCheckpointException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -34,6 +35,29 @@ public final class BinFiles {
     /// Its runs may be released at any time.
     public Tree tree() {
         return tree;
+    }
+
+    /// Reads a cell from the disk on the caller's thread, and changes nothing. Returns a null slice if there is no
+    /// such cell. Returns null if that takes the store, an index that is not loaded, or a repair.
+    public @Nullable Slice readLocal(int hash, Slice key) {
+        for (Run run : tree.runsFor(hash)) {
+            if (run.mayContain(hash)) {
+                RunIndex.Block block = run.keptBlock(hash);
+                Run.Located located = block == null ? null : run.locate(block);
+                if (located == null) {
+                    return null;
+                }
+                owner.cache.disk.readAlone(located.read());
+                if (!located.isIntact()) {
+                    return null;
+                }
+                Slice value = Run.search(located.read().into, hash, key);
+                if (value != null) {
+                    return value;
+                }
+            }
+        }
+        return new Slice();
     }
 
     /// Its runs stay until the caller unholds it.

@@ -1,0 +1,12 @@
+# jobs-11: a call that read more than the cache holds started over for ever
+
+- **Found by** the outside test of users' jobs.
+- **How it showed.** One event read 240 MB of a key's state on workers of 512m. Its lane stood still, and `status` named no problem.
+- **Cause.** A call is abandoned at each cold cell and starts again. Fetching its later cells evicted the earlier ones.
+- **Fix.** A call that has made 1,024 reads, or found 4 MiB, reads its further cold cells from the disk at once, and does not keep them
+  (`BinState.getNow`). It is then one call, which ends or is stopped. Rehearsals never wait. The script's event is now answered. Adding up the time of
+  all attempts was ruled out: they take quadratic time, so good inputs would be rejected.
+- **Still open.** A cell that is only in the store, or whose index is not in memory, still makes the call start again. By reading, a call could do so
+  for ever on a worker whose indexes do not fit.
+- **Cost.** The thread's other keys wait for those reads, one at a time. Their processor time counts as the call's.
+- **Test.** `LargeInputsTest.anInputThatReadsMoreThanMemoryHoldsEnds` and `WaitingReadTest`

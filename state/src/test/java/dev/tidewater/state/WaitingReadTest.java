@@ -1,0 +1,36 @@
+package dev.tidewater.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.state.BinState;
+import dev.tidewater.core.state.BinState.Lookup;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WaitingReadTest extends OnFakeTime {
+    private static final int CELLS = 1_000;
+    private static final int CELL_BYTES = 20_000;
+
+    @Test
+    void oneCallReadsTheLatestOfFarMoreCellsThanMemoryHolds() throws IOException {
+        Driver driver = boot(disk, 4 * MIB);
+        BinState bin = driver.filled(0, CELLS, CELL_BYTES);
+        driver.checkpoint(List.of(bin));
+        bin.remove(Driver.key(1));
+        driver.put(bin, 2, Driver.value(-2, CELL_BYTES));
+        driver.checkpoint(List.of(bin));
+        bin.remove(Driver.key(3));
+        driver.put(bin, 4, Driver.value(-4, CELL_BYTES));
+        assertThat(bin.get(Driver.key(5), new ByteWriter())).isEqualTo(Lookup.COLD);
+
+        for (int i = 0; i < 10 * CELLS; i++) {
+            ByteWriter value = new ByteWriter();
+            boolean exists = i != 1 && i != 3 && i < CELLS;
+            assertThat(bin.getNow(Driver.key(i), value)).isEqualTo(exists ? Lookup.FOUND : Lookup.ABSENT);
+            assertThat(value.toArray())
+                    .isEqualTo(exists ? Driver.value(i == 2 || i == 4 ? -i : i, CELL_BYTES) : new byte[0]);
+        }
+    }
+}
