@@ -330,11 +330,9 @@ final class Agenda {
         return loaded;
     }
 
-    /// Moves the later half of its entries to pages, or all if they are few, but none that is due soon.
+    /// Moves the later half of its entries to pages, or all if the budget says so, but none that is due soon.
     void spill() {
-        long leftBytes = heapBytes < AgendaBudget.LEAST_SPILL_BYTES
-                ? 0
-                : Math.max(heapBytes / 2, heapBytes - MOST_SPILLED_BYTES);
+        long leftBytes = budget.takesAll(heapBytes) ? 0 : Math.max(heapBytes / 2, heapBytes - MOST_SPILLED_BYTES);
         ArrayDeque<Moment> leaving = new ArrayDeque<>();
         while (heapBytes > leftBytes && !moments.isEmpty() && Turn.timeMs(moments.lastKey()) > keptThroughMs) {
             Moment last = moments.pollLastEntry().getValue();

@@ -9,7 +9,7 @@ import java.util.SequencedSet;
 /// agendas take turns to move their latest entries to pages.
 public final class AgendaBudget {
     /// Less than this is worth a page only where agendas are so many that they could not all keep as much.
-    static final long LEAST_SPILL_BYTES = 4 << 10;
+    private static final long LEAST_SPILL_BYTES = 4 << 10;
 
     private final long limitBytes;
     /// Those that may have enough to spill, in the order of their turns.
@@ -45,6 +45,11 @@ public final class AgendaBudget {
 
     long leastSpillBytes() {
         return Math.min(LEAST_SPILL_BYTES, limitBytes / (2L * Math.max(agendas, 1)));
+    }
+
+    /// Whether an agenda of this size spills all that it can. Halves of many small ones would make too many pages.
+    boolean takesAll(long agendaBytes) {
+        return agendas > 1 && agendaBytes < LEAST_SPILL_BYTES;
     }
 
     void join() {

@@ -3,6 +3,7 @@ package dev.tidewater.state.files;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.DamagedCheckpointException;
+import dev.tidewater.state.format.RunIndex;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
