@@ -8,6 +8,7 @@ import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.frontier.ExchangeBoard;
+import dev.tidewater.core.coordinator.frontier.Reporters;
 import dev.tidewater.core.coordinator.lanes.DueLanes;
 import dev.tidewater.core.coordinator.lanes.FenceRepeater;
 import dev.tidewater.core.coordinator.lanes.Fencer;
@@ -42,6 +43,7 @@ import dev.tidewater.core.message.WorkerMessage.Frontiers;
 import dev.tidewater.core.message.WorkerMessage.Heartbeat;
 import dev.tidewater.core.message.WorkerMessage.KeyState;
 import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.plan.Pacer;
@@ -249,6 +251,7 @@ public final class Leader {
 
     private boolean refreshLanes() {
         boolean worked = false;
+        signFrontiers();
         toRefresh.addAll(unopened);
         while (!toRefresh.isEmpty()) {
             Lane lane = lane(toRefresh.removeFirst());
@@ -274,7 +277,21 @@ public final class Leader {
     private BooleanSupplier clear(Lane lane) {
         distrustEvicted(lane);
         BooleanSupplier hasNoLoss = losses.clear(lane);
-        return () -> hasNoLoss.getAsBoolean() && !context.board().reporters.isOutdated(lane.id());
+        Reporters reporters = context.board().reporters;
+        boolean feedsExchanges =
+                !context.layout().exchangesFedBy(lane.id().stage()).isEmpty();
+        return () -> hasNoLoss.getAsBoolean()
+                && !reporters.isOutdated(lane.id())
+                && !(feedsExchanges && reporters.isTermUntold());
+    }
+
+    /// Has frontiers name its term, once every node can read that.
+    private void signFrontiers() {
+        Reporters reporters = context.board().reporters;
+        if (reporters.term() < term && context.ledger().state().format() >= Formats.FOURTH) {
+            reporters.beginTerm(term);
+            lanes.values().stream().filter(Lane::isOpen).forEach(this::distrustEvicted);
+        }
     }
 
     private void onHoldChanged(Lane lane) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /// @param rejects for a bridge, how many its bin had sent, which is all of its state; null if that is not known
 /// @param takenMs when it was captured, by the log's clock, or 0 if that is not known
 /// @param order the lane's at that offset, or null if it is the one that the lane began with
+/// @param term in an exchange, the latest that a frontier before that offset has named, or 0
 public record Checkpoint(
         CheckpointId id,
         long offset,
@@ -27,13 +28,14 @@ public record Checkpoint(
         @Nullable Landmark landmark,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long rejects,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long takenMs,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SourceOrder order) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SourceOrder order,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long term) {
     public Checkpoint(CheckpointId id, long offset, long timeMs, List<Long> sinkOffsets, List<JobVersion> versions) {
-        this(id, offset, timeMs, sinkOffsets, versions, null, null, 0, null);
+        this(id, offset, timeMs, sinkOffsets, versions, null, null, 0, null, 0);
     }
 
-    /// The same state, at other places in logs that have gone back.
+    /// The same state, at other places in logs that have gone back. Terms may have gone back with them.
     public Checkpoint with(long newOffset, List<Long> newSinkOffsets, @Nullable Landmark newLandmark) {
-        return new Checkpoint(id, newOffset, timeMs, newSinkOffsets, versions, newLandmark, rejects, takenMs, order);
+        return new Checkpoint(id, newOffset, timeMs, newSinkOffsets, versions, newLandmark, rejects, takenMs, order, 0);
     }
 }

@@ -49,6 +49,11 @@ public sealed interface Control {
         private static final int KIND = 6;
     }
 
+    /// An exchange's [Frontier], from the leader of a term. See [ExchangeTime].
+    record TermFrontier(long timeMs, long term) implements Control {
+        private static final int KIND = 7;
+    }
+
     /// Whether a lane's record is one of these, and not input.
     static boolean isIn(LogRecord record) {
         return record.key().isNull() && record.header(Tick.HEADER_BYTES) != null;
@@ -61,6 +66,11 @@ public sealed interface Control {
             case Await _, Proceed _ -> {
                 out.putByte(this instanceof Await ? Await.KIND : Proceed.KIND);
                 out.putVarint(0);
+            }
+            case TermFrontier(long timeMs, long term) -> {
+                out.putByte(TermFrontier.KIND);
+                out.putVarint(timeMs);
+                out.putVarint(term);
             }
             case Frontier(long timeMs) -> {
                 out.putByte(Frontier.KIND);
@@ -101,6 +111,7 @@ public sealed interface Control {
         long timeMs = in.getVarint();
         return switch (kind) {
             case Frontier.KIND -> new Frontier(timeMs);
+            case TermFrontier.KIND -> new TermFrontier(timeMs, in.getVarint());
             case Await.KIND -> new Await();
             case Proceed.KIND -> new Proceed();
             case Handoff.KIND -> {

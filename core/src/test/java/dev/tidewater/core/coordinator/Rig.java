@@ -2,6 +2,7 @@ package dev.tidewater.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.coordinator.frontier.Aggregator;
 import dev.tidewater.core.coordinator.frontier.ExchangeBoard;
 import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
 import dev.tidewater.core.coordinator.runtime.Outbox;
@@ -46,6 +47,9 @@ public final class Rig {
     /// Whether the planner's thread makes no progress.
     public boolean plannerHangs;
 
+    final Aggregator aggregator;
+    boolean aggregatorHangs;
+
     private final Deque<Runnable> planning = new ArrayDeque<>();
     private final CoordinatorSettings settings;
     private long producers;
@@ -53,6 +57,7 @@ public final class Rig {
     public Rig(Layout layout, CoordinatorSettings settings) {
         this.layout = layout;
         this.settings = settings;
+        this.aggregator = new Aggregator(layout, board, new MemoryLog(topics, 999, clock), clock);
     }
 
     /// Two coordinators, and workers `w0`, `w1`, ... of one thread that share 4 lanes, 240 bins and a later stage.
@@ -123,6 +128,9 @@ public final class Rig {
                 for (int cycles = 0; coordinator.doWork(); cycles++) {
                     assertThat(cycles).as("duty cycles without rest").isLessThan(1_000);
                 }
+            }
+            if (!aggregatorHangs) {
+                aggregator.doWork();
             }
             while (!plannerHangs && !planning.isEmpty()) {
                 planning.remove().run();

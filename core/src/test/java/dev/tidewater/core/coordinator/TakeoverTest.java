@@ -175,8 +175,8 @@ class TakeoverTest {
     @Test
     void aFenceIsRecordedOnlyOnceTheAggregatorHasForgottenItsWritersReports() {
         Rig rig = Rig.running(2, 0);
-        Aggregator aggregator =
-                new Aggregator(rig.layout, rig.board, new MemoryLog(rig.topics, 99, rig.clock), rig.clock);
+        Aggregator aggregator = rig.aggregator;
+        rig.aggregatorHangs = true;
         Assign first = rig.records(Assign.class).getFirst();
         Writer owner = first.tenure().writer();
         WorkerMessage.Frontier frontier = new WorkerMessage.Frontier(1, new LaneId(0, 0), first.bins(), 5);
@@ -186,6 +186,23 @@ class TakeoverTest {
         assertThat(rig.leader().status().running()).isFalse();
 
         aggregator.doWork();
+        rig.run(500);
+        assertThat(rig.leader().status().running()).isTrue();
+    }
+
+    @Test
+    void norBeforeTheExchangesIgnoreADeposedLeadersFrontiers() {
+        Rig rig = Rig.running(2, 0);
+        rig.aggregatorHangs = true;
+        rig.paused.add(rig.leader());
+        rig.writer("w0").running = false;
+        rig.run(15_000);
+        assertThat(rig.topics.of(rig.layout.ledger(new LaneId(0, 0))))
+                .map(raw -> LedgerCodec.decode(raw, LedgerRecord.class))
+                .anyMatch(LedgerRecord.Evicted.class::isInstance)
+                .noneMatch(LedgerRecord.Fenced.class::isInstance);
+
+        rig.aggregatorHangs = false;
         rig.run(500);
         assertThat(rig.leader().status().running()).isTrue();
     }

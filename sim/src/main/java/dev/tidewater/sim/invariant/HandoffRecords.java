@@ -1,9 +1,12 @@
 package dev.tidewater.sim.invariant;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.ExchangeTime;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.sim.invariant.Invariant.Bin;
 import dev.tidewater.sim.log.Brokers;
@@ -23,6 +26,7 @@ public final class HandoffRecords {
     private final Signer signer;
     private final OutputEqualsReference outputs;
     private final Map<LaneId, Long> untouchedMs = new HashMap<>();
+    private final Map<LaneId, ExchangeTime> exchangeTimes = new HashMap<>();
     private final Map<Term, Landing> landings = new HashMap<>();
 
     public HandoffRecords(Layout layout, Brokers brokers, OutputEqualsReference outputs) {
@@ -40,7 +44,13 @@ public final class HandoffRecords {
         long byRecordMs = switch (layout.stage(lane.stage()).kind()) {
             case SOURCE -> outputs.source(lane).timeMs() + 1;
             case BRIDGE -> stored.timestampMs() + 1;
-            case EXCHANGE -> control instanceof Control.Frontier(long timeMs) ? timeMs : 0;
+            case EXCHANGE ->
+                exchangeTimes
+                        .compute(
+                                lane,
+                                (_, before) -> requireNonNullElse(before, ExchangeTime.START)
+                                        .after(control))
+                        .timeMs();
         };
         long nowMs = untouchedMs.merge(lane, byRecordMs, Math::max);
         if (control instanceof Control.Handoff(var bins, int generation, long timeMs)) {

@@ -11,6 +11,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.ExchangeTime;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.sim.log.Brokers;
@@ -53,7 +54,7 @@ public final class OutputEqualsReference implements Invariant {
     private final Decisions decisions = new Decisions();
     private final Map<Stream, Queue<Output>> due = new LinkedHashMap<>();
     private final Map<LaneId, BridgeRejectsEachOnce> bridges = new HashMap<>();
-    private final Map<LaneId, Long> frontiersMs = new HashMap<>();
+    private final Map<LaneId, ExchangeTime> exchangeTimes = new HashMap<>();
     private Reference reference;
     private long matched;
     private long total = -1;
@@ -100,10 +101,10 @@ public final class OutputEqualsReference implements Invariant {
     /// then starts again.
     private void onExchanged(LaneId lane, Stored stored) {
         Control control = stored.payload().control(signer, lane);
-        if (control instanceof Control.Frontier(long timeMs)) {
-            frontiersMs.merge(lane, timeMs, Math::max);
-        } else if (control instanceof Control.Upgrade(JobVersion version)) {
-            long fromMs = Math.max(version.fromMs(), frontiersMs.getOrDefault(lane, 0L));
+        ExchangeTime time = exchangeTimes.getOrDefault(lane, ExchangeTime.START).after(control);
+        exchangeTimes.put(lane, time);
+        if (control instanceof Control.Upgrade(JobVersion version)) {
+            long fromMs = Math.max(version.fromMs(), time.timeMs());
             exchangeUpgrades.add(run -> run.laterStages()
                     .upgrade(
                             new Lane(lane.stage(), lane.index()),

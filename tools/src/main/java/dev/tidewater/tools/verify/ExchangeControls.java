@@ -3,6 +3,7 @@ package dev.tidewater.tools.verify;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.ExchangeTime;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -17,7 +18,7 @@ final class ExchangeControls {
     private final Partition partition;
     private final Marks marks;
     private final List<Placed> found = new ArrayList<>();
-    private long frontierMs;
+    private ExchangeTime time = ExchangeTime.START;
 
     ExchangeControls(Scope scope, LaneId lane) {
         this.scope = scope;
@@ -41,10 +42,9 @@ final class ExchangeControls {
 
     private void onRecord(ConsumerRecord<byte[], byte[]> record) {
         Control control = marks.control(record);
-        if (control instanceof Control.Frontier frontier) {
-            frontierMs = Math.max(frontierMs, frontier.timeMs());
-        } else if (control instanceof Control.Handoff || control instanceof Control.Upgrade) {
-            found.add(new Placed(control, frontierMs));
+        time = time.after(control);
+        if (control instanceof Control.Handoff || control instanceof Control.Upgrade) {
+            found.add(new Placed(control, time.timeMs()));
         }
     }
 

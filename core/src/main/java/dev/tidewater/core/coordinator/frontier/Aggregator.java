@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Turns the writers' frontier reports into the exchanges' frontier records, and their wants into ticks.
 ///
-/// It needs no term, since a frontier is a fact whoever appends it, unless its [Reporters] have been evicted.
+/// A frontier is a fact unless its [Reporters] have been evicted, which only the latest leader knows.
+/// So frontiers name their term.
 /// Writers report to the leader's, and the others idle.
 public final class Aggregator {
     private static final long NOTICE_MS = 100;
@@ -46,6 +47,7 @@ public final class Aggregator {
     private final Every expiries = new Every(1_000);
     private final Every notices = new Every(NOTICE_MS);
     private List<Reporters.Reporter> forgotten = List.of();
+    private long term;
 
     public Aggregator(Layout layout, ExchangeBoard board, Log log, Clock clock) {
         this.board = board;
@@ -96,7 +98,16 @@ public final class Aggregator {
                 .toList();
     }
 
+    private void followTerm() {
+        long latest = board.reporters.term();
+        if (latest != term) {
+            term = latest;
+            exchanges.values().forEach(exchange -> exchange.beginTerm(latest));
+        }
+    }
+
     public void onReport(Frontiers report) {
+        followTerm();
         for (WorkerMessage.Order order : report.orders()) {
             SourceFrontier source = sources.get(order.lane().stage());
             if (source != null) {
@@ -151,7 +162,11 @@ public final class Aggregator {
         if (!rounds.isDue(nowMs)) {
             return false;
         }
+        followTerm();
         forgetEvicted();
+        if (board.reporters.isTermUntold() && exchanges.values().stream().allMatch(ExchangeFrontier::hasForgotten)) {
+            board.reporters.onTold(term);
+        }
         sources.values().forEach(source -> source.review(nowMs));
         if (expiries.isDue(nowMs)) {
             awaited().forEach(exchange -> exchange.expireWants(nowMs));
@@ -168,7 +183,7 @@ public final class Aggregator {
 
     /// How long the driver may wait for I/O or a report after [#doWork] returned false.
     public long idleNs() {
-        long idleMs = board.reporters.outdated().isEmpty() ? NOTICE_MS : 1;
+        long idleMs = board.reporters.outdated().isEmpty() && !board.reporters.isTermUntold() ? NOTICE_MS : 1;
         for (ExchangeFrontier exchange : awaited()) {
             idleMs = Math.min(idleMs, exchange.idleMs(board.intervalMs(), clock.nowMs(), presentMs()));
         }

@@ -69,6 +69,9 @@ final class ExchangeFrontier {
     /// The times that the frontier is wanted past, each with when that was last said.
     private final NavigableMap<Long, Long> wants = new TreeMap<>();
 
+    /// The one that its frontiers name, or 0 for none.
+    private long term;
+
     private long frontierMs;
     private long highestMs;
     /// The frontier that the lanes are to have.
@@ -136,6 +139,18 @@ final class ExchangeFrontier {
             frontierMs = announcedMs;
             feed.coverage.goBackTo(announcedMs);
             Arrays.setAll(appendedBeforeForgetting, index -> lanes.get(index).appended());
+        }
+    }
+
+    /// Forgets all reports, and has its lanes ignore the frontiers of earlier terms once it [#hasForgotten].
+    void beginTerm(long newTerm) {
+        term = newTerm;
+        frontierMs = 0;
+        announcedMs = 0;
+        feeds.values().forEach(feed -> feed.coverage.goBackTo(0));
+        for (int lane = 0; lane < lanes.size(); lane++) {
+            append(lane, 0);
+            appendedBeforeForgetting[lane] = lanes.get(lane).appended();
         }
     }
 
@@ -219,12 +234,17 @@ final class ExchangeFrontier {
             if (appender.appended() - appender.acknowledged() >= MAX_UNACKNOWLEDGED) {
                 behind = true;
             } else {
-                new Control.Frontier(toMs).appendTo(appender, signer, id);
-                appendedMs[lane] = toMs;
+                append(lane, toMs);
                 appended = true;
             }
         }
         return appended;
+    }
+
+    private void append(int lane, long timeMs) {
+        Control frontier = term == 0 ? new Control.Frontier(timeMs) : new Control.TermFrontier(timeMs, term);
+        frontier.appendTo(lanes.get(lane), signer, new LaneId(stage.index(), lane));
+        appendedMs[lane] = timeMs;
     }
 
     /// The latest want that a tick could meet now. A time that some lane has reached counts as past, since brokers'

@@ -11,7 +11,8 @@ import java.util.Set;
 ///
 /// An evicted writer's report is no fact: its successor may reject an input that it got through, and then send other
 /// records before that time. The successor can see only frontiers that are in the exchanges. So the aggregator forgets
-/// the rest before the fence is recorded. See `journal/fenced-exchanges.md`.
+/// the rest before the fence is recorded, and has the exchanges ignore what earlier leaders have yet to append.
+/// See `journal/fenced-exchanges.md`.
 public final class Reporters {
     record Reporter(LaneId lane, long writer) {}
 
@@ -19,6 +20,31 @@ public final class Reporters {
     private final Set<Reporter> heeded = new LinkedHashSet<>();
     /// Those of them that have been evicted.
     private volatile List<Reporter> outdated = List.of();
+
+    private volatile long term;
+    /// The latest that every lane of the exchanges has been told of.
+    private volatile long toldTerm;
+
+    /// Has frontiers name a term. A lane's reports count again once its evictions have been set.
+    public synchronized void beginTerm(long newTerm) {
+        evicted.clear();
+        term = newTerm;
+        findOutdated();
+    }
+
+    /// 0 while frontiers name none.
+    public long term() {
+        return term;
+    }
+
+    /// Whether an earlier leader's frontier would still count in an exchange.
+    public boolean isTermUntold() {
+        return toldTerm != term;
+    }
+
+    void onTold(long told) {
+        toldTerm = told;
+    }
 
     /// Takes all that a lane's ledger has evicted.
     public synchronized void setEvicted(LaneId lane, Set<Long> writers) {
@@ -33,7 +59,7 @@ public final class Reporters {
 
     /// Returns whether a report may count.
     synchronized boolean heed(Reporter reporter) {
-        if (isEvicted(reporter)) {
+        if (isEvicted(reporter) || (term != 0 && !evicted.containsKey(reporter.lane()))) {
             return false;
         }
         heeded.add(reporter);

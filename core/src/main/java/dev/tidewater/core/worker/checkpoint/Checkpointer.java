@@ -314,7 +314,8 @@ public final class Checkpointer {
                 cursor.landmark(),
                 rejects,
                 context.presentMs(),
-                cursor.changedOrder());
+                cursor.changedOrder(),
+                cursor.term());
         return new Storing(
                 new LedgerRecord.Published(checkpoint, parts),
                 copies,

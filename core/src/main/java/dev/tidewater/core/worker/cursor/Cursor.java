@@ -21,6 +21,7 @@ import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.ExchangeTime;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.holding.BinCursor;
 import dev.tidewater.core.worker.holding.Holding;
@@ -78,6 +79,8 @@ public final class Cursor implements BinCursor, AutoCloseable {
     private @Nullable LogReader reader;
     private long position;
     private SourceOrder order;
+    /// See [ExchangeTime].
+    private long term;
     /// Whether the record at the position has begun to take effect.
     private boolean isMidRecord;
 
@@ -120,6 +123,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
         this.clock = new SourceClock(runner, context.layout().spec().trialEvents());
         this.firstOrder = SourceOrder.first(context.layout(), stage);
         this.order = requireNonNullElse(start.order(), firstOrder);
+        this.term = start.term();
         this.position = start.offset();
         this.ownMs = runner.hasRewound() ? start.timeMs() : -1;
         this.startLandmark = start.landmark();
@@ -256,8 +260,10 @@ public final class Cursor implements BinCursor, AutoCloseable {
             next = clock.orderAfter(record, control, order, toMs);
             toMs = Math.max(toMs, SourceClock.timeAfter(record, control, order, next));
             mayDefer &= !next.waits();
-        } else if (control instanceof Control.Frontier(long passedMs)) {
-            toMs = Math.max(toMs, passedMs);
+        } else if (control != null) {
+            ExchangeTime after = new ExchangeTime(toMs, term).after(control);
+            toMs = after.timeMs();
+            term = after.term();
         }
         if (!upgrades.isLoadedThrough(toMs)) {
             return false;
@@ -311,7 +317,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
     /// Moves some of its bins to a new cursor at the same place.
     Cursor splitOff(Predicate<Holding> which) {
         Checkpoint here = new Checkpoint(
-                CheckpointId.ORIGIN, position, timeMs(), List.of(), versions(), landmark(), null, 0, order);
+                CheckpointId.ORIGIN, position, timeMs(), List.of(), versions(), landmark(), null, 0, order, term);
         Cursor part = new Cursor(context, lane, runner, listener, here);
         part.isWarm = isWarm;
         part.neededBefore = neededBefore;
@@ -322,6 +328,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
     private void takeFrom(Cursor other, List<Holding> holdings) {
         timetable.absorb(other.timetable, Math.max(position, other.position));
         isMidRecord |= other.isMidRecord;
+        term = Math.max(term, other.term);
         loadedMs = Math.min(loadedMs, other.loadedMs);
         levelMs = Math.max(levelMs, other.levelMs);
         dispatcher.absorb(other.dispatcher);
@@ -476,6 +483,10 @@ public final class Cursor implements BinCursor, AutoCloseable {
     @Override
     public SourceOrder order() {
         return order;
+    }
+
+    public long term() {
+        return term;
     }
 
     /// As a checkpoint taken here has to record it.

@@ -12,6 +12,7 @@ import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.ExchangeTime;
 import dev.tidewater.core.wire.ExchangeValue;
 import dev.tidewater.core.worker.context.WriterContext;
 import java.util.HashMap;
@@ -127,11 +128,12 @@ final class ExchangeScan implements AutoCloseable {
 
     private boolean showsPassing(LogRecord record) {
         if (record.key().isNull() && record.header(CONTROL_HEADER) != null) {
-            if (Control.read(record.value(), context.signer(), lane) instanceof Control.Frontier(long timeMs)) {
-                frontierMs = Math.max(frontierMs, timeMs);
-                return timeMs > suspect.id.timeMs();
-            }
-            return false;
+            // Even a frontier that does not count rests on a report.
+            long timeMs = ExchangeTime.START
+                    .after(Control.read(record.value(), context.signer(), lane))
+                    .timeMs();
+            frontierMs = Math.max(frontierMs, timeMs);
+            return timeMs > suspect.id.timeMs();
         }
         try {
             long timeMs = value.read(record.value()).timeMs;

@@ -62,6 +62,23 @@ class AggregatorTest {
     }
 
     @Test
+    void aNewTermStartsWithNoReports() {
+        report(1, FIRST, ALL, 90);
+        board.reporters.beginTerm(7);
+        board.reporters.setEvicted(SECOND, Set.of());
+        report(1, FIRST, ALL, 95);
+        report(2, SECOND, ALL, 80);
+        run(2_000);
+        assertThat(records(new LaneId(1, 0))).containsExactly(new Control.TermFrontier(0, 7));
+
+        board.reporters.setEvicted(FIRST, Set.of(1L));
+        run(1);
+        report(3, FIRST, ALL, 50);
+        run(2_000);
+        assertThat(records(new LaneId(1, 0))).endsWith(new Control.TermFrontier(50, 7));
+    }
+
+    @Test
     void itsFenceWaitsForTheFrontiersThatAreOnTheirWay() {
         log.cutOff();
         report(1, FIRST, ALL, 90);

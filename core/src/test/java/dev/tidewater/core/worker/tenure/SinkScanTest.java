@@ -155,7 +155,8 @@ class SinkScanTest {
                         null,
                         null,
                         takenMs,
-                        null),
+                        null,
+                        0),
                 List.of(new LedgerRecord.Part(BIN, 1, CheckpointId.ORIGIN))));
         rig.record(new LedgerRecord.Evicted(1, OTHER.id(), "silent"));
         rig.assign(2, SELF, Tenure.AT_ONCE);
