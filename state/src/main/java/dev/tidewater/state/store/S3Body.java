@@ -16,20 +16,23 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import software.amazon.awssdk.core.sync.RequestBody;
 
 /// A file on its way to S3, which wants its length and checksum first. A small one is kept in the pieces that it was
 /// written in. A large one might not fit the heap, so it is written again whenever it is read. If it then comes out
-/// short or different, the server refuses it.
+/// short or different, its last bytes are withheld, so that no server takes it.
 final class S3Body implements AutoCloseable {
     static final int MOST_KEPT_BYTES = 8 << 20;
     private static final int PIPE_BYTES = 256 << 10;
+    private static final String CHANGED = "the source of a file has changed while it was being sent";
 
     private final CheckpointStore.Content content;
     private final List<byte[]> pieces = new ArrayList<>();
     private final CRC32C checksum = new CRC32C();
     private long size;
 
+    private volatile boolean hasChanged;
     private InputStream pipe = InputStream.nullInputStream();
     private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
 
@@ -87,9 +90,42 @@ final class S3Body implements AutoCloseable {
                         }
                     },
                     Thread.ofPlatform().daemon().name("s3-body")::start);
-            return in;
+            return checked(in);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private InputStream checked(InputStream again) {
+        return new CheckedInputStream(again, new CRC32C()) {
+            private long left = size;
+
+            @Override
+            public int read(byte[] into, int offset, int length) throws IOException {
+                if (left == 0) {
+                    return -1;
+                }
+                int count = super.read(into, offset, (int) Math.min(length, left));
+                if (count < 0 || (count == left && getChecksum().getValue() != checksum.getValue())) {
+                    hasChanged = true;
+                    throw new IOException(CHANGED);
+                }
+                left -= count;
+                return count;
+            }
+
+            @Override
+            public int read() throws IOException {
+                byte[] one = new byte[1];
+                return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+            }
+        };
+    }
+
+    /// The SDK passes a reader's failure on in several kinds of exception, not all of which would be retried.
+    void failIfChanged(RuntimeException cause) throws IOException {
+        if (hasChanged) {
+            throw new IOException(CHANGED, cause);
         }
     }
 

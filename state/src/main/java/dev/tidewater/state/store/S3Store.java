@@ -132,10 +132,14 @@ final class S3Store implements CheckpointStore {
 
     @Override
     public void put(String folder, String name, Content content) throws IOException {
-        try (S3Body body = new S3Body(content)) {
+        S3Body body = new S3Body(content);
+        try (body) {
             call(() -> client.putObject(
                     request -> request.bucket(bucket).key(key(folder, name)).checksumCRC32C(body.checksum()),
                     body.toRequestBody()));
+        } catch (RuntimeException e) {
+            body.failIfChanged(e);
+            throw e;
         }
     }
 

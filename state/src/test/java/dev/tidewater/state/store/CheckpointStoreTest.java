@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,6 +62,7 @@ class CheckpointStoreTest {
             url = server.url("bucket/some/odd%20job");
             awaitReady(store);
             assertContract(store);
+            assertLargeFilesAreWholeOrAbsent(store);
             assertThat(((S3Store) store).readCheaply("lane", "one", 0, new byte[1], 1))
                     .isTrue();
         }
@@ -83,6 +85,23 @@ class CheckpointStoreTest {
         assertThatThrownBy(() -> CheckpointStore.open(url))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageNotContaining("secret");
+    }
+
+    /// Their content is written more than once, and its source may go bad in between.
+    private static void assertLargeFilesAreWholeOrAbsent(CheckpointStore store) throws IOException {
+        byte[] bytes = Driver.value(1, S3Body.MOST_KEPT_BYTES + 1);
+        store.put("large", "sound", out -> out.write(bytes));
+        assertThat(Arrays.equals(store.get("large", "sound"), bytes)).isTrue();
+        for (int spoiltBytes : new int[] {100, bytes.length}) {
+            AtomicInteger writes = new AtomicInteger();
+            assertThatThrownBy(() -> store.put(
+                            "large",
+                            "spoilt",
+                            out -> out.write(writes.getAndIncrement() == 0 ? bytes : new byte[spoiltBytes])))
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining("has changed");
+        }
+        assertThat(store.list("large")).containsExactly("sound");
     }
 
     private void assertContract(CheckpointStore store) throws IOException {
