@@ -46,7 +46,10 @@ final class StoreClaim {
     }
 
     private static List<String> demandOnly(CheckpointStore store, String url, String job) throws IOException {
-        List<String> claims = store.list(FOLDER);
+        // A folder's marker in S3 has no name, and a write that was cut short leaves a temporary file.
+        List<String> claims = store.list(FOLDER).stream()
+                .filter(name -> !name.isEmpty() && !name.endsWith(".tmp"))
+                .toList();
         if (!List.of(job, PROBE).containsAll(claims)) {
             throw new UserError(
                     "The store " + url + " belongs to another job. Give each job a directory or prefix of its own.");
