@@ -18,6 +18,11 @@ import java.util.stream.IntStream;
 final class Steps {
     private record Route(LaneId lane, int from, int to, boolean toStandby) {}
 
+    /// A step to a standby hands over a hundredth of its stage, so that the handoffs can be spaced out.
+    private static final int HANDOFFS_PER_STAGE = 100;
+
+    private static final int LEAST_HANDED_BINS = 4;
+
     private Steps() {}
 
     /// Steps with nothing to copy come first, and then those off the busiest hosts.
@@ -35,20 +40,28 @@ final class Steps {
                 routes.computeIfAbsent(route, _ -> new ArrayList<>()).add(bin);
             }
         }
+        Map<Integer, Long> stageBins =
+                bins.stream().collect(Collectors.groupingBy(bin -> bin.lane().stage(), Collectors.counting()));
         return routes.keySet().stream()
                 .sorted(Comparator.comparing((Route route) -> !route.toStandby())
                         .thenComparingDouble(route -> -busy[route.from()]))
-                .flatMap(route -> split(hosts, route, requireNonNull(routes.get(route))).stream())
+                .flatMap(route ->
+                        split(hosts, route, requireNonNull(routes.get(route)), mostBins(route, stageBins)).stream())
                 .toList();
     }
 
-    private static List<Step> split(List<Host> hosts, Route route, List<BinLoad> bins) {
+    private static int mostBins(Route route, Map<Integer, Long> stageBins) {
+        long share = stageBins.getOrDefault(route.lane().stage(), 0L) / HANDOFFS_PER_STAGE;
+        return route.toStandby() ? Math.clamp(share, LEAST_HANDED_BINS, Step.MAX_BINS) : Step.MAX_BINS;
+    }
+
+    private static List<Step> split(List<Host> hosts, Route route, List<BinLoad> bins, int mostBins) {
         List<Step> steps = new ArrayList<>();
         for (int first = 0; first < bins.size(); ) {
             int end = first + 1;
             long bytes = bins.get(first).bytes();
             while (end < bins.size()
-                    && end - first < Step.MAX_BINS
+                    && end - first < mostBins
                     && (route.toStandby() || bytes + bins.get(end).bytes() <= Step.MAX_BYTES)) {
                 bytes += bins.get(end++).bytes();
             }

@@ -10,21 +10,6 @@ import org.junit.jupiter.api.Test;
 
 /// What a leader should do, and does not yet.
 class ShortfallsTest {
-    /// A bin's events wait some 50 ms at its handoff. With a fifth of all bins in one second, that is over 1% of them.
-    @Test
-    @KnownBug(id = "K2-38", failsWith = "bins handed over in the first second")
-    void aDrainToStandbysHandsOverAFewBinsAtATime() {
-        Rig rig = Rig.running(4, 1);
-        rig.run(5_000);
-        int before = rig.worker("w0").bins();
-        rig.await(rig.leader().drain("w0"));
-        rig.run(1_000);
-
-        assertThat(before - rig.worker("w0").bins())
-                .as("bins handed over in the first second")
-                .isLessThanOrEqualTo(rig.leader().status().bins() / 10);
-    }
-
     @Test
     @KnownBug(id = "K2-27", failsWith = "bins that wait though their standbys are warm")
     void aNewLeaderPromotesStandbysWhileTheStoreIsAway() {

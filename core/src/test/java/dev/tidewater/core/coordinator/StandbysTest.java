@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.core.coordinator.lanes.LongReplay;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
+import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.ledger.LedgerRecord.Assign;
@@ -101,6 +102,40 @@ class StandbysTest {
         assertThat(rig.bins()).containsExactly(94, 154);
         assertThat(followed(rig)).containsExactly(154, 94);
         assertThat(rig.records(Follow.class)).hasSize(follows);
+    }
+
+    /// A bin's events wait some 50 ms at its handoff. With a fifth of all bins in one second, that is 1% of them.
+    @Test
+    void aDrainToStandbysHandsOverAFewBinsEachSecondWhileEventsFlow() {
+        Rig rig = underLoad();
+        PlanView plan = rig.await(rig.leader().drain("w0"));
+        assertThat(plan.expectedMs()).isGreaterThan(7_000);
+
+        for (int second = 0; second < 12; second++) {
+            int before = rig.worker("w0").bins();
+            rig.run(1_000);
+            assertThat(before - rig.worker("w0").bins()).isLessThanOrEqualTo(BINS / 15);
+        }
+        assertThat(rig.worker("w0").bins()).isZero();
+    }
+
+    @Test
+    void aWorkerThatIsStoppingIsEmptiedAtOnce() {
+        Rig rig = underLoad();
+        rig.writer("w0").leaving = true;
+        rig.run(2_000);
+
+        assertThat(rig.worker("w0").bins()).isZero();
+    }
+
+    private static Rig underLoad() {
+        Rig rig = covered(4);
+        rig.writers.values().forEach(writer -> {
+            writer.diskBytes = 1L << 40;
+            writer.eventsPerSecond = 1_000;
+        });
+        rig.run(1_000);
+        return rig;
     }
 
     @Test

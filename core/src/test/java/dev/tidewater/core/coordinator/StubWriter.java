@@ -36,6 +36,7 @@ public final class StubWriter {
     Site site = Site.UNKNOWN;
     long standbyBehindMs;
     double busy;
+    double eventsPerSecond;
     boolean first;
     public int format = Formats.NEWEST;
     public int coordinatorsFormat = Formats.NEWEST;
@@ -133,7 +134,7 @@ public final class StubWriter {
             lanes.add(new WorkerMessage.LaneLoad(
                     lane, clock.wallMs(), bins, idle, idle, Collections.nCopies(bins.size(), 1L << 20)));
         });
-        return new WorkerMessage.Load(writer.id(), busy, 0, 0, 0, 0, lagMs, diskBytes, null, lanes);
+        return new WorkerMessage.Load(writer.id(), busy, eventsPerSecond, 0, 0, 0, lagMs, diskBytes, null, lanes);
     }
 
     private void act(LaneId lane, LaneLedger ledger, LaneLedger.Group group, Tenure head) {

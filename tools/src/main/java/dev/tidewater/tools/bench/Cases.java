@@ -4,6 +4,7 @@ import static dev.tidewater.tools.bench.Case.GIB;
 import static dev.tidewater.tools.bench.Case.MIB;
 
 import dev.tidewater.kafka.Durability;
+import dev.tidewater.tools.load.Output;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -32,6 +33,7 @@ final class Cases {
                     c.atMost("steady_scores_p99_ms", 25);
                     c.atMost("scores_p99_ms", 25);
                     c.atMost("p99_ratio", 1.25);
+                    keepsPromiseFour(c);
                     c.atMost("alerts_p99_ms", 50);
                     c.atMost("vehicle_windows_p99_ms", 500);
                     c.atMost("fleet_windows_p99_ms", 500);
@@ -229,6 +231,7 @@ final class Cases {
         hasTrueShape(c, 350_000);
         c.atMost("scores_p99_ms", 50);
         c.atMost("p99_ratio", 2);
+        keepsPromiseFour(c);
     }
 
     private static void moves(Case c, Disturbance how, long stateBytes) {
@@ -236,12 +239,19 @@ final class Cases {
         c.stateBytes = stateBytes;
         c.workerMemory = 4 * GIB;
         c.atMost("p99_ratio", 1.25);
+        keepsPromiseFour(c);
         c.atMost("moved_p99_ratio", 2);
         c.atMost("worst_second_p99_ms", 50);
         c.atMost("scores_max_ms", 100);
         c.atMost("alerts_p99_ratio", 2);
         c.atMost("vehicle_windows_p99_ratio", 2);
         c.atMost("fleet_windows_p99_ratio", 2);
+    }
+
+    /// By the move alone, for each sink. One that has no output in that time misses it, as unproven.
+    private static void keepsPromiseFour(Case c) {
+        c.atMost("during_p99_ratio", 2);
+        Output.Route.FLEET.others().forEach(output -> c.atMost(output.name() + "_during_p99_ratio", 2));
     }
 
     private static void movesOneBin(Case c, long stateBytes) {

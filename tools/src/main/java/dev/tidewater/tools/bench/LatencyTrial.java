@@ -135,6 +135,7 @@ final class LatencyTrial {
         ratio("p99_ratio", scores, before);
         Summary moving = latencies.summary(SCORES, during);
         put("during_p99_ms", moving, moving.p99Ms());
+        ratio("during_p99_ratio", moving, before);
         put("worst_second_p99_ms", scores, scores.worstSecondP99Ms());
         put("scores_max_ms", scores, scores.maxMs());
         Summary moved = latencies.summary(Cohorts.MOVED, whole);
@@ -161,6 +162,10 @@ final class LatencyTrial {
             Summary other = latencies.summary(output.name(), whole);
             put(output.name() + "_p99_ms", other, other.p99Ms());
             ratio(output.name() + "_p99_ratio", other, latencies.summary(output.name(), steady));
+            ratio(
+                    output.name() + "_during_p99_ratio",
+                    latencies.summary(output.name(), during),
+                    latencies.summary(output.name(), steady));
         }
     }
 

@@ -61,6 +61,7 @@ public final class Mover {
     private final Loads loads;
     private final Pacer pacer;
     private final CopySpacer spacer;
+    private final HandoffPace handoffs;
     private final Clock clock;
     /// By plan and step, until each one's end has been read back.
     private final SortedMap<Long, SortedMap<Integer, Move>> moves = new TreeMap<>();
@@ -90,6 +91,7 @@ public final class Mover {
         this.loads = loads;
         this.pacer = pacer;
         this.spacer = spacer;
+        this.handoffs = new HandoffPace(ledger.layout(), clock);
         this.clock = clock;
     }
 
@@ -134,6 +136,9 @@ public final class Mover {
     public void schedule() {
         long wallMs = clock.wallMs();
         pacer.setRelieving(relieving(wallMs));
+        handoffs.setFlowing(roster.latest().stream()
+                .flatMap(member -> loads.last(member).stream())
+                .anyMatch(load -> load.eventsPerSecond() > 0));
         Map<String, Double> counts = new HashMap<>();
         double total = 0;
         for (Move move : active) {
@@ -142,7 +147,7 @@ public final class Mover {
                 total += move.phaseMs() < PATIENCE_MS ? weightOf(move) : 0;
             }
             if (!move.mayCommit() && planOf(move).isDue(wallMs) && !mustRest(move)) {
-                move.allowCommit();
+                allowCommit(move);
                 spacer.pass(move.step().to().worker(), Pacer.LIGHTEST_STEP);
             }
         }
@@ -167,7 +172,7 @@ public final class Mover {
             } else if (total >= pacer.clusterSteps(worker)) {
                 move.waitFor("room under the cluster's limit on steps");
             } else if (mustRest(move)) {
-                move.waitFor("a rest between steps to the same worker");
+                move.waitFor("a rest between steps");
             } else {
                 double weight = weightOf(move);
                 start(move, weight, plan.isDue(wallMs));
@@ -215,7 +220,25 @@ public final class Mover {
     }
 
     private boolean mustRest(Move move) {
-        return !spacer.admits(move.step().to().worker()) && !isHurried(move);
+        boolean isTooSoon =
+                !spacer.admits(move.step().to().worker()) || (!handoffs.admits(move.step()) && isCopied(move));
+        return isTooSoon && !isHurried(move);
+    }
+
+    private static boolean isCopied(Move move) {
+        return move.phase() == Move.Phase.READY || move.hasStandby();
+    }
+
+    private void allowCommit(Move move) {
+        move.allowCommit();
+        if (isCopied(move)) {
+            handoffs.pass(move.step());
+        }
+    }
+
+    /// How long the handoffs of these steps take at least, whatever they have to copy.
+    public long handoffsMs(List<Step> steps) {
+        return handoffs.expectedMs(steps);
     }
 
     private boolean isHurried(Move move) {
@@ -239,7 +262,7 @@ public final class Mover {
     private void start(Move move, double weight, boolean isDue) {
         move.start();
         if (isDue) {
-            move.allowCommit();
+            allowCommit(move);
         }
         spacer.pass(move.step().to().worker(), weight);
         active.add(move);

@@ -63,7 +63,7 @@ public final class PlanViews {
                 bytes,
                 plan.steps().stream().mapToLong(Step::copyBytes).sum(),
                 bytes - pending.stream().mapToLong(Step::bytes).sum(),
-                pacer.expectedMs(pending),
+                Math.max(pacer.expectedMs(pending), mover.handoffsMs(pending)),
                 pending.size(),
                 completed,
                 stored.outcomes().size() - completed,
