@@ -33,6 +33,9 @@ final class KeyCommand extends ClusterAction {
             return place + ", which has no owner now.";
         }
         String owner = "%s, owned by %s in generation %d.".formatted(place, view.worker(), view.generation());
+        if (view.timeMs() > 0) {
+            owner += " As of " + Times.text(view.timeMs()) + ".";
+        }
         Map<String, String> values = view.values();
         if (values == null || values.isEmpty()) {
             return owner

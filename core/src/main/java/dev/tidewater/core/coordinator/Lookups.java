@@ -52,9 +52,9 @@ final class Lookups {
                 lanes.apply(new LaneId(stageIndex, lane)).ledger().status(bin).head();
         int number = stage.binNumber(lane, bin);
         if (head == null) {
-            return CompletableFuture.completedFuture(new KeyView(stageIndex, lane, number, null, 0, null));
+            return CompletableFuture.completedFuture(new KeyView(stageIndex, lane, number, null, 0, null, 0));
         }
-        KeyView place = new KeyView(stageIndex, lane, number, head.writer().worker(), head.generation(), null);
+        KeyView place = new KeyView(stageIndex, lane, number, head.writer().worker(), head.generation(), null, 0);
         CompletableFuture<KeyView> answer = new CompletableFuture<>();
         asked.put(++lastRequest, new Asked(place, clock.nowMs(), answer));
         outbox.send(
@@ -75,7 +75,8 @@ final class Lookups {
                             place.bin(),
                             place.worker(),
                             place.generation(),
-                            state.values()));
+                            state.values(),
+                            state.timeMs()));
         }
     }
 

@@ -168,5 +168,5 @@ public sealed interface WorkerMessage {
     record Upgraded(LaneId lane, List<JobVersion> versions) implements WorkerMessage {}
 
     /// The answer to [CoordinatorMessage.Inspect]: each value state as text, or null if the writer lacks the bin.
-    record KeyState(long request, @Nullable Map<String, String> values) implements WorkerMessage {}
+    record KeyState(long request, @Nullable Map<String, String> values, long timeMs) implements WorkerMessage {}
 }

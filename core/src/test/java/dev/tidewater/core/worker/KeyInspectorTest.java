@@ -62,8 +62,9 @@ class KeyInspectorTest {
                 new CoordinatorMessage.Inspect(1, 0, Base64.getEncoder().encodeToString(KEY)));
         rig.pass(400);
 
-        assertThat(rig.leader.keyStates)
-                .singleElement()
-                .satisfies(answer -> assertThat(answer.values()).containsValue("5000"));
+        assertThat(rig.leader.keyStates).singleElement().satisfies(answer -> {
+            assertThat(answer.values()).containsValue("5000");
+            assertThat(answer.timeMs()).isEqualTo(10);
+        });
     }
 }

@@ -152,6 +152,7 @@ public final class WorkerRig {
     public static final class Leader implements Link {
         final Queue<CoordinatorMessage> messages = new ArrayDeque<>();
         public final List<WorkerMessage.Heartbeat> heartbeats = new ArrayList<>();
+        final List<WorkerMessage.Load> loads = new ArrayList<>();
         final List<WorkerMessage.KeyState> keyStates = new ArrayList<>();
         final List<WorkerMessage.Frontier> frontiers = new ArrayList<>();
 
@@ -168,6 +169,8 @@ public final class WorkerRig {
                 frontiers.addAll(report.frontiers());
             } else if (message instanceof WorkerMessage.KeyState state) {
                 keyStates.add(state);
+            } else if (message instanceof WorkerMessage.Load load) {
+                loads.add(load);
             }
         }
 

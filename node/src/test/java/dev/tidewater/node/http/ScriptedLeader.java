@@ -149,7 +149,8 @@ final class ScriptedLeader {
                 77,
                 "worker-1",
                 9,
-                Map.of(usersText, call.query().get("key")));
+                Map.of(usersText, call.query().get("key")),
+                NOW_MS);
     }
 
     private PlanView preview(Request call) {

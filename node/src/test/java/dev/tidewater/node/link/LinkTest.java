@@ -166,7 +166,7 @@ class LinkTest {
             opened.add(first);
             first.getOutputStream().write(Frames.encode(directions(1)));
             eventually(() -> link.poll() != null);
-            KeyState large = new KeyState(1, Map.of("value", "x".repeat(100_000)));
+            KeyState large = new KeyState(1, Map.of("value", "x".repeat(100_000)), 0);
             for (int i = 0; i < 1_000; i++) {
                 link.sendToAll(large);
             }
@@ -233,7 +233,7 @@ class LinkTest {
     }
 
     private static KeyState message(long number) {
-        return new KeyState(number, Map.of());
+        return new KeyState(number, Map.of(), 0);
     }
 
     private static Directions directions(long term) {

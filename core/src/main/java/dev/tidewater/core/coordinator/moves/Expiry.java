@@ -13,7 +13,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/// Tells when a rebalance that was planned ahead of its time no longer does what it was made for.
+/// Tells when a rebalance no longer does what it was made for.
 final class Expiry {
     private final Roster roster;
     /// The most bins that the plan ever gives each destination, with those that it had.
@@ -42,14 +42,15 @@ final class Expiry {
             return "its time passed over an hour ago";
         }
         String worker = step.to().worker();
-        if (stored.startAtMs() == 0 || step.from().worker().equals(worker)) {
+        if (step.from().worker().equals(worker)) {
             return null;
         }
         int owned = roster.members().stream()
                 .filter(member -> member.worker().equals(worker) && !member.isDoomed())
                 .mapToInt(member -> member.count(LaneShare::newest))
                 .sum();
-        return owned + bins > mostBins.getOrDefault(worker, Integer.MAX_VALUE)
+        // The step must bring the worker nearer to that.
+        return owned + bins / 2.0 > mostBins.getOrDefault(worker, Integer.MAX_VALUE)
                 ? worker + " has been given other bins since the plan was made"
                 : null;
     }

@@ -9,10 +9,12 @@ import org.jspecify.annotations.Nullable;
 /// @param worker null while the bin has no owner
 /// @param generation of the owner's tenure, or 0
 /// @param values each value state as text, or null if the owner did not answer or is behind
+/// @param timeMs the values reflect all input before this logical time; 0 if it is not known
 public record KeyView(
         int stage,
         int lane,
         int bin,
         @Nullable String worker,
         int generation,
-        @Nullable Map<String, String> values) {}
+        @Nullable Map<String, String> values,
+        long timeMs) {}

@@ -19,7 +19,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
 /// Answers the leader's questions about a key's state. An answer waits until the bin has applied all that its lane held
-/// when the question came, so it is never older than an output or an answer that anyone has seen.
+/// when the question came, so it is never older than an output or an answer that anyone has seen. Where the lane waits
+/// for
+/// frontiers, later input may be saved already, so the answer has its time.
 public final class KeyInspector {
     /// The leader has given up by then.
     private static final long PATIENCE_MS = 5_000;
@@ -92,7 +94,8 @@ public final class KeyInspector {
                 return false;
             }
         }
-        link.sendToLeader(new WorkerMessage.KeyState(question.request, values == null ? null : shortened(values)));
+        link.sendToLeader(new WorkerMessage.KeyState(
+                question.request, values == null ? null : shortened(values), values == null ? 0 : question.endMs));
         return true;
     }
 

@@ -22,6 +22,8 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlanningTest {
     private static final long DAY_MS = 86_400_000;
@@ -209,6 +211,26 @@ class PlanningTest {
 
         assertThat(rig.leader().status().movesPending()).isZero();
         assertThat(rig.bins()).allSatisfy(bins -> assertThat(bins).isBetween(112, 136));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 124", "120, 120"})
+    void aSavedRebalanceGoesAheadOnlyAsFarAsItStillEvensOut(int givenMeanwhile, int about) {
+        Rig rig = Rig.running(1, 0);
+        rig.startWriter("w1");
+        rig.run(500);
+        PlanView saved = rig.await(rig.leader().rebalance(Start.SAVE));
+        BinSet planned = saved.steps().stream()
+                .filter(step -> step.stage() == 0)
+                .map(MoveView::bins)
+                .reduce(BinSet.EMPTY, BinSet::union);
+        BinSet others = BinSet.of(BinSet.range(0, 240).minus(planned).stream().limit(givenMeanwhile));
+        rig.await(rig.leader().move(0, others, "w1", 0, Start.NOW));
+        rig.run(10_000);
+        rig.await(rig.leader().apply(saved.id(), 0));
+        rig.run(10_000);
+
+        assertThat(rig.worker("w1").bins()).isBetween(about - 8, about + 8);
     }
 
     @Test

@@ -1,0 +1,51 @@
+package dev.tidewater.core.worker;
+
+import static dev.tidewater.core.worker.WorkerRig.BIN;
+import static dev.tidewater.core.worker.WorkerRig.OTHER;
+import static dev.tidewater.core.worker.WorkerRig.SELF;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.testing.KnownBug;
+import org.junit.jupiter.api.Test;
+
+class ReportedLoadTest {
+    private final WorkerRig rig = new WorkerRig(new Echo());
+
+    @Test
+    void whatAFollowerHasReplayedIsNotItsLoad() {
+        WorkerRig owner = new WorkerRig(new Echo(), OTHER, rig.topics);
+        rig.assign(1, OTHER, Tenure.AT_ONCE);
+        rig.append(10, 500);
+        owner.pass(100);
+        rig.record(new LedgerRecord.Follow(1, BIN, SELF));
+        rig.pass(400);
+        rig.assign(2, SELF, Tenure.AT_ONCE);
+        owner.time.wallMs = 20;
+        owner.pass(4_000);
+        rig.pass(100);
+        rig.append(30, 7);
+        rig.pass(2_000);
+
+        assertThat(rig.values("out")).hasSize(507);
+        assertThat(rig.leader.loads)
+                .anyMatch(load -> load.eventsPerSecond() > 0)
+                .allMatch(load -> load.eventsPerSecond() <= 7);
+    }
+
+    @Test
+    @KnownBug(id = "dashboard-7", failsWith = "problems while every input is rejected")
+    void aJobThatRejectsEveryInputIsNotHealthy() {
+        rig.assign(1, SELF, Tenure.AT_ONCE);
+        for (int second = 1; second <= 60; second++) {
+            rig.time.wallMs = second * 1_000L;
+            rig.log.appender(rig.layout.stage(0).partition(0)).append(new Slice(), Slice.of(new byte[1]));
+            rig.pass(1_000);
+        }
+
+        assertThat(rig.values(rig.layout.graph().rejectsTopic())).hasSize(60);
+        assertThat(rig.problems()).as("problems while every input is rejected").isNotEmpty();
+    }
+}
