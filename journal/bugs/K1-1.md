@@ -9,3 +9,9 @@
 - **Not covered.** An append of the same leader that lands after its log has failed and been replaced. And if every ledger loses two elections that an exchange keeps,
   later stages wait until the term has caught up.
 - **Tests.** `DeposedFrontierTest`, `TakeoverTest.norBeforeTheExchangesIgnoreADeposedLeadersFrontiers`, `AggregatorTest.aNewTermStartsWithNoReports`.
+
+## Still open
+
+The two cases under "Not covered". In the first a record could be dropped, and in the second later stages wait. Both come from reasoning alone. No fix was tried.
+
+It has no test yet.

@@ -6,3 +6,9 @@
 - **Fix.** Each node keeps an open copy of the files that it has used. It lists the folder every 15 s, reads it back every ten minutes, and puts back what is gone or wrong.
 - **Cost.** A listing for each node of an upgraded job, and a second copy of each jar on its disk. The copies end with the process, so a file that is lost while all nodes are down has to come from a backup.
 - **Test.** `VersionFilesTest`
+
+## Still open
+
+A jar or recipe that the store loses while all nodes are down is not put back, although their disks had copies. No fix was tried.
+
+It has no test yet.

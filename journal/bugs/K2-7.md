@@ -8,3 +8,9 @@
 - **On another Kafka** nothing on our side can help: the copy has new numbers, and equal contents may be two events. The manual's conditions for producers stay.
 - **Cost.** After a real gap, a producer's sends fail only after `delivery.timeout.ms`. One more of Kafka's classes is changed at start.
 - **Test.** `PlainTopicTest.aBatchThatIsOutOfSequenceIsToBeSentAgainUnderItsOwnNumber`. The script with paused brokers doubled nothing.
+
+## Still open
+
+On a Kafka that is not Tidewater's own, a stock producer can still log an input twice, and it then counts twice. No fix was tried.
+
+It has no test yet.

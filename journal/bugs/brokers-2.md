@@ -12,3 +12,9 @@
 - **Cost.** With one broker away, a restart of another stops Kafka until the first is back or the command is given. So does a restart of all, with any number of brokers.
   Each broker that joins checks its logs' last segments. `tidewater-caught-up` and `REPORT` have new contents.
 - **Tests.** `ColdStartTest`, `CatchUpTest` and `LostDiskTest`. The scripts for brokers-2 and K2-4 now expect the wait for two empty disks, and lose nothing.
+
+## Still open
+
+Records are lost if two brokers get old disks, or an old and an empty one, while the third lags. Nothing makes them wait. No further fix was tried.
+
+It has no test yet.

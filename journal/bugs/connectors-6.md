@@ -10,3 +10,9 @@
 decompressed piece, which no budget counts.
 
 **Tests.** `FerryTest`, on misdated records. For connectors-5, only the script that found it.
+
+## Still open
+
+A run of 250 or more misdated records is believed, and the records after it take its time. No further fix was tried.
+
+It has no test yet.

@@ -10,3 +10,9 @@
 - **Failed attempt.** Finishing only the scans that had begun missed a stop that came between the assignment and the fence.
 - **Cost.** A record of format 4, and one request for the sinks' ends beside each scan. Until a job's format has risen, a stop during a replay is as before.
 - **Tests.** `ExpiredSinksTest.aStopBeforeTheBinsSendAgainIsAsGoodAsAny`, `LaneLedgerTest.aBinThatIsReleasedToAStoppedWriterIsParkedToo`. No test covers the line that `down` prints.
+
+## Still open
+
+`down` exits with 0 although it has named a worker that could not record where its output ends. A script does not notice. No fix was tried.
+
+It has no test yet.

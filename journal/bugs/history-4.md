@@ -9,3 +9,9 @@
 - **Cost.** Such brokers were supported. Clusters with ACLs need DescribeConfigs, and Kafka before 3.4 needs a setting.
 - **What is left.** If the expiry is lowered under a running job, `status` says so and the leader renews fences, but running workers go on. A stated value is believed.
 - **Tests.** `ForgetfulBrokerTest.anExpiryThatAConnectionCanOutlastIsRefusedAndIsNoticedByALogThatIsOpen`, `SecuredBrokerTest.brokersThatDoNotTellTheirLimitsAreRefusedUntilTheOperatorDoes`
+
+## Still open
+
+Running workers go on if the brokers' producer expiry is lowered, so a late request can again be appended twice. No fix was tried.
+
+It has no test yet.

@@ -10,3 +10,9 @@
   for ever on a worker whose indexes do not fit.
 - **Cost.** The thread's other keys wait for those reads, one at a time. Their processor time counts as the call's.
 - **Test.** `LargeInputsTest.anInputThatReadsMoreThanMemoryHoldsEnds` and `WaitingReadTest`
+
+## Still open
+
+A call still starts again at each cell that is only in the store. No fix was tried.
+
+It has no test yet.

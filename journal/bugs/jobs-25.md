@@ -6,3 +6,9 @@
 - **Fix.** Such a key refuses a new job, and an upgrade that brings it.
 - **Cost.** A job that has one keeps it, with the order as part of the key. Sorting it would part stored keys from their state.
 - **Test.** `StoredExactlyTest.aNewFlawRefusesOnlyNewJobs`
+
+## Still open
+
+In an existing job, equal keys whose linked sets differ in order still have separate state. No fix was tried.
+
+It has no test yet.

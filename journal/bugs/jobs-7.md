@@ -6,3 +6,9 @@
 - **Fix.** Every such field that can be stored is, from rules 4. One that cannot refuses a new job, and an upgrade that brings it.
 - **Cost.** A logger in a new job's state must be `transient`. An existing job goes on without such a field, since rejecting its every put would gain nothing.
 - **Test.** `StoredExactlyTest.ignoredFieldsAreKept` and `aNewFlawRefusesOnlyNewJobs`
+
+## Still open
+
+An existing job still drops an ignored field that cannot be stored, with no error. No fix was tried.
+
+It has no test yet.

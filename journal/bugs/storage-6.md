@@ -6,3 +6,9 @@
 - **Fix.** A node loads zstd and snappy when it starts.
 - **Cost.** A little time and memory at the start. A node that starts on a full disk still loads them at first use, and needs a restart if the disk is still full then.
 - **Test.** `NativeCodecsTest`
+
+## Still open
+
+A node that starts on a full disk loads zstd and snappy at first use. If the disk is still full then, its bins stop until it is restarted. No fix was tried.
+
+It has no test yet.

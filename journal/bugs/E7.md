@@ -1,0 +1,9 @@
+# E7: A reject after `merge` cannot be sent again
+
+**Open.**
+
+- **Found by** the outside test of operators' views.
+- **How it shows.** The reject holds the exchange's own encoding, and no source topic, partition or offset.
+- **Cause.** A later stage rejects the record that it read from its exchange.
+- **What was tried.** No fix was tried.
+- **Test.** None yet.

@@ -1,0 +1,3 @@
+# K1-17: A stall on a starved machine
+
+**Open.** See [K1-16](K1-16.md).

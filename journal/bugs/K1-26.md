@@ -1,0 +1,9 @@
+# K1-26: A bridge with a damaged checkpoint by 0.1.0 can wait for ever
+
+**Open.**
+
+- **Found by** reading the manual and the journal.
+- **How it shows.** The bridge never goes on if the records before that checkpoint were removed and no disk has a copy. A bridged topic that is deleted or made again stops its bridge too.
+- **Cause.** The ledger has [no count for such a checkpoint](../source-time.md).
+- **What was tried.** No fix was tried.
+- **Test.** None yet.

@@ -1,0 +1,3 @@
+# K1-30: A wait for a slow store
+
+**Open.** See [K2-20](K2-20.md).

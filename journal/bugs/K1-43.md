@@ -1,0 +1,3 @@
+# K1-43: A gap in the checks
+
+**Open.** See [K1-39](K1-39.md).

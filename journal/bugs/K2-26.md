@@ -1,0 +1,3 @@
+# K2-26: A wait for a slow store
+
+**Open.** See [K2-20](K2-20.md).

@@ -1,0 +1,3 @@
+# K2-34: A stall on a starved machine
+
+**Open.** See [K1-16](K1-16.md).

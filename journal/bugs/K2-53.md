@@ -1,0 +1,3 @@
+# K2-53: A gap in the checks
+
+**Open.** See [K1-39](K1-39.md).
