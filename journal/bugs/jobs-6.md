@@ -6,5 +6,5 @@
 - **Fix.** Only `KnownContainers` are stored, and any other rejects its input. A class that starts with one refuses a new job. It applies from rules 4.
 - **`verify`** runs the same codec, so it could not tell. That goes for all faults of a codec.
 - **Replays.** By rules 3, the classes and inputs of `experiments/old-codecs/Zoo.java` gave the answers of 0.3.0, in both editions, as state, keys and sinks.
-- **Cost.** Some that did no harm are refused too, such as a library's plain list or a synchronized `LinkedHashMap`.
+- **Cost.** Some that did no harm are refused too, such as a library's plain list. See also [codecs-4](codecs-4.md).
 - **Test.** `StoredExactlyTest`, where seeded changes must match those of a twin that is never stored.

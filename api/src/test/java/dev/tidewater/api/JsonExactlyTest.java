@@ -134,6 +134,70 @@ class JsonExactlyTest {
         assertThat(read(Without.class, "{'inner':{}}").inner.cents).isZero();
     }
 
+    static final class Checked {
+        private int hz = 50;
+
+        public void setRate(int rate) {
+            hz = atLeastTen(rate);
+        }
+    }
+
+    static final class CheckedPrice {
+        private int mCents;
+
+        public void setCents(int cents) {
+            mCents = atLeastTen(cents);
+        }
+    }
+
+    static final class Dated {
+        public Integer year;
+
+        public void setShortYear(int digits) {
+            year = 1900 + atLeastTen(digits);
+        }
+    }
+
+    private static int atLeastTen(int number) {
+        if (number < 10) {
+            throw new IllegalArgumentException("too low");
+        }
+        return number;
+    }
+
+    @Test
+    void aSetterThatChecksIsNeededOnlyWhereAZeroWouldBeMadeUp() {
+        assertThat(read(Checked.class, "{}").hz).isEqualTo(50);
+        assertThat(read(Dated.class, "{'year':1999}").year).isEqualTo(1999);
+        assertThat(read(CheckedPrice.class, "{'cents':10}").mCents).isEqualTo(10);
+        refused(() -> read(CheckedPrice.class, "{'sents':10}"), "cents is missing");
+    }
+
+    static final class Reading {
+        private boolean alarm;
+        private long cents = 0;
+
+        @JsonCreator
+        Reading(@JsonProperty("temp") int temp) {
+            alarm = temp > 90;
+        }
+
+        public boolean isAlarm() {
+            return alarm;
+        }
+
+        public long getCents() {
+            return cents;
+        }
+    }
+
+    @Test
+    void whatACreatorWorksOutNeedNotBeGiven() {
+        assertThat(read(Reading.class, "{'temp':20,'cents':1}").isAlarm()).isFalse();
+        assertThat(read(Reading.class, "{'temp':95,'cents':1}").isAlarm()).isTrue();
+        refused(() -> read(Reading.class, "{'temp':95,'sents':1}"), "cents is missing");
+    }
+
     static final class Real {
         public double value;
     }

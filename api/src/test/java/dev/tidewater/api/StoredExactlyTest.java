@@ -100,18 +100,32 @@ class StoredExactlyTest {
             LinkedBlockingQueue::new,
             () -> new ConcurrentSkipListSet<>(Comparator.reverseOrder()),
             () -> new TreeSet<Integer>().descendingSet(),
+            CopyOnWriteArraySet::new,
+            () -> new LinkedHashSet<Integer>().reversed(),
+            () -> new ArrayDeque<Integer>().reversed(),
+            () -> Collections.newSetFromMap(new LinkedHashMap<>()),
+            () -> Collections.newSetFromMap(new TreeMap<>()),
+            () -> Collections.synchronizedSet(new LinkedHashSet<>()),
+            () -> Collections.synchronizedSet(new TreeSet<>()),
+            () -> Collections.synchronizedCollection(new LinkedHashSet<>()),
             () -> Collections.synchronizedList(new ArrayList<>()));
 
     private static final List<Supplier<Collection<Integer>>> ODD = List.of(
             LastTwo::new,
             PriorityBlockingQueue::new,
-            CopyOnWriteArraySet::new,
             () -> new ArrayBlockingQueue<>(2),
             () -> new LinkedBlockingDeque<>(3),
             () -> Collections.asLifoQueue(new ArrayDeque<>()),
-            () -> Collections.synchronizedSet(new TreeSet<>()),
-            () -> Collections.synchronizedCollection(new LinkedHashSet<>()),
-            () -> Collections.newSetFromMap(new TreeMap<>()));
+            () -> new LinkedBlockingDeque<Integer>(3).reversed(),
+            () -> Collections.synchronizedCollection(new LastTwo()),
+            () -> Collections.newSetFromMap(new IdentityHashMap<>()),
+            () -> Collections.newSetFromMap(new LinkedHashMap<>(4, 1, true)),
+            () -> Collections.newSetFromMap(new LinkedHashMap<>() {
+                @Override
+                protected boolean removeEldestEntry(Map.Entry<Integer, Boolean> eldest) {
+                    return super.size() > 2;
+                }
+            }));
 
     @Property(tries = 50, seed = "1")
     void aCollectionFollowsItsTwinOrIsRefused(@ForAll long seed) {
@@ -142,6 +156,9 @@ class StoredExactlyTest {
         for (Supplier<Map<Integer, Integer>> kind : List.<Supplier<Map<Integer, Integer>>>of(
                 LinkedHashMap::new,
                 ConcurrentSkipListMap::new,
+                () -> new LinkedHashMap<Integer, Integer>().reversed(),
+                () -> Collections.synchronizedMap(new LinkedHashMap<>()),
+                () -> Collections.synchronizedMap(new LinkedHashMap<>(4, 1, true)),
                 () -> new TreeMap<>(Comparator.reverseOrder()),
                 () -> new LinkedHashMap<>(4, 1, true))) {
             Map<Integer, Integer> twin = kind.get();
@@ -186,7 +203,25 @@ class StoredExactlyTest {
         }
         assertThat(stored(new Shielded(new HashSet<>(Set.of(2, 1)))).all).containsExactly(1, 2);
         refused(new Table(new IdentityHashMap<>()), "IdentityHashMap cannot be stored");
-        refused(new Table(Collections.synchronizedMap(new LinkedHashMap<>(4, 1, true))), "cannot be stored");
+        refused(new Table(new LinkedHashMap<Integer, Integer>(4, 1, true).reversed()), "cannot be stored");
+    }
+
+    record Groups(Set<Shielded> all) {}
+
+    record Listeners(CopyOnWriteArraySet<Integer> all) {}
+
+    @Test
+    void aWrapperHidesNeitherAnOrderNorItsLack() {
+        Shielded hashed = new Shielded(new HashSet<>(Set.of(1)));
+        Shielded linked = new Shielded(new LinkedHashSet<>(List.of(3, 2)));
+        assertThat(stored(stored(new Groups(new HashSet<>(Set.of(hashed, linked))))).all)
+                .containsExactlyInAnyOrder(hashed, linked);
+
+        Set<Integer> concurrent = Collections.newSetFromMap(new ConcurrentHashMap<>());
+        concurrent.addAll(List.of(16, 1));
+        assertThat(stored(new Numbers(concurrent)).all).containsExactly(1, 16);
+        assertThat(stored(new Listeners(new CopyOnWriteArraySet<>(List.of(2, 1)))).all)
+                .containsExactly(2, 1);
     }
 
     record Ranked(ConcurrentSkipListSet<Integer> all) {}

@@ -34,6 +34,8 @@ enum Arrangement {
     REVERSED('S'),
     BY_CONSTANT('e'),
     INSERTED('i'),
+    /// The reversed view of a linked set or map, where what is added comes first.
+    PREPENDED('I'),
     ACCESSED('a'),
     /// By hashes, which may differ between processes. It is stored sorted, and comes back in that order.
     NONE('n');
@@ -132,6 +134,7 @@ enum Arrangement {
             case REVERSED -> new TreeSet(Collections.reverseOrder());
             case BY_CONSTANT -> EnumSet.noneOf((Class) elementType);
             case INSERTED, ACCESSED -> new LinkedHashSet<>();
+            case PREPENDED -> new LinkedHashSet<@Nullable Object>().reversed();
             case NONE -> new UnorderedSet();
         };
     }
@@ -142,6 +145,7 @@ enum Arrangement {
             case SORTED -> new TreeMap();
             case REVERSED -> new TreeMap(Collections.reverseOrder());
             case BY_CONSTANT -> new EnumMap(keyType);
+            case PREPENDED -> new LinkedHashMap<@Nullable Object, @Nullable Object>().reversed();
             case NONE -> new UnorderedMap();
             default -> new LinkedHashMap<>(16, 0.75f, this == ACCESSED);
         };

@@ -13,6 +13,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -63,17 +65,24 @@ record ContainerStorer(
         if (own == null ? altersAJdkClass(type) && !Arrangement.isStandIn(container) : type != declared) {
             throw Storers.notDeclared(container, declared);
         }
-        if (isExact
-                && !(own == null ? KnownContainers.isArranged(container) : KnownContainers.isRemade(container, own))) {
+        if (!isExact) {
+            return own == null ? Arrangement.of(container, keyType.isEnum()) : asItIs(Arrangement.isHashed(container));
+        }
+        Arrangement known = own == null
+                ? KnownContainers.arrangementOf(container, keyType.isEnum())
+                : KnownContainers.isRemade(container, own) ? asItIs(KnownContainers.isUnordered(container)) : null;
+        if (known == null) {
             throw new IllegalArgumentException(
                     ("a %s cannot be stored, since it may have a bound or an order that would be lost:"
                                     + " use an ArrayList, ArrayDeque, PriorityQueue, or a hashed, linked or tree set or map")
                             .formatted(type.getName()));
         }
-        if (own == null) {
-            return Arrangement.of(container, keyType.isEnum());
-        }
-        return Arrangement.isHashed(container) ? Arrangement.NONE : Arrangement.INSERTED;
+        return known;
+    }
+
+    /// For the declared class, which orders its items itself.
+    private static Arrangement asItIs(boolean isUnordered) {
+        return isUnordered ? Arrangement.NONE : Arrangement.INSERTED;
     }
 
     @Override
@@ -123,7 +132,11 @@ record ContainerStorer(
                     : (Collection<@Nullable Object>) Instances.make(own);
             collection.clear();
             for (int i = 0; i < count; i++) {
-                collection.add(keys.read(in, inside));
+                if (arrangement == Arrangement.PREPENDED && collection instanceof SequencedSet<@Nullable Object> set) {
+                    set.addLast(keys.read(in, inside));
+                } else {
+                    collection.add(keys.read(in, inside));
+                }
             }
             return collection;
         }
@@ -132,7 +145,12 @@ record ContainerStorer(
                 : (Map<@Nullable Object, @Nullable Object>) Instances.make(own);
         map.clear();
         for (int i = 0; i < count; i++) {
-            map.put(keys.read(in, inside), values.read(in, inside));
+            if (arrangement == Arrangement.PREPENDED
+                    && map instanceof SequencedMap<@Nullable Object, @Nullable Object> sequenced) {
+                sequenced.putLast(keys.read(in, inside), values.read(in, inside));
+            } else {
+                map.put(keys.read(in, inside), values.read(in, inside));
+            }
         }
         return map;
     }

@@ -76,7 +76,7 @@ public final class Fields {
         boolean isSame = again.length() == length;
         for (int i = 0; isSame && i < length; i++) {
             byte given = out.array()[from + i];
-            // A constructor may wrap a set or map that has no order, which hides that its stand-in has none.
+            // A library's view may wrap a set or map that has no order, which hides that its stand-in has none.
             isSame = given == again.array()[i]
                     || (given == Arrangement.NONE.tag && again.array()[i] == Arrangement.INSERTED.tag);
         }

@@ -7,7 +7,7 @@ import java.util.AbstractMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
+import java.util.Deque;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -22,6 +22,8 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Properties;
 import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -29,6 +31,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.LinkedTransferQueue;
@@ -57,26 +60,58 @@ final class KnownContainers {
             ConcurrentHashMap.KeySetView.class,
             ConcurrentLinkedQueue.class,
             ConcurrentLinkedDeque.class,
+            CopyOnWriteArraySet.class,
             LinkedTransferQueue.class);
 
     private static final Set<Class<?>> PLAIN_IF_UNBOUNDED =
             Set.of(LinkedBlockingQueue.class, LinkedBlockingDeque.class);
 
-    private static final Set<Class<?>> PLAIN_IF_HASHED = Set.of(
-            Collections.synchronizedSet(Set.of()).getClass(),
-            Collections.synchronizedMap(Map.of()).getClass());
+    private static final Set<Class<?>> REVERSED_LINKED = Set.of(
+            new LinkedHashSet<>().reversed().getClass(),
+            new LinkedHashMap<>().reversed().getClass());
+
+    private static final Class<?> REVERSED_DEQUE = new ArrayDeque<>().reversed().getClass();
 
     private KnownContainers() {}
 
-    /// Whether what its [Arrangement] makes can stand in for it.
-    static boolean isArranged(Object container) {
+    /// The arrangement whose collection or map can stand in for it, or null if there is none.
+    ///
+    /// @param ofEnums whether the elements or keys are declared as an enum
+    static @Nullable Arrangement arrangementOf(Object container, boolean ofEnums) {
+        if (Wrappers.forwards(container)) {
+            Arrangement inner = arrangementOf(Wrappers.inside(container), ofEnums);
+            return inner == Arrangement.ACCESSED && container instanceof Set ? null : inner;
+        } else if (Wrappers.shields(container)) {
+            return isUnordered(container) ? Arrangement.NONE : Arrangement.INSERTED;
+        } else if (REVERSED_LINKED.contains(container.getClass())) {
+            Object base = container instanceof SequencedMap<?, ?> map
+                    ? map.reversed()
+                    : ((SequencedSet<?>) container).reversed();
+            Arrangement inner = arrangementOf(base, ofEnums);
+            return inner == Arrangement.INSERTED || inner == Arrangement.NONE ? Arrangement.PREPENDED : null;
+        } else if (container.getClass() == REVERSED_DEQUE) {
+            return arrangementOf(((Deque<?>) container).reversed(), ofEnums);
+        } else if (container.getClass() == CopyOnWriteArraySet.class) {
+            return Arrangement.INSERTED;
+        }
+        return isArranged(container) ? Arrangement.of(container, ofEnums) : null;
+    }
+
+    /// Whether it has no order of its own. What stands in for such a one has none either, also when it is wrapped.
+    static boolean isUnordered(Object container) {
+        if (Wrappers.forwards(container) || Wrappers.shields(container)) {
+            return isUnordered(Wrappers.inside(container));
+        }
+        return Arrangement.isStandIn(container)
+                || (Arrangement.isHashed(container) && !(container instanceof CopyOnWriteArraySet));
+    }
+
+    private static boolean isArranged(Object container) {
         Class<?> type = container.getClass();
         if (isPlain(type) || Arrangement.isStandIn(container)) {
             return true;
         } else if (container instanceof Queue) {
             return PLAIN_IF_UNBOUNDED.contains(type) && Objects.equals(settingOf(container), Integer.MAX_VALUE);
-        } else if (PLAIN_IF_HASHED.contains(type)) {
-            return Arrangement.isHashed(container);
         }
         return cannotGrow(container) || container instanceof GenericArray;
     }

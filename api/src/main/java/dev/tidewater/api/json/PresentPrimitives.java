@@ -9,10 +9,12 @@ import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BuilderBasedDeserializer;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.introspect.AnnotatedWithParams;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import dev.tidewater.api.fields.Instances;
 import java.io.IOException;
+import java.lang.reflect.Executable;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -32,10 +34,9 @@ final class PresentPrimitives extends DelegatingDeserializer {
                 || bean.getValueInstantiator().canCreateUsingDelegate()) {
             return standard;
         }
+        AnnotatedWithParams creator = bean.getValueInstantiator().getWithArgsCreator();
         PrimitiveFields fields = new PrimitiveFields(
-                bean.handledType(),
-                bean::properties,
-                bean.getValueInstantiator().canCreateFromObjectWith());
+                bean.handledType(), bean::properties, creator == null ? null : (Executable) creator.getMember());
         return fields.isEmpty() ? standard : new PresentPrimitives(standard, fields);
     }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.util.ClassUtil;
 import dev.tidewater.api.fields.Instances;
 import java.io.IOException;
 import java.lang.reflect.Array;
+import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Member;
 import java.lang.reflect.Modifier;
@@ -15,16 +16,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /// The fields behind the primitive properties that Jackson sets on an object or a builder once it is made.
 final class PrimitiveFields {
     private final Class<?> owner;
     private final List<Field> all;
-    /// By the field or setter that Jackson uses. Empty if the setter hides what it does.
-    private final Map<Member, Optional<Field>> behind = new HashMap<>();
+    /// By the field or setter that Jackson uses. If a setter hides what it does, they are all that it may set.
+    private final Map<Member, List<Field>> behind = new HashMap<>();
 
-    /// @param hasCreator whether a constructor gets properties, and so may work out the final fields
-    PrimitiveFields(Class<?> owner, Iterable<SettableBeanProperty> properties, boolean hasCreator) {
+    /// @param creator the constructor or factory that gets properties, if there is one. What it works out is left out.
+    PrimitiveFields(Class<?> owner, Iterable<SettableBeanProperty> properties, @Nullable Executable creator) {
         this.owner = owner;
         all = ClassUtil.findSuperClasses(owner, Object.class, true).stream()
                 .flatMap(type -> Arrays.stream(type.getDeclaredFields()))
@@ -44,12 +46,32 @@ final class PrimitiveFields {
                 }
                 if (named.isEmpty()) {
                     unnamed.add(property);
-                } else if (!hasCreator || !Modifier.isFinal(named.get().getModifiers())) {
-                    behind.put(property.getMember().getMember(), named);
+                } else if (!worksOut(creator, named.get())) {
+                    behind.put(property.getMember().getMember(), List.of(named.get()));
                 }
             }
         }
-        unnamed.forEach(property -> trace(property, unclaimed));
+        List<SettableBeanProperty> hidden = new ArrayList<>();
+        for (SettableBeanProperty setter : unnamed) {
+            if (!trace(setter, unclaimed)) {
+                hidden.add(setter);
+            }
+        }
+        behind.values().forEach(unclaimed::removeAll);
+        for (SettableBeanProperty setter : hidden) {
+            boolean isFlag = setter.getType().hasRawClass(boolean.class);
+            behind.put(
+                    setter.getMember().getMember(),
+                    unclaimed.stream()
+                            .filter(field -> (field.getType() == boolean.class) == isFlag)
+                            .toList());
+        }
+    }
+
+    private static boolean worksOut(@Nullable Executable creator, Field field) {
+        return creator != null
+                && (Modifier.isFinal(field.getModifiers())
+                        || Assignments.of(creator).contains(field.getName()));
     }
 
     private static boolean isNamedFor(Field field, SettableBeanProperty property) {
@@ -61,8 +83,8 @@ final class PrimitiveFields {
     }
 
     /// Calls a setter on a spare object. One that changes no field of its own is another way to give some other
-    /// property, and one that changes several notes that it was called.
-    private void trace(SettableBeanProperty setter, List<Field> unclaimed) {
+    /// property, and one that changes several notes that it was called. Returns false if the setter throws.
+    private boolean trace(SettableBeanProperty setter, List<Field> unclaimed) {
         Member member = setter.getMember().getMember();
         try {
             Object spare = Instances.spare(owner);
@@ -73,10 +95,11 @@ final class PrimitiveFields {
             List<Field> changed =
                     unclaimed.stream().filter(field -> !isZero(field, spare)).toList();
             if (changed.size() == 1) {
-                behind.put(member, Optional.of(changed.getFirst()));
+                behind.put(member, changed);
             }
+            return true;
         } catch (IOException | IllegalAccessException | RuntimeException | AssertionError _) {
-            behind.put(member, Optional.empty());
+            return false;
         }
     }
 
@@ -100,9 +123,8 @@ final class PrimitiveFields {
 
     /// Whether a property is known to be other than 0 in an object on which it was never set.
     boolean hasDefault(SettableBeanProperty property, Object holder) {
-        return behind.getOrDefault(property.getMember().getMember(), Optional.empty())
-                .filter(field -> !isZero(field, holder))
-                .isPresent();
+        return behind.getOrDefault(property.getMember().getMember(), List.of()).stream()
+                .noneMatch(field -> isZero(field, holder));
     }
 
     private static boolean isZero(Field field, Object holder) {

@@ -1,0 +1,61 @@
+package dev.tidewater.api.fields;
+
+import java.io.IOException;
+import java.io.ObjectOutputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/// Looks inside the wrappers that [Collections] makes.
+final class Wrappers {
+    private static final Set<Class<?>> FORWARDING = Set.of(
+            Collections.synchronizedCollection(new HashSet<>()).getClass(),
+            Collections.synchronizedSet(new HashSet<>()).getClass(),
+            Collections.synchronizedMap(new HashMap<>()).getClass(),
+            Collections.newSetFromMap(new HashMap<>()).getClass(),
+            Collections.newSequencedSetFromMap(new LinkedHashMap<>()).getClass());
+
+    private static final Set<Class<?>> SHIELDING = Set.of(
+            Collections.unmodifiableSet(new HashSet<>()).getClass(),
+            Collections.unmodifiableMap(new HashMap<>()).getClass());
+
+    private Wrappers() {}
+
+    /// Whether it passes every change on to what it wraps.
+    static boolean forwards(Object container) {
+        return FORWARDING.contains(container.getClass());
+    }
+
+    /// Whether it is an unmodifiable view of a set or map.
+    static boolean shields(Object container) {
+        return SHIELDING.contains(container.getClass());
+    }
+
+    /// The JDK shows it only to serialization, which meets it next after the wrapper, and is let no further.
+    static Object inside(Object wrapper) {
+        List<Object> met = new ArrayList<>();
+        try (ObjectOutputStream out = new ObjectOutputStream(OutputStream.nullOutputStream()) {
+            {
+                enableReplaceObject(true);
+            }
+
+            @Override
+            protected @Nullable Object replaceObject(Object next) {
+                met.add(next);
+                return met.size() == 1 ? next : null;
+            }
+        }) {
+            out.writeObject(wrapper);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return met.get(1);
+    }
+}
