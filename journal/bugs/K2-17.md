@@ -9,6 +9,6 @@
 
 ## Still open
 
-A jar or recipe that the store loses while all nodes are down is not put back, although their disks had copies. No fix was tried.
+A jar or recipe that the store loses while all nodes are down is not put back, since their copies end with their processes. No fix was tried.
 
-It has no test yet.
+`VersionFilesTest.soDoesOneThatWasDownWhenTheFileWasLost` is expected to fail.

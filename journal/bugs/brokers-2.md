@@ -17,4 +17,5 @@
 
 Records are lost if two brokers get old disks, or an old and an empty one, while the third lags. Nothing makes them wait. No further fix was tried.
 
-It has no test yet.
+`CatchUpTest.anOldDiskAndAnEmptyOneLoseNothingBesideALaggingThird` is expected to fail.
+The brokers' reports there are those of one empty disk that heals, so a fix needs evidence that they do not carry yet.

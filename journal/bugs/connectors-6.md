@@ -15,4 +15,4 @@ decompressed piece, which no budget counts.
 
 A run of 250 or more misdated records is believed, and the records after it take its time. No further fix was tried.
 
-It has no test yet.
+`FerryTest.aLongRunOfMisdatedRecordsIsOutvotedToo` is expected to fail.

@@ -9,10 +9,10 @@
   - No sink is read for a parked bin, so writers may be fenced days apart. A scan's cut holds the sinks' present ends.
 - **Failed attempt.** Finishing only the scans that had begun missed a stop that came between the assignment and the fence.
 - **Cost.** A record of format 4, and one request for the sinks' ends beside each scan. Until a job's format has risen, a stop during a replay is as before.
-- **Tests.** `ExpiredSinksTest.aStopBeforeTheBinsSendAgainIsAsGoodAsAny`, `LaneLedgerTest.aBinThatIsReleasedToAStoppedWriterIsParkedToo`. No test covers the line that `down` prints.
+- **Tests.** `ExpiredSinksTest.aStopBeforeTheBinsSendAgainIsAsGoodAsAny`, `LaneLedgerTest.aBinThatIsReleasedToAStoppedWriterIsParkedToo`.
 
 ## Still open
 
 `down` exits with 0 although it has named a worker that could not record where its output ends. A script does not notice. No fix was tried.
 
-It has no test yet.
+`LocalClusterTest.downFailsIfAWorkerCouldNotRecordWhereItsOutputEnds` is expected to fail.

@@ -15,4 +15,5 @@
 
 A call still starts again at each cell that is only in the store. No fix was tried.
 
-It has no test yet.
+`WaitingReadTest.soDoesOneOnANewOwnerThatHasNotCopiedTheFiles` is expected to fail.
+It shows that the read does not wait, and not that a call goes on for ever.

@@ -11,4 +11,4 @@
 
 In an existing job, equal keys whose linked sets differ in order still have separate state. No fix was tried.
 
-It has no test yet.
+`ToleratedFlawsTest.equalKeysWithLinkedSetsHaveEqualBytes` is expected to fail.

@@ -11,4 +11,4 @@
 
 An existing job still drops an ignored field that cannot be stored, with no error. No fix was tried.
 
-It has no test yet.
+`ToleratedFlawsTest.anIgnoredFieldComesBackFromState` is expected to fail.

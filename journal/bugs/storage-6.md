@@ -11,4 +11,5 @@
 
 A node that starts on a full disk loads zstd and snappy at first use. If the disk is still full then, its bins stop until it is restarted. No fix was tried.
 
-It has no test yet.
+`NativeCodecsTest.aNodeThatStartedOnAFullDiskReadsThemOnceItHasRoom` is expected to fail.
+A file in the place of the node's folder stands in for the full disk.

@@ -11,4 +11,5 @@
 
 A clone of the whole disk has the same inodes, so it passes for the original and shares its store. No fix was tried.
 
-It has no test yet.
+`StoreHomeTest.aCloneOfTheWholeDiskIsRefusedToo` is expected to fail.
+A hard link stands in for the clone.

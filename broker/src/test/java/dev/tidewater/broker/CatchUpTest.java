@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -175,6 +176,20 @@ class CatchUpTest {
         assertThatThrownBy(() -> catchUp(Map.of(0, EMPTY, 1, EMPTY, 2, WHOLE)))
                 .hasMessageContainingAll("broker 0 is empty", "broker 1 is empty", "go-on-without 0 1'");
         assertThat(catchUp(Map.of(0, EMPTY, 1, WHOLE, 2, WHOLE))).isTrue();
+    }
+
+    /// Brokers 0 and 1 acknowledged "1b" while broker 2 lagged. Then 0 got an old copy of its disk, and 1 an empty one.
+    @Test
+    @KnownBug(id = "brokers-2", failsWith = "the log with which the broker goes on")
+    void anOldDiskAndAnEmptyOneLoseNothingBesideALaggingThird() throws Exception {
+        segment(0, 0, "1a");
+        segment(2, 0, "1a");
+        try {
+            catchUp(Map.of(0, WHOLE, 1, EMPTY, 2, WHOLE));
+        } catch (NotYet _) {
+            return; // To wait for the right disks is right too.
+        }
+        assertThat(own()).as("the log with which the broker goes on").containsExactly("0=1a", "1=1b");
     }
 
     private static Report waiving(int broker) {

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.BinState.Lookup;
+import dev.tidewater.core.state.StateBackend.Urgency;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WaitingReadTest extends OnFakeTime {
@@ -32,5 +35,20 @@ class WaitingReadTest extends OnFakeTime {
             assertThat(value.toArray())
                     .isEqualTo(exists ? Driver.value(i == 2 || i == 4 ? -i : i, CELL_BYTES) : new byte[0]);
         }
+    }
+
+    /// A call that is told `COLD` starts again.
+    @Test
+    @KnownBug(id = "jobs-11", failsWith = "cells that are only in the store")
+    void soDoesOneOnANewOwnerThatHasNotCopiedTheFiles() throws IOException {
+        Driver first = boot(disk, 4 * MIB);
+        var checkpoint = first.checkpoint(List.of(first.filled(0, CELLS, CELL_BYTES)));
+        BinState bin = boot(otherDisk, 4 * MIB).restore(checkpoint, 0, Urgency.NOW);
+
+        assertThat(IntStream.range(0, CELLS)
+                        .mapToObj(i -> bin.getNow(Driver.key(i), new ByteWriter()))
+                        .distinct())
+                .as("cells that are only in the store")
+                .containsExactly(Lookup.FOUND);
     }
 }

@@ -410,6 +410,28 @@ class FerryTest {
         assertThat(copies().getLast()).as("the slow record's time").isEqualTo(slow);
     }
 
+    @Test
+    @KnownBug(id = "connectors-6", failsWith = "the time after the misdated run")
+    void aLongRunOfMisdatedRecordsIsOutvotedToo() {
+        write(0, "good", OLD_MS);
+        IntStream.range(0, 300).forEach(_ -> write(0, "stray", OLD_MS + 24 * HOUR_MS));
+        IntStream.range(0, 600).forEach(_ -> write(0, "good", OLD_MS));
+        Copy last = write(0, "last", OLD_MS + 1_000);
+        run(1_000);
+        assertThat(copies()).hasSize(902);
+        assertThat(copies().getLast()).as("the time after the misdated run").isEqualTo(last);
+    }
+
+    @Test
+    @KnownBug(id = "connectors-4", failsWith = "the bytes that the copy keeps")
+    void aRecordThatASourceWouldTakeIsCopiedWhole() {
+        Slice key = Slice.of(new byte[1]);
+        Slice value = Slice.of(new byte[1_010_000]);
+        assertThat(Copies.shape(key, value, layout.stage(0))).isZero();
+        assertThat(value.length()).as("the bytes that the copy keeps").isEqualTo(1_010_000);
+        assertThat(key.isNull()).isFalse();
+    }
+
     /// Writes to two partitions in turn, every 50 ms.
     private List<Copy> mirror(long lagMs, long forMs, LongConsumer pass) {
         List<Copy> written = new ArrayList<>();

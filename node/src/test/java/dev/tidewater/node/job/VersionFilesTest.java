@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.node.local.Directory;
 import dev.tidewater.state.store.CheckpointStore;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,5 +32,22 @@ class VersionFilesTest {
         Files.write(stored, new byte[] {1, 2, 4});
         node.mend(true);
         assertThat(stored).hasBinaryContent(JAR);
+    }
+
+    @Test
+    @KnownBug(id = "K2-17", failsWith = "the jar after the restart")
+    void soDoesOneThatWasDownWhenTheFileWasLost(@TempDir Path dir) throws IOException {
+        String url = dir.resolve("store").toString();
+        CheckpointStore.open(url).close();
+        VersionFiles before = new VersionFiles(url);
+        before.keepCopiesIn(dir.resolve("copies"));
+        Path stored = dir.resolve("store/versions/" + before.put(JAR));
+
+        Files.delete(stored);
+        VersionFiles restarted = new VersionFiles(url);
+        restarted.keepCopiesIn(dir.resolve("copies"));
+        restarted.mend(true);
+
+        assertThat(stored).as("the jar after the restart").exists().hasBinaryContent(JAR);
     }
 }

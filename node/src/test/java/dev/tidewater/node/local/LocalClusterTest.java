@@ -2,14 +2,19 @@ package dev.tidewater.node.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidewater.node.Role;
 import dev.tidewater.node.config.ConfigFile;
 import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.worker.WorkerNode;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +37,21 @@ class LocalClusterTest {
         } finally {
             stranger.destroyForcibly();
         }
+    }
+
+    @Test
+    @KnownBug(id = "core-2", failsWith = "the failure of down")
+    void downFailsIfAWorkerCouldNotRecordWhereItsOutputEnds() throws IOException {
+        Directory directory = new Directory(dir);
+        directory.write(new Directory.Listing(
+                1, "", "", List.of(new Directory.Node("worker-0", "worker", Integer.MAX_VALUE, "", ""))));
+        Files.createFile(Files.createDirectories(directory.data("worker-0")).resolve(WorkerNode.UNRECORDED_FILE));
+        List<String> said = new ArrayList<>();
+
+        Throwable failure = catchThrowable(() -> LocalCluster.at(dir, said::add).down());
+
+        assertThat(said + " " + failure).contains("worker-0 could not record");
+        assertThat(failure).as("the failure of down").isNotNull();
     }
 
     @Test

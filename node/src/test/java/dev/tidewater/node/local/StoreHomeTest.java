@@ -2,9 +2,11 @@ package dev.tidewater.node.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidewater.node.config.ConfigFile;
 import dev.tidewater.state.store.CheckpointStore;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +52,22 @@ class StoreHomeTest {
         Directory live = new Directory(dir.resolve("live"));
         StoreHome.claimOnce(live, live.readConfig());
         assertThat(dir.resolve("store")).doesNotExist();
+    }
+
+    /// A hard link gives the copy's lock file the original's inode, as a clone of the disk does.
+    @Test
+    @KnownBug(id = "tools-2", failsWith = "the refusal of the clone")
+    void aCloneOfTheWholeDiskIsRefusedToo() throws IOException {
+        found(dir.resolve("live"), dir.resolve("store").toString());
+        copy(dir.resolve("live"), dir.resolve("clone"));
+        Path lock = new Directory(dir.resolve("clone")).lockFile();
+        Files.delete(lock);
+        Files.createLink(lock, new Directory(dir.resolve("live")).lockFile());
+
+        assertThat(catchThrowable(() -> claim(dir.resolve("clone"))))
+                .as("the refusal of the clone")
+                .isNotNull()
+                .hasMessageContaining("is a copy of");
     }
 
     private static void found(Path root, String store) throws IOException {
