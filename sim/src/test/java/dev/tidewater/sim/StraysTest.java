@@ -103,6 +103,11 @@ class StraysTest {
             }
         }
 
+        void sendOne(int lane, String value) {
+            world.input(new LaneId(0, lane))
+                    .produce(new Payload("k0".getBytes(UTF_8), value.getBytes(UTF_8), Map.of()));
+        }
+
         void sendWithNoWorkers(int seconds, IntBinaryOperator partitioner) {
             cluster.workers().forEach(WorkerNode::kill);
             send(seconds, partitioner);
@@ -245,6 +250,38 @@ class StraysTest {
             run.send(10, (home, _) -> home);
             run.sendWithNoWorkers(20, (home, round) -> round % 2 == 0 ? home : 1);
             run.assertWindows();
+        }
+    }
+
+    @Test
+    @KnownBug(id = "core-1", failsWith = "the order of")
+    void andTheirOrderOnASoundCluster() {
+        try (Run run = new Run(Formats.NEWEST)) {
+            run.send(10, (home, _) -> home);
+            // Lane 1 is the key's home.
+            run.sendOne(0, "10");
+            run.world.scheduler().runFor(MS);
+            run.sendOne(1, "11");
+            run.world.scheduler().runFor(10 * SECOND);
+
+            assertThat(run.read("seen", "k0")).hasSize(12).as("the order of k0").endsWith("10", "11");
+        }
+    }
+
+    @Test
+    void aLookupWaitsForTheEventsThatALaneHoldsBack() {
+        try (Scene scene = new Scene(Setup.standard(2, 1), 2)) {
+            scene.pass(5);
+            byte[] key = "k0".getBytes(UTF_8);
+            int home = scene.world.layout().stage(0).laneOf(KeyHash.of(key, 0, key.length));
+            scene.world.input(new LaneId(0, 1 - home)).produce(new Payload(key, key, Map.of()));
+            scene.pass(5);
+
+            scene.world.input(new LaneId(0, home)).produce(new Payload(key, key, Map.of()));
+            var answer = scene.leader().lookup(0, key);
+            scene.await(answer::isDone);
+
+            assertThat(answer.join().values()).containsValue("2");
         }
     }
 }

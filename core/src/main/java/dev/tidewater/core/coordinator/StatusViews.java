@@ -137,7 +137,12 @@ final class StatusViews {
                 alive.stream()
                         .mapToLong(member -> member.heartbeat().logStalledMs())
                         .filter(stalledMs -> stalledMs > AHEAD_MS)
-                        .reduce(LatencyHistory.highest(last, WorkerMessage.Load::lagMs), Math::max),
+                        .reduce(
+                                alive.stream()
+                                        .mapToLong(loads::worstLagMs)
+                                        .max()
+                                        .orElse(0),
+                                Math::max),
                 roster.drained().contains(name),
                 alive.stream().anyMatch(member -> member.heartbeat().leaving()),
                 mover.workerBytesPerSecond(name),

@@ -1,5 +1,6 @@
 package dev.tidewater.tools.bench;
 
+import dev.tidewater.node.config.Secrets;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.Values;
 import dev.tidewater.node.local.Directory;
@@ -176,6 +177,7 @@ public final class BenchCommand implements Callable<Integer> {
         }
         int base = basePort == null ? Ports.free().base() : basePort;
         System.err.println("Starting three brokers");
+        Secrets.refuseOnCommandLine(settings.keySet());
         try (Brokers brokers = new Brokers(data, base + BROKER_PORTS, settings)) {
             for (int run = 0; run < runs; run++) {
                 for (Case spec : cases) {

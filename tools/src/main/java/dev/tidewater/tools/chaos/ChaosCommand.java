@@ -1,5 +1,6 @@
 package dev.tidewater.tools.chaos;
 
+import dev.tidewater.node.config.Secrets;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.local.Ports;
@@ -113,6 +114,7 @@ public final class ChaosCommand implements Callable<Integer> {
     }
 
     private Chaos.Settings settings() throws IOException {
+        Secrets.refuseOnCommandLine(overrides.keySet());
         demand(faults >= 0 && atOnce >= 1 && rate >= 100, "Need --faults >= 0, --at-once >= 1 and --rate >= 100.");
         demand(workers >= 2 && workers <= MOST_WORKERS, "--workers must be from 2 to " + MOST_WORKERS + ".");
         demand(dir == null || !Files.exists(dir), dir + " exists. Chaos damages what it finds, so give a new --dir.");

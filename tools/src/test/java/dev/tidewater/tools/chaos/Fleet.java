@@ -22,6 +22,7 @@ import dev.tidewater.tools.Shard;
 import dev.tidewater.tools.StockKafka;
 import dev.tidewater.tools.Unchecked;
 import dev.tidewater.tools.verify.FileSpool;
+import dev.tidewater.tools.verify.Finding;
 import dev.tidewater.tools.verify.KafkaLogs;
 import dev.tidewater.tools.verify.Spool;
 import dev.tidewater.tools.verify.Verdict;
@@ -170,9 +171,13 @@ final class Fleet implements AutoCloseable {
 
     /// Checks everything so far against the reference.
     void verify() throws InterruptedException {
+        assertThat(findings()).isEmpty();
+    }
+
+    List<Finding> findings() throws InterruptedException {
         try (Spool spool = new FileSpool(local.dir())) {
             Verdict verdict = new Verifier(layout, new KafkaLogs(kafka), spool, Shard.ALL, PATIENCE).check();
-            assertThat(verdict.findings()).isEmpty();
+            return verdict.findings();
         }
     }
 

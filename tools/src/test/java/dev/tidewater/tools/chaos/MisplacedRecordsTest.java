@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidewater.fleet.proto.Score;
+import dev.tidewater.tools.verify.Finding;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -48,20 +49,42 @@ class MisplacedRecordsTest {
     @Test
     @Order(1)
     void aVehicleThatTwoPartitionersDisagreeOnHasOneState() throws InterruptedException {
+        sendByBothRules(fleet);
+        fleet.verify();
+    }
+
+    /// Their times are the known issue core-1, which `StraysTest` shows.
+    @Test
+    @Order(3)
+    void soItHasIfTheyBeginToOnceTheSourceNoLongerWaits(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path other)
+            throws InterruptedException {
+        try (Fleet proven = new Fleet(other)) {
+            for (int seq = 1; seq <= 60; seq++) {
+                proven.send("placed", event(seq));
+                Thread.sleep(100);
+            }
+            proven.await(SCORES, "placed", 60);
+
+            sendByBothRules(proven);
+
+            assertThat(proven.findings()).allMatch(finding -> finding.kind() == Finding.Kind.MISTIMED);
+        }
+    }
+
+    private static void sendByBothRules(Fleet fleet) {
         String vehicle = IntStream.range(0, 100)
                 .mapToObj(n -> "mixed-" + n)
                 .filter(name -> librdkafkaLane(name) != fleet.laneOf(name))
                 .findFirst()
                 .orElseThrow();
         for (int seq = 0; seq < 10; seq++) {
-            sendTo(librdkafkaLane(vehicle), vehicle, event(seq).build().toByteArray());
+            sendTo(fleet, librdkafkaLane(vehicle), vehicle, event(seq).build().toByteArray());
             fleet.send(vehicle, event(seq));
         }
 
         assertThat(fleet.await(SCORES, vehicle, 20, Score.parser()))
                 .extracting(Score::getCount)
                 .isEqualTo(LongStream.rangeClosed(1, 20).boxed().toList());
-        fleet.verify();
     }
 
     /// Its default, `consistent_random`, takes the key's CRC32.
@@ -79,8 +102,8 @@ class MisplacedRecordsTest {
         Arrays.fill(rubbish, (byte) 0xff);
         fleet.send("bad", event(1));
         fleet.send("bad", event(2).setSignals(0, 5_000));
-        sendTo(fleet.laneOf("bad"), "bad", rubbish);
-        sendTo((fleet.laneOf("bad") + 1) % Fleet.LANES, "bad", rubbish);
+        sendTo(fleet, fleet.laneOf("bad"), "bad", rubbish);
+        sendTo(fleet, (fleet.laneOf("bad") + 1) % Fleet.LANES, "bad", rubbish);
         fleet.send("bad", event(3));
 
         assertThat(fleet.await(REJECTS, "bad", 3))
@@ -94,7 +117,7 @@ class MisplacedRecordsTest {
         fleet.verify();
     }
 
-    private static void sendTo(int lane, String vehicle, byte[] value) {
+    private static void sendTo(Fleet fleet, int lane, String vehicle, byte[] value) {
         Fleet.send(fleet.producer, new ProducerRecord<>(TELEMETRY, lane, vehicle.getBytes(UTF_8), value));
     }
 }

@@ -122,6 +122,15 @@ public final class Loads {
         return fresh(member).map(WriterMeter::last);
     }
 
+    /// How far it lags at most. One whose reports are overdue may have stood still since its last.
+    public long worstLagMs(Member member) {
+        WriterMeter meter = meters.get(member.id());
+        if (meter == null) {
+            return 0;
+        }
+        return meter.last().lagMs() + (fresh(member).isPresent() ? 0 : clock.nowMs() - meter.timeMs());
+    }
+
     public boolean isLagging(Member member) {
         return last(member).filter(load -> load.lagMs() > Pacer.LAGGING_MS).isPresent();
     }

@@ -6,6 +6,7 @@ import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.holding.Holding;
@@ -37,6 +38,8 @@ public final class KeyInspector {
         final long askedMs;
         /// The lane's time when the bin was first seen at that end. Timers before it may still be due.
         long endMs = Long.MAX_VALUE;
+        /// In a source that waits, the events read by then lie in the agenda, at times up to this one.
+        long stampMs = Long.MAX_VALUE;
 
         Question(CoordinatorMessage.Inspect inspection, WriterContext context) {
             request = inspection.request();
@@ -54,7 +57,9 @@ public final class KeyInspector {
                 return false;
             }
             endMs = Math.min(endMs, copy.timeMs());
-            return holding.frontierMs() >= endMs;
+            SourceOrder order = copy.cursor.order();
+            stampMs = Math.min(stampMs, order.waits() ? order.stampMs() : Long.MIN_VALUE);
+            return holding.frontierMs() >= endMs && copy.bin.nextDueMs() > stampMs;
         }
     }
 
@@ -95,7 +100,9 @@ public final class KeyInspector {
             }
         }
         link.sendToLeader(new WorkerMessage.KeyState(
-                question.request, values == null ? null : shortened(values), values == null ? 0 : question.endMs));
+                question.request,
+                values == null ? null : shortened(values),
+                holding == null || values == null ? 0 : holding.frontierMs()));
         return true;
     }
 

@@ -48,7 +48,8 @@ function showOffline(error) {
   $('cluster').classList.toggle('stale', error !== null);
   $('controls').classList.toggle('stale', error !== null);
   if (error === null) return;
-  const others = coordinators.map(linkTo).filter(link => link.origin !== location.origin);
+  // The first may be a shared address, which a frozen coordinator can hold.
+  const others = coordinators.toReversed().map(linkTo).filter(link => link.origin !== location.origin);
   show($('offline'), `No answer from the leading coordinator; trying again. ${error.message}`,
     ...others.flatMap((link, index) => [index === 0 ? ' Or go to ' : ', ', html('a', {href: link}, link.host)]));
 }

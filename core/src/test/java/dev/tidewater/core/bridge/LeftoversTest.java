@@ -1,0 +1,44 @@
+package dev.tidewater.core.bridge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.MemoryLog;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.wire.Origin;
+import dev.tidewater.core.wire.Signer;
+import dev.tidewater.testing.KnownBug;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class LeftoversTest {
+    private static final Slice KEY = Slice.of("k0".getBytes(UTF_8));
+
+    @Test
+    void theForwardsOfAJobsSecondSourceAreKnown() {
+        assertThat(isForwardIn("toll.tunnel.crossings")).isTrue();
+    }
+
+    @Test
+    @KnownBug(id = "times-3", failsWith = "known as a forward")
+    void whateverItsName() {
+        assertThat(isForwardIn("toll.bridge.crossings"))
+                .as("known as a forward")
+                .isTrue();
+    }
+
+    /// Of four lanes, lane 1 is the key's home.
+    private static boolean isForwardIn(String topic) {
+        ByteWriter origin = new ByteWriter();
+        Signer signer = new Signer(new JobSpec(4, 4, 1, 1, "other", Map.of()));
+        new Origin(new LaneId(1, 0), 0).write(origin, signer, new LaneId(1, 1), KEY, KEY);
+        var copy = new MemoryLog.Stored(
+                0, 1, KEY, KEY, Map.of(ByteBuffer.wrap(Origin.HEADER.getBytes(UTF_8)), new Slice().set(origin)));
+        return Leftovers.isForward(copy, new Partition(topic, 1), 4);
+    }
+}
