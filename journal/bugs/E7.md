@@ -6,4 +6,4 @@
 - **How it shows.** The reject holds the exchange's own encoding, and no source topic, partition or offset.
 - **Cause.** A later stage rejects the record that it read from its exchange.
 - **What was tried.** No fix was tried.
-- **Test.** None yet.
+- **Test.** `OddInputsTest.aRejectAfterAMergeCanBeSentAgain` is expected to fail.

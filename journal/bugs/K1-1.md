@@ -12,6 +12,7 @@
 
 ## Still open
 
-The two cases under "Not covered". In the first a record could be dropped, and in the second later stages wait. Both come from reasoning alone. No fix was tried.
+The two cases under "Not covered". In the first a record could be dropped, and in the second later stages wait. No fix was tried.
 
-It has no test yet.
+`DeposedFrontierTest.laterStagesGoOnIfAnExchangeKnowsALaterTermThanTheLedgers` is expected to fail.
+It shows the second case, with a planted frontier of a later term. The first comes from reasoning alone, and has no test.

@@ -16,4 +16,4 @@ signature is not checked. Bridges of every format and `verify` leave copies out.
 
 Only bridges leave out another job's copies. If such copies are mirrored into a running job's source, they count as events. And a bridge of another job's `JOB.bridge.TOPIC` counts that topic's repeats. No fix was tried.
 
-It has no test yet.
+`OddInputsTest.anotherJobsCopyThatIsMirroredIntoASourceIsNoEvent` and `OddInputsTest.aRepeatInAnotherJobsBridgeTopicCountsOnce` are expected to fail.

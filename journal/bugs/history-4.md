@@ -14,4 +14,5 @@
 
 Running workers go on if the brokers' producer expiry is lowered, so a late request can again be appended twice. No fix was tried.
 
-It has no test yet.
+`ForgetfulBrokerTest.aLateRequestLandsOnceThoughTheExpiryWasLoweredUnderItsWriter` is expected to fail.
+It delivers the late request over a new connection.

@@ -6,4 +6,4 @@
 - **How it shows.** If two `create`s race for one store, the loser's waiting nodes still start on it, and the jobs overwrite each other's `logbook/` pages. Nodes do not notice a wrong `store-route` either.
 - **Cause.** `JobCreation.ensure` writes the job's record before it claims the store, and nodes never check the claim.
 - **What was tried.** No fix was tried.
-- **Test.** None yet.
+- **Test.** `RacingCreationsTest.theNodesOfAJobThatLostTheRaceForItsStoreCannotOpenIt` is expected to fail. It shows that the loser can open the store, and starts no node.

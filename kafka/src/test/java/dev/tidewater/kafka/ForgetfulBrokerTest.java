@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidewater.core.log.FenceMemory;
 import dev.tidewater.core.log.Lease;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -105,6 +106,33 @@ class ForgetfulBrokerTest {
         KafkaConfig hopeful = brokers.config.withProperty(KafkaConfig.BROKER_EXPIRY_MS, "86400000");
         assertThatThrownBy(() -> FenceSelfTest.checkMemory(hopeful)).hasMessageContaining("is 659999");
         rig.await(() -> log.fenceMemory().keptMs() == 659_999);
+    }
+
+    @Test
+    @KnownBug(id = "history-4", failsWith = "the sink after the late request")
+    void aLateRequestLandsOnceThoughTheExpiryWasLoweredUnderItsWriter() throws IOException {
+        Partition partition = rig.partition();
+        try (LossyLink link = new LossyLink(brokers.config)) {
+            KafkaLog writer = rig.open(link.config);
+            var _ = new Standing(writer.appender(partition));
+            rig.write(writer, partition, "first");
+            rig.setProducerExpiry(Duration.ofMinutes(5));
+            link.lose(LossyLink.Direction.REQUESTS);
+            Rig.append(writer.appender(partition), "held up");
+            rig.await(() -> link.hasLost("held up"));
+            link.mend();
+            rig.write(writer, partition);
+            rig.freeze(writer);
+            KafkaLog reader = rig.open();
+            assertThat(rig.readAll(reader, partition, 0)).containsExactly("first", "held up");
+
+            rig.forgetProducers(partition, Duration.ofMillis(100));
+            link.deliverLate("held up");
+
+            assertThat(rig.readAll(reader, partition, 0))
+                    .as("the sink after the late request")
+                    .containsExactly("first", "held up");
+        }
     }
 
     /// A partition that is added during the sleep stands for any news of the cluster, such as a ledger's new leader.

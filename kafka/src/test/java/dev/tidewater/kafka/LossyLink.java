@@ -1,11 +1,18 @@
 package dev.tidewater.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -21,11 +28,15 @@ final class LossyLink implements AutoCloseable {
     private final ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
     private final AtomicInteger lostBytes = new AtomicInteger();
+    /// What was lost on its way to each socket.
+    private final Map<Socket, ByteArrayOutputStream> lost = new ConcurrentHashMap<>();
+
+    private final int brokerPort;
     private volatile Direction lossy = Direction.NEITHER;
 
     LossyLink(KafkaConfig direct) throws IOException {
         config = direct.withProperty(KafkaConfig.ROUTES, direct.bootstrap() + "=127.0.0.1:" + server.getLocalPort());
-        int brokerPort = URI.create("//" + direct.bootstrap()).getPort();
+        brokerPort = URI.create("//" + direct.bootstrap()).getPort();
         run(() -> {
             while (true) {
                 Socket client = server.accept();
@@ -45,6 +56,27 @@ final class LossyLink implements AutoCloseable {
         return lostBytes.get();
     }
 
+    boolean hasLost(String text) {
+        return lost.values().stream().anyMatch(bytes -> bytes.toString(UTF_8).contains(text));
+    }
+
+    /// Gives the broker the lost requests that hold this text after all, and waits for its answers.
+    void deliverLate(String text) throws IOException {
+        for (ByteArrayOutputStream bytes : lost.values()) {
+            for (ByteBuffer all = ByteBuffer.wrap(bytes.toByteArray()); all.remaining() >= Integer.BYTES; ) {
+                byte[] request = new byte[Math.min(all.remaining(), Integer.BYTES + all.getInt(all.position()))];
+                all.get(request);
+                if (new String(request, UTF_8).contains(text)) {
+                    try (Socket broker = new Socket(InetAddress.getLoopbackAddress(), brokerPort)) {
+                        broker.setSoTimeout((int) Rig.TIMEOUT.toMillis());
+                        broker.getOutputStream().write(request);
+                        new DataInputStream(broker.getInputStream()).readInt();
+                    }
+                }
+            }
+        }
+    }
+
     /// Closes the connections so far, and loses nothing on later ones.
     void mend() throws IOException {
         for (Socket socket : sockets) {
@@ -58,6 +90,7 @@ final class LossyLink implements AutoCloseable {
         try (to) {
             for (int count; (count = from.getInputStream().read(bytes)) >= 0; ) {
                 if (lossy == direction) {
+                    lost.computeIfAbsent(to, _ -> new ByteArrayOutputStream()).write(bytes, 0, count);
                     lostBytes.addAndGet(count);
                 } else {
                     to.getOutputStream().write(bytes, 0, count);

@@ -8,6 +8,7 @@ import dev.tidewater.broker.SelfSigned;
 import dev.tidewater.core.log.FenceMemory;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.testing.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -180,6 +181,21 @@ class SecuredBrokerTest {
         Rig.append(sleeper.appender(partition), "late");
         rig.await(() -> sleeper.failure() != null && sleeper.failure().contains("fenced"));
         assertThat(rig.readAll(fencer, partition, 0)).containsExactly("sleeper", "awake");
+    }
+
+    @Test
+    @KnownBug(id = "K1-29", failsWith = "Alter on the cluster")
+    void aWriterWhoseTransactionalIdHasExpiredIsFencedWithTheJobsOwnPermissions() {
+        Partition partition = rig.partition();
+        KafkaConfig config = as("job").withFencing(Fencing.TRANSACTION);
+        KafkaLog old = rig.open(config);
+        rig.write(old, partition, "old");
+        rig.freeze(old);
+        rig.await(() -> join(brokers.admin.listTransactions().all()).stream()
+                .noneMatch(transaction -> transaction.producerId() == old.producerId()));
+
+        assertThat(rig.join(rig.open(config).fence(partition, old.producerId())))
+                .isPositive();
     }
 
     private static void allow(String user, AclOperation operation, ResourceType type, String prefix) {

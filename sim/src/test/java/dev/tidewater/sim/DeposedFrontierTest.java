@@ -22,6 +22,7 @@ import dev.tidewater.sim.log.Stored.Payload;
 import dev.tidewater.sim.world.Actor;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
+import dev.tidewater.testing.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +70,29 @@ class DeposedFrontierTest {
         cluster.nodes().forEach(Node::kill);
 
         assertThat(world.brokers().partition(new Partition("out", 0)).records()).hasSize(3);
+    }
+
+    /// The frontier stands for those of leaders whose elections every ledger has lost.
+    @Test
+    @KnownBug(id = "K1-1", failsWith = "outputs under the earlier term")
+    void laterStagesGoOnIfAnExchangeKnowsALaterTermThanTheLedgers() {
+        sendAndPass(10);
+        assertThat(world.brokers().partition(new Partition("out", 0)).records()).hasSize(1);
+        cluster.coordinators().forEach(Node::kill);
+
+        Actor lost = cluster.workers().getFirst().machine().newActor();
+        lost.start(() -> Scheduler.SECOND);
+        Log log = world.brokers().connect(lost);
+        new Control.TermFrontier(world.scheduler().wallMs() - 5_000, 3)
+                .appendTo(log.appender(layout.stage(1).partition(0)), new Signer(layout.spec()), EXCHANGE);
+        world.scheduler().runFor(Scheduler.SECOND);
+        cluster.coordinators().forEach(Node::start);
+        sendAndPass(120);
+        cluster.nodes().forEach(Node::kill);
+
+        assertThat(world.brokers().partition(new Partition("out", 0)).records())
+                .as("outputs under the earlier term")
+                .hasSize(2);
     }
 
     private void sendAndPass(int seconds) {

@@ -1,0 +1,173 @@
+package dev.tidewater.sim;
+
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Params;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.wire.Origin;
+import dev.tidewater.core.wire.Signer;
+import dev.tidewater.sim.cluster.Cluster;
+import dev.tidewater.sim.cluster.Node;
+import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.cluster.WorkerNode;
+import dev.tidewater.sim.cluster.World;
+import dev.tidewater.sim.log.Stored.Payload;
+import dev.tidewater.sim.world.Dice;
+import dev.tidewater.sim.world.Scheduler;
+import dev.tidewater.testing.KnownBug;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/// Inputs that a job does not handle rightly yet. Every record has the key "a", whose home is the first of two lanes.
+class OddInputsTest {
+    private static final Codec<String> TEXT = Codecs.strings();
+
+    private record Defined(String name, Consumer<Flow> definition) implements Job {
+        @Override
+        public void define(Flow flow, Params params) {
+            definition.accept(flow);
+        }
+    }
+
+    private static final class Run implements AutoCloseable {
+        final World world;
+        final Cluster cluster;
+
+        Run(JobSpec spec, Consumer<Flow> definition) {
+            Layout layout = new Layout(Flow.graphOf(new Defined("job", definition), Map.of()), spec);
+            world = World.of(layout, Setup.standard(1, 1), new Scheduler(null), new Dice(1));
+            cluster = new Cluster(world);
+        }
+
+        void send(String topic, int partition, String value, Map<String, byte[]> headers) {
+            world.brokers()
+                    .partition(new Partition(topic, partition))
+                    .produce(new Payload("a".getBytes(UTF_8), value.getBytes(UTF_8), Map.copyOf(headers)));
+        }
+
+        void pass(int seconds) {
+            world.scheduler().runFor(seconds * SECOND);
+        }
+
+        List<String> read(String topic) {
+            return world.brokers().partitions(topic).stream()
+                    .flatMap(partition -> partition.records().stream())
+                    .map(record -> new String(requireNonNull(record.payload().value()), UTF_8))
+                    .toList();
+        }
+
+        @Override
+        public void close() {
+            cluster.nodes().forEach(Node::kill);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "connectors-1", failsWith = "outputs of the mirrored event")
+    void anotherJobsCopyThatIsMirroredIntoASourceIsNoEvent() {
+        try (Run run = new Run(
+                new JobSpec(2, 2, 1, 1, "secret", Map.of()),
+                flow -> flow.source("in", TEXT, TEXT).sink("out", TEXT))) {
+            run.pass(10);
+            run.send("in", 1, "once", Map.of());
+            run.send("in", 0, "once", foreignOrigin(new LaneId(0, 1), "once"));
+            run.pass(20);
+
+            assertThat(run.read("out"))
+                    .contains("once")
+                    .as("outputs of the mirrored event")
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "connectors-1", failsWith = "outputs of the repeated copy")
+    void aRepeatInAnotherJobsBridgeTopicCountsOnce() {
+        String topic = "other.bridge.in";
+        try (Run run = new Run(
+                new JobSpec(1, 1, 1, 1, "secret", Map.of(topic, List.of(0L))),
+                flow -> flow.bridge(topic, TEXT, TEXT).sink("out", TEXT))) {
+            run.send(topic, 0, "once", foreignOrigin(new LaneId(1, 0), "once"));
+            run.send(topic, 0, "once", foreignOrigin(new LaneId(1, 0), "once"));
+            run.pass(20);
+
+            assertThat(run.read("out"))
+                    .contains("once")
+                    .as("outputs of the repeated copy")
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "K1-8", failsWith = "the key's last output")
+    void aJobOfTheFirstFormatKeepsAKeysOrderAcrossAnAddedPartition() {
+        try (Run run = new Run(
+                new JobSpec(1, 1, 1, 1, "secret", Map.of("in", List.of(0L)), Formats.FIRST),
+                flow -> flow.bridge("in", TEXT, TEXT).sink("out", TEXT))) {
+            run.pass(20);
+            run.cluster.workers().forEach(WorkerNode::kill);
+            for (int i = 0; i < 20_000; i++) {
+                run.send("in", 0, "older", Map.of());
+            }
+            run.pass(1);
+            run.send("in", 1, "newest", Map.of());
+            run.cluster.workers().forEach(WorkerNode::start);
+            run.pass(60);
+
+            assertThat(run.read("out").size()).isEqualTo(20_001);
+            assertThat(run.read("out").getLast()).as("the key's last output").isEqualTo("newest");
+        }
+    }
+
+    @Test
+    @KnownBug(id = "E7", failsWith = "the reject's value")
+    void aRejectAfterAMergeCanBeSentAgain() {
+        try (Run run = new Run(
+                new JobSpec(1, 1, 1, 1, "secret", Map.of()),
+                flow -> flow.merge(
+                                "both",
+                                TEXT,
+                                flow.source("left", TEXT, TEXT).byKey(TEXT),
+                                flow.source("right", TEXT, TEXT).byKey(TEXT))
+                        .<String>map(_ -> {
+                            throw new IllegalArgumentException("bad");
+                        })
+                        .sink("out", TEXT))) {
+            run.send("left", 0, "as it was sent", Map.of());
+            run.pass(20);
+
+            assertThat(run.read("job.rejects"))
+                    .hasSize(1)
+                    .as("the reject's value")
+                    .containsExactly("as it was sent");
+        }
+    }
+
+    /// The header with which a job that has another secret copies the first record of `from` into its first lane.
+    private static Map<String, byte[]> foreignOrigin(LaneId from, String value) {
+        ByteWriter header = new ByteWriter();
+        new Origin(from, 0)
+                .write(
+                        header,
+                        new Signer(new JobSpec(2, 2, 1, 1, "other", Map.of())),
+                        new LaneId(0, 0),
+                        Slice.of("a".getBytes(UTF_8)),
+                        Slice.of(value.getBytes(UTF_8)));
+        return Map.of(Origin.HEADER, header.toArray());
+    }
+}
