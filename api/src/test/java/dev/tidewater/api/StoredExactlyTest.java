@@ -10,6 +10,7 @@ import com.google.protobuf.FieldMask;
 import dev.tidewater.api.graph.CodecFlaws;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Rules;
+import java.time.DayOfWeek;
 import java.util.AbstractQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -204,6 +206,18 @@ class StoredExactlyTest {
         assertThat(stored(new Shielded(new HashSet<>(Set.of(2, 1)))).all).containsExactly(1, 2);
         refused(new Table(new IdentityHashMap<>()), "IdentityHashMap cannot be stored");
         refused(new Table(new LinkedHashMap<Integer, Integer>(4, 1, true).reversed()), "cannot be stored");
+    }
+
+    record Days(Set<DayOfWeek> all) {}
+
+    @Test
+    void aWrapperMayHoldWhatIsSerializedAsAProxy() {
+        for (Set<DayOfWeek> days : List.of(EnumSet.of(DayOfWeek.MONDAY), Set.of(DayOfWeek.MONDAY))) {
+            assertThat(stored(new Days(Collections.unmodifiableSet(days))).all).isEqualTo(days);
+            assertThat(stored(new Days(Collections.synchronizedSet(days))).all).isEqualTo(days);
+        }
+        assertThat(stored(new Table(Collections.unmodifiableMap(Map.of(1, 2)))).all)
+                .isEqualTo(Map.of(1, 2));
     }
 
     record Groups(Set<Shielded> all) {}

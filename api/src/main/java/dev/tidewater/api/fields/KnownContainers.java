@@ -7,6 +7,7 @@ import java.util.AbstractMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -66,6 +67,10 @@ final class KnownContainers {
     private static final Set<Class<?>> PLAIN_IF_UNBOUNDED =
             Set.of(LinkedBlockingQueue.class, LinkedBlockingDeque.class);
 
+    private static final Set<Class<?>> SYNCHRONIZED = Set.of(
+            Collections.synchronizedSet(Set.of()).getClass(),
+            Collections.synchronizedMap(Map.of()).getClass());
+
     private static final Set<Class<?>> REVERSED_LINKED = Set.of(
             new LinkedHashSet<>().reversed().getClass(),
             new LinkedHashMap<>().reversed().getClass());
@@ -79,7 +84,14 @@ final class KnownContainers {
     /// @param ofEnums whether the elements or keys are declared as an enum
     static @Nullable Arrangement arrangementOf(Object container, boolean ofEnums) {
         if (Wrappers.forwards(container)) {
-            Arrangement inner = arrangementOf(Wrappers.inside(container), ofEnums);
+            Object inside = Wrappers.inside(container);
+            if (inside == null) {
+                return SYNCHRONIZED.contains(container.getClass())
+                                && (Arrangement.isHashed(container) || cannotGrow(container))
+                        ? Arrangement.of(container, ofEnums)
+                        : null;
+            }
+            Arrangement inner = arrangementOf(inside, ofEnums);
             return inner == Arrangement.ACCESSED && container instanceof Set ? null : inner;
         } else if (Wrappers.shields(container)) {
             return isUnordered(container) ? Arrangement.NONE : Arrangement.INSERTED;
@@ -99,8 +111,9 @@ final class KnownContainers {
 
     /// Whether it has no order of its own. What stands in for such a one has none either, also when it is wrapped.
     static boolean isUnordered(Object container) {
-        if (Wrappers.forwards(container) || Wrappers.shields(container)) {
-            return isUnordered(Wrappers.inside(container));
+        Object inside = Wrappers.forwards(container) || Wrappers.shields(container) ? Wrappers.inside(container) : null;
+        if (inside != null) {
+            return isUnordered(inside);
         }
         return Arrangement.isStandIn(container)
                 || (Arrangement.isHashed(container) && !(container instanceof CopyOnWriteArraySet));

@@ -3,13 +3,14 @@ package dev.tidewater.api.fields;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,8 @@ final class Wrappers {
     }
 
     /// The JDK shows it only to serialization, which meets it next after the wrapper, and is let no further.
-    static Object inside(Object wrapper) {
+    /// Null if a proxy is serialized in its place, as for an `EnumSet` and for immutable collections.
+    static @Nullable Object inside(Object wrapper) {
         List<Object> met = new ArrayList<>();
         try (ObjectOutputStream out = new ObjectOutputStream(OutputStream.nullOutputStream()) {
             {
@@ -53,9 +55,10 @@ final class Wrappers {
             }
         }) {
             out.writeObject(wrapper);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        } catch (IOException _) {
+            return null;
         }
-        return met.get(1);
+        Object inner = met.get(1);
+        return inner instanceof Collection || inner instanceof Map ? inner : null;
     }
 }
