@@ -54,7 +54,7 @@ class FenceTest extends OnSharedBrokers {
         Partition source = new Partition("source-" + UUID.randomUUID(), 0);
         brokers.setup.create(List.of(new Topic(source.topic(), 1, Topic.Use.SOURCE)), Durability.REPLICATED);
         KafkaLog log = rig.open();
-        assertThat(rig.tryWrite(log, source, "x".repeat(2 << 20), "second", "third"))
+        assertThat(rig.tryWrite(log, source, "x".repeat(5 << 20), "second", "third"))
                 .isFalse();
         assertThat(log.failure()).contains("MESSAGE_TOO_LARGE");
         rig.runFor(Duration.ofMillis(200));

@@ -48,6 +48,7 @@ final class StepCells {
     /// Of the writes, once there are more than a few.
     private @Nullable HashChains index;
 
+    private @Nullable WaitedCells waited;
     private @Nullable BinState cells;
 
     /// Where the entry starts in the name.
@@ -72,6 +73,7 @@ final class StepCells {
         count = 0;
         writes = new Write[0];
         index = null;
+        waited = null;
         written.release();
         name.release();
     }
@@ -80,6 +82,7 @@ final class StepCells {
     void trim() {
         count = 0;
         index = null;
+        waited = null;
         if (writes.length > Buffers.KEPT_ITEMS) {
             writes = new Write[0];
         }
@@ -95,6 +98,7 @@ final class StepCells {
         cells = binCells;
         count = 0;
         index = null;
+        waited = null;
         place = BinState.NOWHERE;
         written.truncate(0);
         found.truncate(0);
@@ -142,7 +146,13 @@ final class StepCells {
         }
         BinState bin = requireNonNull(cells);
         nameBytes.set(name);
-        BinState.Lookup lookup = waits ? bin.getNow(nameBytes, into) : bin.get(nameBytes, into);
+        if (waits) {
+            waited = waited == null ? new WaitedCells() : waited;
+            BinState.Lookup lookup = waited.read(bin, nameBytes, into);
+            place = waited.place;
+            return lookup;
+        }
+        BinState.Lookup lookup = bin.get(nameBytes, into);
         place = bin.lastPlace();
         return lookup;
     }

@@ -72,6 +72,35 @@ class LargeInputsTest {
         assertThat(one.outputs.get(Stage.REJECTS)).isEmpty();
     }
 
+    @Test
+    void aCallWaitsForEachColdCellOnlyOnce() {
+        int[] waits = {0};
+        OneBin one = running(context -> {
+            long bytes = 0;
+            for (long read = 0; read < 100 * 2_000; read++) {
+                bytes += requireNonNullElse(context.get(FRAMES, read % 2_000), new byte[0]).length;
+            }
+            context.emit("" + bytes);
+        });
+        one.bin = one.newBin(new MapCells() {
+            @Override
+            public Lookup get(Slice cell, ByteWriter into) {
+                into.reserve(10);
+                return Lookup.FOUND;
+            }
+
+            @Override
+            public Lookup getNow(Slice cell, ByteWriter into) {
+                waits[0]++;
+                return get(cell, into);
+            }
+        });
+
+        assertThat(tryOnce(one)).isTrue();
+        assertThat(one.outputs.get(OUT)).containsExactly("1 k=2000000");
+        assertThat(waits[0]).isEqualTo(2_000);
+    }
+
     /// Memory holds only the cells that it reads first, so the input would start again for ever.
     @ParameterizedTest
     @CsvSource({"5000, 10, 2000", "20, 1000000, 10"})
