@@ -6,4 +6,4 @@
 - **How it shows.** A node could not bind its port, and the run failed.
 - **Cause.** Not traced. One guess is that the ports lay in the range that the system gives to outgoing connections.
 - **What was tried.** No fix was tried.
-- **Test.** None yet.
+- **Test.** None yet. The failures were not reproduced. `LocalClusterTest.aFailedFirstStartLeavesNoProcessAndNoCluster` shows that `up` names a port that is taken beforehand.

@@ -13,4 +13,4 @@
 
 On a Kafka that is not Tidewater's own, a stock producer can still log an input twice, and it then counts twice. No fix was tried.
 
-It has no test yet.
+It has no test yet. The copy is made between the producer and that Kafka, before Tidewater reads it.

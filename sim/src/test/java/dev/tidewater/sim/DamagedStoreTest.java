@@ -5,7 +5,10 @@ import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Janitor;
@@ -92,6 +95,26 @@ class DamagedStoreTest {
         settle();
         assertThat(drain).isCompleted();
         assertThat(status().workers().getFirst().bins()).isZero();
+    }
+
+    @Test
+    void aBinThatHasJustMovedOutlivesItsNewOwnerAndAStoreThatIsPutBack() {
+        Runnable putBack = store.backUp();
+        scheduler.runFor(25 * SECOND);
+        var leader = requireNonNull(cluster.leader());
+        int to = leader.owners().getFirst().worker().equals("w1") ? 2 : 1;
+        var _ = leader.move(0, BinSet.of(0), "w" + to, Tenure.AT_ONCE, Start.NOW);
+        for (int waitedMs = 0; status().handoffs() == 0; waitedMs++) {
+            assertThat(waitedMs).isLessThan(30_000);
+            scheduler.runFor(MS);
+        }
+
+        WorkerNode newOwner = cluster.workers().get(to - 1);
+        newOwner.kill();
+        putBack.run();
+        scheduler.runFor(10 * SECOND);
+        newOwner.start();
+        settle();
     }
 
     @Test

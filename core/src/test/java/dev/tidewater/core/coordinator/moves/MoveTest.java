@@ -11,6 +11,7 @@ import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.PlanView;
+import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.LedgerRecord.Assign;
 import dev.tidewater.core.ledger.LedgerRecord.Evicted;
@@ -19,10 +20,14 @@ import dev.tidewater.core.ledger.LedgerRecord.Released;
 import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.MemoryLog;
+import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Json;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
 import dev.tidewater.core.wire.SourceTime;
+import dev.tidewater.testing.KnownBug;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -147,6 +152,34 @@ class MoveTest {
         assertThat(rig.leader().moves())
                 .extracting(MoveView::state, MoveView::startedMs, MoveView::detail)
                 .containsExactly(tuple(Step.State.ROLLED_BACK, committed.startedMs(), "w1 was evicted"));
+    }
+
+    /// An old release's `Assign` does not name its step.
+    @Test
+    @KnownBug(id = "K1-36", failsWith = "the result of the old leader's step")
+    void newLeaderReportsTheHandoffOfAStepThatAnOldReleaseCommitted() {
+        Rig rig = Rig.running(2, 0);
+        commitAndLoseTheLeader(rig);
+        rig.coordinators.clear();
+        rig.topics.of(rig.layout.ledger(new LaneId(0, 0))).replaceAll(MoveTest::withoutCause);
+        rig.startCoordinator("c2");
+        rig.writer("w0").releases = true;
+        rig.run(10_000);
+
+        assertThat(rig.records(Released.class)).isNotEmpty();
+        assertThat(rig.records(Evicted.class)).isEmpty();
+        assertThat(rig.leader().moves()).extracting(MoveView::state).containsExactly(Step.State.COMPLETED);
+        assertThat(rig.leader().moves().getFirst().detail())
+                .as("the result of the old leader's step")
+                .isNotEqualTo("completed by a takeover");
+    }
+
+    private static MemoryLog.Stored withoutCause(MemoryLog.Stored record) {
+        if (LedgerCodec.decode(record, LedgerRecord.class) instanceof Assign assign) {
+            Slice value = Slice.of(Json.write(new Assign(assign.term(), assign.bins(), assign.tenure(), null)));
+            return new MemoryLog.Stored(record.offset(), record.timestampMs(), record.key(), value, record.headers());
+        }
+        return record;
     }
 
     private static MoveView commitAndLoseTheLeader(Rig rig) {
