@@ -18,6 +18,7 @@ import dev.tidewater.core.state.StoreNotice;
 import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.memory.Cell;
 import dev.tidewater.state.upkeep.Collector;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -214,6 +215,16 @@ class BackendTest extends OnFakeTime {
 
     @Test
     void diskMemoryAndStoreLevelOffAsABinMovesBackAndForth() throws IOException {
+        moveBackAndForth(true);
+    }
+
+    @Test
+    @KnownBug(id = "store-1", failsWith = "the bytes on each disk")
+    void soTheyDoBetweenRareSweepsOfTheStore() throws IOException {
+        moveBackAndForth(false);
+    }
+
+    private void moveBackAndForth(boolean isSwept) throws IOException {
         List<Driver> both = List.of(boot(disk, 64 * MIB), boot(otherDisk, 64 * MIB));
         Map<Long, Long> published = new HashMap<>();
         Random random = new Random(1);
@@ -229,11 +240,15 @@ class BackendTest extends OnFakeTime {
             Collector.collect(store, Driver.LANE, new Retained(Map.of(id, BinSet.of(0)), published, Set.of()));
             bin.close();
             from.pass(1_000);
-            from.backend.heed(new StoreNotice(true, 0, List.of()));
+            if (isSwept) {
+                from.backend.heed(new StoreNotice(true, 0, List.of()));
+            }
             bin = to.restore(id, 0, Urgency.PACED);
             to.await(bin::isWarm);
             to.pass(1_000);
-            assertThat(List.of(disk.bytes(), otherDisk.bytes())).allMatch(bytes -> bytes < 10 * MIB);
+            assertThat(List.of(disk.bytes(), otherDisk.bytes()))
+                    .as("the bytes on each disk")
+                    .allMatch(bytes -> bytes < 10 * MIB);
             assertThat(store.bytes()).isLessThan(6 * MIB);
             assertThat(to.host.memoryUsedBytes()).isLessThan(3 * MIB);
         }

@@ -3,6 +3,7 @@ package dev.tidewater.core.coordinator.moves;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingInt;
 
+import dev.tidewater.core.coordinator.cluster.ClusterState;
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
 import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Roster;
@@ -15,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /// Tells when a rebalance no longer does what it was made for.
 final class Expiry {
+    private final ClusterState cluster;
     private final Roster roster;
     /// The most bins that the plan ever gives each destination, with those that it had.
     private final Map<String, Integer> mostBins = new HashMap<>();
 
-    Expiry(Plan plan, Roster roster) {
+    Expiry(Plan plan, ClusterState cluster, Roster roster) {
+        this.cluster = cluster;
         this.roster = roster;
         Map<String, Integer> given = plan.steps().stream()
                 .filter(step -> !step.from().worker().equals(step.to().worker()))
@@ -48,6 +51,13 @@ final class Expiry {
         int owned = roster.members().stream()
                 .filter(member -> member.worker().equals(worker) && !member.isDoomed())
                 .mapToInt(member -> member.count(LaneShare::newest))
+                .sum();
+        // As the plan did, this counts on the steps of earlier ones.
+        owned -= cluster.plans().stream()
+                .filter(earlier -> earlier.id() < stored.id() && earlier.isApplied() && earlier.pendingSteps() > 0)
+                .flatMap(StoredPlan::pending)
+                .filter(other -> other.from().worker().equals(worker))
+                .mapToInt(other -> other.bins().size())
                 .sum();
         // The step must bring the worker nearer to that.
         return owned + bins / 2.0 > mostBins.getOrDefault(worker, Integer.MAX_VALUE)

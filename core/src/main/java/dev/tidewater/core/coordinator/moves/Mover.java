@@ -110,7 +110,7 @@ public final class Mover {
 
     private SortedMap<Integer, Move> enqueue(StoredPlan plan) {
         SortedMap<Integer, Move> own = new TreeMap<>();
-        Expiry expiry = new Expiry(plan.plan(), roster);
+        Expiry expiry = new Expiry(plan.plan(), ledger.state(), roster);
         for (int index = 0; index < plan.plan().steps().size(); index++) {
             if (!plan.outcomes().containsKey(index)) {
                 Lane lane = lanes.apply(plan.plan().steps().get(index).lane());

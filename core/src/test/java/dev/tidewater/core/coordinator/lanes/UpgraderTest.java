@@ -47,7 +47,7 @@ class UpgraderTest {
     private List<Control> recordsIn(LaneId lane) {
         return rig.topics.of(rig.layout.stage(lane.stage()).partition(lane.index())).stream()
                 .map(record -> Control.read(record.value(), new Signer(rig.layout.spec()), lane))
-                .filter(control -> !(control instanceof Control.TermFrontier))
+                .filter(control -> !(control instanceof Control.TermFrontier term && term.timeMs() == 0))
                 .toList();
     }
 }

@@ -234,6 +234,22 @@ class PlanningTest {
     }
 
     @Test
+    void aRebalanceCountsOnTheMoveThatIsEmptyingItsDestination() {
+        Rig rig = Rig.running(2, 0);
+        rig.writer("w0").copies = false;
+        rig.await(rig.leader().move(0, BinSet.range(120, 240), "w0", 0, Start.NOW));
+        long id = rig.await(rig.leader().rebalance(Start.NOW)).id();
+        rig.run(10_000);
+        rig.writer("w0").copies = true;
+        rig.run(10_000);
+
+        assertThat(rig.leader().plan(id).steps())
+                .isNotEmpty()
+                .noneMatch(step -> step.detail().contains("other bins"));
+        assertThat(rig.worker("w1").bins()).isGreaterThan(100);
+    }
+
+    @Test
     void aDaysPlanThatWasMadeIsLeftOutIfItsTimeIsMissedByHours() {
         Rig rig = withAnEmptyWorker();
         rig.await(rig.leader().schedules().add(dailyAt(rig.clock.wallMs() / 1_000 * 1_000 + 300_000)));
