@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -49,8 +51,32 @@ record LogFiles(Path dir) {
         return segments.isEmpty() ? 0 : base(segments.getFirst());
     }
 
-    /// @param synced an offset before which nothing can be torn
-    LogEnd end(long synced) throws IOException {
+    /// An index whose segment is gone. Offsets cannot show that, since trimming and compaction leave gaps too. But
+    /// Kafka
+    /// renames a segment and its indexes before it deletes any of them, so it never leaves an index alone.
+    Optional<Path> orphanedIndex() throws IOException {
+        Set<Long> segments = files("").stream()
+                .filter(file -> file.getFileName().toString().matches("\\d{20}\\.log(\\..+)?"))
+                .map(LogFiles::base)
+                .collect(Collectors.toSet());
+        return files("index").stream()
+                .filter(file -> file.getFileName().toString().matches("\\d{20}\\.(time)?index"))
+                .filter(index -> !segments.contains(base(index)))
+                .findFirst();
+    }
+
+    /// Where the log ends once Kafka has recovered it. Kafka checks all of the segment that holds the recovery point,
+    /// and cuts the log at a bad batch even if that was synced.
+    LogEnd end(long recoveryPoint) throws IOException {
+        return endFrom(files(LogFileUtils.LOG_FILE_SUFFIX).stream()
+                .mapToLong(LogFiles::base)
+                .filter(base -> base <= recoveryPoint)
+                .max()
+                .orElse(0));
+    }
+
+    /// @param synced an offset before which the log is taken to be sound
+    LogEnd endFrom(long synced) throws IOException {
         AtomicReference<LogEnd> last = new AtomicReference<>(LogEnd.withoutBatches(start()));
         scan(synced, one -> {
             RecordBatch batch = one.firstBatch();

@@ -36,13 +36,31 @@ record MetadataLog(LogFiles files) {
 
     LogEnd end() throws IOException {
         // Kafka syncs this log before it acknowledges, so only its very end can be torn.
-        LogEnd end = files.end(Long.MAX_VALUE);
+        LogEnd end = files.endFrom(Long.MAX_VALUE);
         return snapshot()
                 .map(SnapshotPath::snapshotId)
                 .map(id -> new LogEnd(id.offset(), id.epoch(), id.epoch(), 0))
                 .filter(snapshot -> snapshot.offset() > 0)
                 .filter(snapshot -> end.batchEpoch() == LogEnd.NO_EPOCH || snapshot.isAheadOf(end))
                 .orElse(end);
+    }
+
+    /// Throws if a batch is bad, other than at the log's very end.
+    void check() throws IOException {
+        if (files.endFrom(0).offset() < files.endFrom(Long.MAX_VALUE).offset()) {
+            throw new IOException("a batch of the log is damaged");
+        }
+        for (Path snapshot : files.files(".checkpoint")) {
+            long sound = 0;
+            try (Batches batches = LogFiles.open(snapshot, 0)) {
+                for (MemoryRecords one = batches.next(); one != null; one = batches.next()) {
+                    sound += one.sizeInBytes();
+                }
+            }
+            if (sound < Files.size(snapshot)) {
+                throw new IOException(snapshot + " is damaged");
+            }
+        }
     }
 
     int election() {

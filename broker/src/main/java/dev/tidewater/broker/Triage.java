@@ -6,11 +6,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpointFile;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
+import org.apache.kafka.storage.internals.log.LogFileUtils;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,7 +64,9 @@ final class Triage {
 
     private static boolean isReadable(Path identity) {
         try {
-            return Utils.loadProps(identity.toString()).keySet().containsAll(Set.of("cluster.id", "node.id"));
+            return Utils.loadProps(identity.toString())
+                    .keySet()
+                    .containsAll(Set.of("cluster.id", "node.id", "version"));
         } catch (IOException | IllegalArgumentException _) {
             return false;
         }
@@ -94,6 +98,7 @@ final class Triage {
             LogFiles files = new LogFiles(folder);
             files.topicId();
             files.withEpochsLed(LogEnd.NOTHING);
+            checkSegments(files);
             if (files.equals(disk.metadata().files())) {
                 checkMetadata();
             }
@@ -108,8 +113,20 @@ final class Triage {
         }
     }
 
+    /// Kafka would take the log for a trimmed one, and as its leader have the other copies trimmed to match.
+    private static void checkSegments(LogFiles files) throws IOException {
+        String name = files.dir().toString();
+        Optional<Path> index = files.orphanedIndex();
+        if (index.isPresent()
+                && !name.endsWith(LogFileUtils.DELETE_DIR_SUFFIX)
+                && !name.endsWith(LogFileUtils.STRAY_DIR_SUFFIX)) {
+            throw new IOException("the segment of " + index.get() + " is missing");
+        }
+    }
+
     private void checkMetadata() throws IOException {
         MetadataLog metadata = disk.metadata();
+        metadata.check();
         metadata.election();
         metadata.partitions();
         if (metadata.end().offset() > 0 && disk.clusterId() == null) {

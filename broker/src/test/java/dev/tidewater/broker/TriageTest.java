@@ -27,7 +27,7 @@ class TriageTest {
     @BeforeEach
     void fill() throws IOException {
         disk = new Disk(List.of(dir), dir);
-        Files.writeString(dir.resolve("meta.properties"), "cluster.id=ours\nnode.id=0\n");
+        Files.writeString(dir.resolve("meta.properties"), "cluster.id=ours\nnode.id=0\nversion=1\n");
         Files.createDirectory(dir.resolve("__cluster_metadata-0"));
         Files.writeString(Files.createDirectory(dir.resolve("events-0")).resolve(SEGMENT), "records");
     }
