@@ -8,6 +8,7 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +114,14 @@ class TopicsTest extends OnSharedBrokers {
         assertThatThrownBy(() -> brokers.setup.create(lanes, Durability.SYNCED))
                 .hasMessageContainingAll("flush.messages", "durability = replicated");
         brokers.setup.create(lanes, Durability.REPLICATED);
+    }
+
+    @Test
+    @KnownBug(id = "K2-33", failsWith = "message.timestamp.type is CreateTime")
+    void aManagedClusterMayDemandOneSettingAndForbidAnother() {
+        String sink = "managed-demanding-" + name;
+        brokers.setup.create(List.of(new Topic(sink, 1, Topic.Use.SINK)), Durability.REPLICATED);
+        assertThat(brokers.topics.exists(sink)).isTrue();
     }
 
     @Test
