@@ -104,6 +104,14 @@ public final class CuriousJob implements Job {
                 yield Codecs.decode(codec, Codecs.encode(codec, Int32Value.of(5))).getValue();
             }
             case "avro-class" -> SpecificData.get().getClass(new Speed().getSchema()) == Speed.class;
+            case "avro-cast" -> {
+                Object text = new org.apache.avro.util.Utf8("a");
+                try {
+                    yield (String) text;
+                } catch (ClassCastException e) {
+                    yield e.getMessage();
+                }
+            }
             case "message-hash" -> Int32Value.of(5).hashCode();
             case "byte" -> Codecs.decode(Codecs.json(Byte.class), "200".getBytes());
             case "version" -> getClass().getPackage().getImplementationVersion();

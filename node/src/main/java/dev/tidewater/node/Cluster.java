@@ -11,6 +11,7 @@ import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.http.ApiClient;
 import dev.tidewater.node.job.JobCode;
 import dev.tidewater.node.job.JobRecord;
+import dev.tidewater.node.job.Trial;
 import dev.tidewater.node.job.VersionStore;
 import dev.tidewater.node.local.Directory;
 import dev.tidewater.state.store.CheckpointStore;
@@ -99,9 +100,9 @@ public final class Cluster {
             if (jars != null) {
                 Directory.delete(jars);
             }
-            JobCode code = JobCode.load(complete, jars);
+            Trial code = new Trial(JobCode.load(complete, jars));
             try (Topics topics = Topics.open(complete.kafka())) {
-                String name = code.job().name();
+                String name = code.name();
                 JobRecord job = JobRecord.read(topics, name).orElseThrow(() -> new NoSuchJob(name, complete.kafka()));
                 JobCode hosted = code.hosted(job.spec());
                 Layout layout = job.layout(hosted, complete);

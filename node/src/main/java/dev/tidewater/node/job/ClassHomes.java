@@ -3,6 +3,7 @@ package dev.tidewater.node.job;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.graph.Rules;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.Modifier;
@@ -16,8 +17,9 @@ import java.util.jar.JarFile;
 /// those. That is the engine's, unless the jar has its own of any of them. The job then gets its own copy of the codecs
 /// too, linked against the jar's libraries, as they are in its tests. The engine sees codecs only as a `Codec`.
 ///
-/// A jar that merely uses Avro or Protobuf gets copies too. Avro keeps classes by their names in static fields, which
-/// would give one version another's, and Protobuf has to pass through [DescriptorRewriter].
+/// From the fourth [Rules] on, a jar that merely uses Avro or Protobuf gets copies too. Avro keeps classes by their
+/// names in static fields, which would give one version another's, and Protobuf has to pass through
+/// [DescriptorRewriter]. Earlier rules must not, since the messages of exceptions say where a class came from.
 final class ClassHomes {
     enum Home {
         /// The engine's very class, or the JDK's.
@@ -36,12 +38,13 @@ final class ClassHomes {
     private final ClassLoader engine;
     private final boolean hasOwnFormats;
 
-    ClassHomes(JarFile jar, ClassLoader engine) {
+    ClassHomes(JarFile jar, ClassLoader engine, int rules) {
         this.jar = jar;
         this.engine = engine;
         hasOwnFormats = jar.stream()
                 .filter(entry -> entry.getName().endsWith(".class"))
-                .anyMatch(entry -> replacesAFormat(entry.getName()) || usesAvroOrProtobuf(entry));
+                .anyMatch(entry ->
+                        replacesAFormat(entry.getName()) || (rules >= Rules.FOURTH && usesAvroOrProtobuf(entry)));
     }
 
     private boolean replacesAFormat(String path) {

@@ -35,14 +35,14 @@ public enum Hosting {
         }
     }
 
-    ClassLoader open(JobJar jar) throws IOException {
+    ClassLoader open(JobJar jar, int rules) throws IOException {
         if (this == EXPOSED) {
             ClassLoader loader = new JarLoader(jar, ENGINE);
             Edition.FIRST.assignTo(loader);
             return loader;
         }
         FixedOrder.fixCalendarHashes();
-        return new JobLoader(jar, ENGINE);
+        return new JobLoader(jar, ENGINE, rules);
     }
 
     /// The context class loader for the code of a jar that was opened with this one.

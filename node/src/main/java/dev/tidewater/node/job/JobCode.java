@@ -9,7 +9,6 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.model.Formats;
-import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
@@ -77,30 +76,29 @@ public record JobCode(
         }
     }
 
-    /// The code as a job's first version runs it.
-    public JobCode hosted(JobSpec spec) {
-        return hosted(Hosting.of(spec), spec.format());
-    }
-
-    /// The same for a new job, or for one of the first format.
-    public JobCode hosted(Hosting wanted) {
-        return hosted(wanted, wanted == Hosting.EXPOSED ? Formats.FIRST : Rules.NEWEST);
-    }
-
-    private JobCode hosted(Hosting wanted, int wantedRules) {
-        wanted.check();
-        if (wanted == hosting && wantedRules == rules) {
-            return this;
+    /// The same code with fields of its own, for another version of the job. A jar's static fields are new too,
+    /// except under earlier rules: those versions ran on the first one's classes, which their Avro knows by name.
+    JobCode forVersion(int wantedRules) {
+        if (jar == null || wantedRules != rules || rules >= Rules.FOURTH) {
+            return origin().load(hosting, wantedRules);
         }
-        wanted.install();
-        return anew(wanted, wantedRules);
+        ClassLoader classes = job.getClass().getClassLoader();
+        Job another = JobEnvironment.callWith(
+                loader, () -> onlyJob(classes, jar.path().toString()));
+        return new JobCode(another, fingerprint, hosting, loader, jar, rules);
     }
 
-    /// The same code with fields of its own, for another version of the job. A jar's static fields are new too.
-    JobCode anew(Hosting wanted, int wantedRules) {
-        return jar == null
-                ? builtIn(job.name(), wanted, wantedRules)
-                : instantiate(jar, fingerprint, jar.path().toString(), wanted, wantedRules);
+    /// Enough to load the code again. It holds none of a jar's classes.
+    record Origin(String name, String fingerprint, @Nullable JobJar jar) {
+        JobCode load(Hosting hosting, int rules) {
+            return jar == null
+                    ? builtIn(name, hosting, rules)
+                    : instantiate(jar, fingerprint, jar.path().toString(), hosting, rules);
+        }
+    }
+
+    Origin origin() {
+        return new Origin(job.name(), fingerprint, jar);
     }
 
     public static boolean isJar(String job) {
@@ -165,7 +163,7 @@ public record JobCode(
 
     private static JobCode instantiate(JobJar jar, String fingerprint, String called, Hosting hosting, int rules) {
         try {
-            ClassLoader loader = hosting.open(jar);
+            ClassLoader loader = hosting.open(jar, rules);
             Rules.assign(rules, loader);
             ClassLoader context = hosting.contextOf(loader);
             Job job = JobEnvironment.callWith(context, () -> onlyJob(loader, called));
@@ -176,7 +174,10 @@ public record JobCode(
     }
 
     static UserError cannotLoad(String called, Throwable cause) {
-        return new UserError("Cannot load a job from %s: %s".formatted(called, cause), cause);
+        String reason = cause.getCause() instanceof OutOfMemoryError
+                ? "the heap is full. Each version of a job has its own static fields, so give this process more memory."
+                : cause.toString();
+        return new UserError("Cannot load a job from %s: %s".formatted(called, reason), cause);
     }
 
     private static Job onlyJob(ClassLoader loader, String called) {

@@ -37,7 +37,7 @@ public final class JobCreation {
     /// Refuses settings from which no job can be made, without Kafka. A Kafka that is already there may hold the job in
     /// the first format, whose code need not pass as a new job's.
     public static void check(Config config) {
-        JobCode code = JobCode.load(config);
+        Trial code = new Trial(JobCode.load(config));
         Map<String, String> params = config.under(Setting.PARAM_PREFIX);
         try {
             code.hosted(Hosting.ISOLATED).graph(params);
@@ -54,8 +54,8 @@ public final class JobCreation {
 
     /// Creates the job unless it exists. Either way it checks the settings and the topics, and tests the fence.
     public static JobRecord ensure(Config config, Consumer<String> progress) {
-        JobCode code = JobCode.load(config);
-        String name = code.job().name();
+        Trial code = new Trial(JobCode.load(config));
+        String name = code.name();
         JobRecord job;
         try (Topics topics = Topics.open(config.kafka())) {
             progress.accept("Waiting for Kafka at " + config.text(Setting.KAFKA));

@@ -21,9 +21,9 @@ final class JobLoader extends JarLoader {
 
     private final ClassHomes homes;
 
-    JobLoader(JobJar jar, ClassLoader engine) throws IOException {
+    JobLoader(JobJar jar, ClassLoader engine, int rules) throws IOException {
         super(jar, engine);
-        homes = new ClassHomes(jar.index(), engine);
+        homes = new ClassHomes(jar.index(), engine, rules);
     }
 
     @Override

@@ -107,7 +107,7 @@ public final class VersionStore {
 
     /// Never the instance of another version, whose `define` may have kept its parameters in fields.
     private JobCode codeOf(Recipe recipe, int rules) {
-        return recipe.jar() == null ? firstCode.anew(firstCode.hosting(), rules) : load(files.get(recipe.jar()), rules);
+        return recipe.jar() == null ? firstCode.forVersion(rules) : load(files.get(recipe.jar()), rules);
     }
 
     /// A version that has been found able to follow the others, and is not stored yet.

@@ -3,6 +3,7 @@ package dev.tidewater.node.job;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.api.guard.LimitExceeded;
 import dev.tidewater.api.guard.Limits;
@@ -52,7 +53,7 @@ class CatchRewriterTest {
             out.putNextEntry(new JarEntry(path));
             in.transferTo(out);
         }
-        try (JobLoader loader = new JobLoader(new JobJar(jar), engine)) {
+        try (JobLoader loader = new JobLoader(new JobJar(jar), engine, Rules.NEWEST)) {
             @SuppressWarnings("unchecked")
             var code = (BiConsumer<String, List<String>>)
                     loader.loadClass(Swallower.class.getName()).getConstructor().newInstance();

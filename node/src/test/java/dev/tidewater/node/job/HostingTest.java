@@ -98,6 +98,21 @@ class HostingTest {
         assertThat(ask(load(Hosting.ISOLATED), "avro-class")).isEqualTo("true");
     }
 
+    @Test
+    void earlierRulesHaveTheEnginesAvro() {
+        assertThat(ask(JobCode.fromJar(plain, "the jar", Hosting.ISOLATED, 3), "avro-cast"))
+                .asString()
+                .contains("org.apache.avro.util.Utf8 is in unnamed module of loader 'app'");
+    }
+
+    @Test
+    @KnownBug(id = "codecs-5", failsWith = "the message of a failed cast")
+    void aFailedCastHasOneMessageInEveryLoad() {
+        assertThat(ask(load(Hosting.ISOLATED), "avro-cast"))
+                .as("the message of a failed cast")
+                .isEqualTo(ask(load(Hosting.ISOLATED), "avro-cast"));
+    }
+
     /// Generated code mixes in the descriptor, each field's number and value, and the unknown fields, which give 0.
     @Test
     void aMessagesHashFollowsFromItsNameAndContents() {
@@ -146,7 +161,7 @@ class HostingTest {
         System.setProperty("curious.needs-engines-library", "true");
         try {
             JobCode code = JobCode.load(config);
-            assertThat(ask(code.hosted(Hosting.EXPOSED), "library")).isEqualTo("the engine's");
+            assertThat(ask(new Trial(code).hosted(Hosting.EXPOSED), "library")).isEqualTo("the engine's");
             assertThatThrownBy(() -> JobCreation.check(config)).hasMessageContaining("Cannot load a job");
             JobCreation.check(config.with(Map.of("kafka", "localhost:9092", "store", "/store")));
         } finally {

@@ -13,7 +13,9 @@ import dev.tidewater.kafka.Fencing;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.local.Directory;
 import dev.tidewater.state.store.CheckpointStore;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -75,7 +77,8 @@ class JobJarTest {
     @EnumSource
     void filesAreStillThereWhenTheJarIsWrittenOverAndItsCopyRemoved(Hosting hosting) throws IOException {
         Graph graph = JobCode.load(config, dir.resolve("copies"))
-                .anew(hosting, Rules.NEWEST)
+                .origin()
+                .load(hosting, Rules.NEWEST)
                 .graph(Map.of());
 
         Files.writeString(jar, "something else");
@@ -103,27 +106,74 @@ class JobJarTest {
     void newParametersLeaveTheRunningVersionAsItIs() throws IOException {
         JobCode code = JobCode.load(config);
         Graph first = code.graph(Map.of());
+
+        Graph second = withFee(versionsOf(code, first), "50");
+
+        assertThat(ask(first, "")).isEqualTo("1 1");
+        assertThat(ask(second, "")).isEqualTo("50 50");
+    }
+
+    @Test
+    void versionsOfEarlierRulesShareTheirClassesButNotTheirInstance() {
+        JobCode first = new Trial(JobCode.load(config)).hosted(specOf(3));
+
+        assertThat(first.forVersion(3).job()).hasSameClassAs(first.job()).isNotSameAs(first.job());
+        assertThat(first.forVersion(Rules.FOURTH).job()).doesNotHaveSameClassAs(first.job());
+    }
+
+    @Test
+    void theTrialLoadIsLetGoIfItDoesNotFit() {
+        Trial trial = new Trial(JobCode.load(config));
+        var tried = new WeakReference<>(trial.hosted(specOf(Formats.NEWEST)).loader());
+
+        JobCode real = trial.hosted(specOf(3));
+
+        System.gc();
+        assertThat(tried.get()).isNull();
+        assertThat(real.job().name()).isEqualTo(trial.name());
+    }
+
+    @Test
+    @KnownBug(id = "codecs-1", failsWith = "the classes of a version that nothing uses")
+    void aVersionThatNothingUsesIsFreed() throws IOException {
+        JobCode code = JobCode.load(config);
+        VersionStore versions = versionsOf(code, code.graph(Map.of()));
+        var second = new WeakReference<>(withFee(versions, "2").loader());
+        Graph third = withFee(versions, "3");
+
+        System.gc();
+
+        assertThat(second.get())
+                .as("the classes of a version that nothing uses")
+                .isNull();
+        assertThat(ask(third, "")).isEqualTo("3 3");
+        assertThat(ask(withFee(versions, "2"), "")).isEqualTo("2 2");
+    }
+
+    private static JobSpec specOf(int format) {
+        return new JobSpec(1, 1, 1, 1, "secret", Map.of(), format);
+    }
+
+    private VersionStore versionsOf(JobCode code, Graph first) throws IOException {
         String store = dir.resolve("store").toString();
         CheckpointStore.open(store).close();
-        JobSpec spec = new JobSpec(1, 1, 1, 1, "secret", Map.of(), Formats.NEWEST);
         JobRecord job = new JobRecord(
                 JobRecord.VERSION,
                 "id",
                 "prices",
                 code.fingerprint(),
                 Map.of(),
-                spec,
+                specOf(Formats.NEWEST),
                 Durability.SYNCED,
                 Fencing.MARKER,
                 Map.of(),
                 store);
-        VersionStore versions = new VersionStore(job, code, first, store, dir.resolve("copies"));
+        return new VersionStore(job, code, first, store, dir.resolve("copies"));
+    }
 
-        Graph second = versions.graphAfter(
-                List.of(), versions.draft(List.of(), null, Map.of("fee", "50")).store());
-
-        assertThat(ask(first, "")).isEqualTo("1 1");
-        assertThat(ask(second, "")).isEqualTo("50 50");
+    private static Graph withFee(VersionStore versions, String fee) {
+        return versions.graphAfter(
+                List.of(), versions.draft(List.of(), null, Map.of("fee", fee)).store());
     }
 
     private static Object ask(Graph graph, String file) {
