@@ -10,6 +10,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
+import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
@@ -24,11 +25,18 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Site;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.DamagedCheckpointException;
+import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.core.worker.context.WorkerSettings;
+import dev.tidewater.testing.KnownBug;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /// A worker that owns the first lane of a bridge, whose topic has two partitions.
@@ -47,6 +55,7 @@ class BridgeLaneTest {
     private final WorkerRig.Leader leader = new WorkerRig.Leader();
     private final MemoryLog.Topics topics = new MemoryLog.Topics();
     private final MemoryLog log = new MemoryLog(topics, SELF.id(), time);
+    private StateBackend state = new WorkerRig.HeapState();
     private Worker worker;
 
     BridgeLaneTest() {
@@ -90,24 +99,52 @@ class BridgeLaneTest {
         assertThat(copies()).as("copies of the first partition").isEqualTo(10);
     }
 
-    private void start(int format) {
+    @Test
+    void itGoesOnFromTheLedgerIfItsCheckpointIsDamagedAndEarlierRecordsAreGone() {
+        assertThat(copiesAfterDamage(0L)).isEqualTo(5);
+    }
+
+    @Test
+    @KnownBug(id = "K1-26", failsWith = "copies after the damaged checkpoint")
+    void alsoIfTheFirstReleaseWroteThatCheckpoint() {
+        assertThat(copiesAfterDamage(null))
+                .as("copies after the damaged checkpoint")
+                .isEqualTo(5);
+    }
+
+    /// @param rejects the checkpoint's count, which 0.1.0 did not record
+    private long copiesAfterDamage(@Nullable Long rejects) {
+        topics.starts.put(new Partition("in", 0), 5L);
+        state = damaged(state);
+        Checkpoint checkpoint = new Checkpoint(
+                new CheckpointId(SELF.id(), 1), 5, time.wallMs, List.of(0L), List.of(), null, rejects, 0, null, 0);
+        LedgerRecord.Part part = new LedgerRecord.Part(BIN, 1, CheckpointId.ORIGIN);
+        start(Formats.FIRST, new LedgerRecord.Published(checkpoint, List.of(part)));
+        return copies();
+    }
+
+    /// The same backend, except that it finds every checkpoint damaged.
+    private static StateBackend damaged(StateBackend whole) {
+        return (StateBackend) Proxy.newProxyInstance(
+                StateBackend.class.getClassLoader(),
+                new Class<?>[] {StateBackend.class},
+                (_, method, args) -> method.getName().equals("restore")
+                        ? CompletableFuture.failedFuture(new DamagedCheckpointException("its manifest is gone", null))
+                        : method.invoke(whole, args));
+    }
+
+    private void start(int format, LedgerRecord... later) {
         Layout layout = new Layout(
                 Flow.graphOf(new Bridged("job"), Map.of()),
                 new JobSpec(1, 1, 1, 1, "secret", Map.of("in", List.of(0L, 0L)), format));
         worker = new Worker(
-                SELF,
-                Site.UNKNOWN,
-                true,
-                layout,
-                _ -> null,
-                WorkerSettings.DEFAULT,
-                log,
-                new WorkerRig.HeapState(),
-                leader,
-                time);
+                SELF, Site.UNKNOWN, true, layout, _ -> null, WorkerSettings.DEFAULT, log, state, leader, time);
         LedgerCodec.append(log.appender(layout.ledger(LANE)), new LedgerRecord.Term(1));
         LedgerCodec.append(
                 log.appender(layout.ledger(LANE)), new LedgerRecord.Assign(1, BIN, new Tenure(1, SELF, 0), null));
+        for (LedgerRecord record : later) {
+            LedgerCodec.append(log.appender(layout.ledger(LANE)), record);
+        }
         leader.messages.add(new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0, null, null, null, null));
         run();
     }
