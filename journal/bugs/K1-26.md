@@ -6,4 +6,4 @@
 - **How it shows.** The bridge never goes on if the records before that checkpoint were removed and no disk has a copy. A bridged topic that is deleted or made again stops its bridge too.
 - **Cause.** The ledger has [no count for such a checkpoint](../source-time.md).
 - **What was tried.** No fix was tried.
-- **Test.** None yet.
+- **Test.** `BridgeLaneTest.alsoIfTheFirstReleaseWroteThatCheckpoint` is expected to fail. It shows the checkpoint, and not the deleted topic.
