@@ -284,4 +284,37 @@ class StraysTest {
             assertThat(answer.join().values()).containsValue("2");
         }
     }
+
+    @Test
+    @KnownBug(id = "views-5", failsWith = "the lag of held events")
+    void eventsThatALaneHoldsBackCountAsLag() {
+        try (Run run = heldBack()) {
+            assertThat(run.cluster.leader().status().workers())
+                    .as("the lag of held events")
+                    .anyMatch(worker -> worker.lagMs() > 5_000);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "views-1", failsWith = "the values of a stage that lacks saved input")
+    void aLaterStageThatIsFarBehindShowsNoValues() {
+        try (Run run = heldBack()) {
+            var answer = run.cluster.leader().lookup(1, "k0".getBytes(UTF_8));
+            run.world.scheduler().runFor(5 * SECOND);
+
+            assertThat(answer.resultNow().values())
+                    .as("the values of a stage that lacks saved input")
+                    .isNull();
+        }
+    }
+
+    /// One broker's clock is set back, so ten seconds of the other lanes' events wait for its lane.
+    private static Run heldBack() {
+        Run run = new Run(Formats.NEWEST);
+        run.send(10, StraysTest::inTurn);
+        run.world.input(new LaneId(0, 0)).setClock(ms -> ms - 3_600_000);
+        run.send(10, (home, _) -> home);
+        assertThat(run.read("seen", "k0")).hasSizeLessThan(12);
+        return run;
+    }
 }
