@@ -1,9 +1,9 @@
-# store-1: Spare files fill a disk, and a move does not end
+# store-1: Spare files fill a disk, and a move waits
 
 **Open.**
 
 - **Found by** the outside test of the fixes to the store.
-- **How it shows.** With `cleanup-interval = 1h`, 45 MB of state moved to and fro until a worker with no bins had a disk full of replaced state. The next move to it stayed pending. By the code, it waits for the second sweep.
-- **Cause.** Since [K2-5](K2-5.md), a spare file goes only after sweeps have found the store whole. A full disk asks for no sweep, and the planner counts those files as room.
-- **What was tried.** No fix is recorded.
+- **How it shows.** With `cleanup-interval = 1h`, moves to and fro fill a worker's disk with replaced files. The next move to it waits with "No space left on device". By the code, a lane that is damaged beyond repair does the same.
+- **Cause.** It is new with the fix of [K2-5](K2-5.md). A spare file goes only after a later sweep has found the store whole, and a full disk asks for none.
+- **What was tried.** No fix yet. That of K2-5 stays, since its bug lost state.
 - **Test.** `BackendTest.soTheyDoBetweenRareSweepsOfTheStore` is expected to fail.

@@ -7,3 +7,5 @@
 - **Tried first.** Nothing. To wait for the present would leave a bridge that follows its source's own time with no answer at all.
 - **Cost.** None.
 - **Test.** `KeyInspectorTest`
+
+**Still open** for later stages: the outside script still got 1 of 11 events there, now with their time. `StraysTest.aLaterStageThatIsFarBehindShowsNoValues` is expected to fail.

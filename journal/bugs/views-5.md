@@ -6,3 +6,6 @@
 - **Fix.** The status gives the last reported lag, and adds the report's age once that is overdue. Its load and latency are still 0 then, and so is the chart's lag.
 - **Cost.** None.
 - **Test.** `StatusViewsTest`
+
+**Still open.** The outside script now finds no lag in 6 statuses of 40, which was not traced. Events that a waiting source holds back do not count as lag either:
+`StraysTest.eventsThatALaneHoldsBackCountAsLag` is expected to fail.

@@ -1,0 +1,3 @@
+# order-2: A good input stopped its bin on a replay with cold state
+
+See [order-1](order-1.md).
