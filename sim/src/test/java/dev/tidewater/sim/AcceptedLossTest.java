@@ -111,6 +111,37 @@ class AcceptedLossTest {
     }
 
     @Test
+    void oneAcceptanceDoesForAStoppedBinWhoseOutputHasExpired() {
+        IntStream.range(0, 20).forEach(key -> scene.send("other" + key, "other" + key));
+        scene.pass(15);
+        long end = scene.source.end();
+        scene.send("key", "lost");
+        scene.await(() -> scene.output().contains("lost 1"));
+        stopAll();
+        scene.world.brokers().goBack(scene.source, end);
+        scene.send("key", "b");
+        startAll();
+        assertThat(scene.leader().losses()).singleElement().asString().contains("no longer gives the output");
+        scene.expireSinks();
+
+        scene.acceptLosses();
+        send("c");
+
+        assertThat(scene.leader().losses()).map(Loss::acceptedMs).hasSize(1).doesNotContainNull();
+        assertThat(scene.output()).endsWith("b 1", "c 2");
+        assertThat(scene.output().stream()
+                        .filter(output -> binOf(output.substring(0, output.indexOf(" "))) != binOf("key")))
+                .as("the output of other bins")
+                .hasSizeGreaterThan(10)
+                .doesNotHaveDuplicates();
+    }
+
+    private int binOf(String key) {
+        byte[] bytes = key.getBytes(UTF_8);
+        return scene.world.layout().stage(0).binOf(KeyHash.of(bytes, 0, bytes.length));
+    }
+
+    @Test
     void aSinksLostOutputIsSentAgainThoughLaterOutputHasReachedIt() {
         send("a");
         long end = scene.sink.end();
@@ -124,21 +155,117 @@ class AcceptedLossTest {
 
     @Test
     void aBridgeCopiesAgainWhatItsHomeLaneHasLost() {
-        // The second copy has a later time, so its output may come twice (K2-49).
-        assertThat(outputAfterLostCopies(false).stream().distinct()).containsExactly("a 1", "b 2", "c 3");
+        assertThat(outputAfterLostCopies(false)).containsExactly("a 1", "b 2", "c 3");
     }
 
     @Test
     @KnownBug(id = "K2-49", failsWith = "the outputs of an event that is copied again")
     void anEventThatIsCopiedAgainHasOneOutput() {
-        assertThat(outputAfterLostCopies(false))
-                .as("the outputs of an event that is copied again")
-                .doesNotHaveDuplicates();
+        try (Scene bridged = Scene.bridged(Setup.standard(2, 1).withStandbys(1))) {
+            SimPartition home = bridged.world.input(new LaneId(0, 0));
+            bridged.pass(15);
+            long end = home.end();
+            bridged.source.setClock(ms -> ms + 5_000);
+            bridged.send("key", "ahead");
+            bridged.source.setClock(ms -> ms);
+            bridged.pass(20);
+            bridged.world.brokers().goBack(home, end);
+            bridged.pass(10);
+
+            bridged.acceptLosses();
+
+            assertThat(bridged.output()).contains("ahead 1");
+            assertThat(bridged.output())
+                    .as("the outputs of an event that is copied again")
+                    .doesNotHaveDuplicates();
+        }
     }
 
     @Test
     void aBridgesLostCopiesCountThoughALaterOneHasReachedTheirLane() {
         assertThat(outputAfterLostCopies(true)).containsExactly("a 1", "b 2", "next 3", "c 4");
+    }
+
+    @Test
+    void copiesThatSurvivedCountThoughTheirOriginalsAreGone() {
+        try (Scene bridged = Scene.bridged(Setup.standard(2, 1).withStandbys(1))) {
+            SimPartition home = bridged.world.input(new LaneId(0, 0));
+            bridged.pass(15);
+            bridged.send("key", "a");
+            bridged.pass(10);
+            bridged.source.trim(bridged.source.end());
+            long end = home.end();
+            bridged.send("key", "b");
+            bridged.pass(10);
+            loseJustBefore(bridged, home, end, "next");
+
+            bridged.acceptLosses();
+            bridged.send("key", "c");
+            bridged.pass(10);
+
+            assertThat(bridged.output()).containsExactly("a 1", "b 2", "next 3", "c 4");
+        }
+    }
+
+    @Test
+    void aFrontierSinceTheLossDoesNotMakeALaterStageCountTwice() {
+        try (Scene bridged = Scene.bridgedAndRekeyed(Setup.standard(2, 1).withStandbys(1))) {
+            SimPartition home = bridged.world.input(new LaneId(0, 0));
+            String key = keyOfFirstLane(bridged);
+            bridged.pass(15);
+            bridged.send(key, "first");
+            bridged.pass(10);
+            long end = home.end();
+            bridged.send(key, "copied twice");
+            bridged.pass(10);
+            Stored.Payload frontier = home.records().getLast().payload();
+            bridged.world.brokers().goBack(home, end);
+            home.produce(frontier);
+            bridged.pass(10);
+
+            bridged.acceptLosses();
+            bridged.send(key, "last");
+            bridged.pass(10);
+
+            assertThat(bridged.output()).containsExactly("first 1", "copied twice 2", "last 3");
+        }
+    }
+
+    @Test
+    @KnownBug(id = "losses-2", failsWith = "the later stage's count")
+    void aLaterStageCountsOnceWhatIsCopiedAgain() {
+        try (Scene bridged = Scene.bridgedAndRekeyed(Setup.standard(2, 1).withStandbys(1))) {
+            SimPartition home = bridged.world.input(new LaneId(0, 0));
+            SimPartition exchange = bridged.world.input(new LaneId(1, 0));
+            String key = keyOfFirstLane(bridged);
+            bridged.pass(15);
+            bridged.send(key, "first");
+            bridged.pass(10);
+            long end = home.end();
+            bridged.pass(1);
+            bridged.send(key, "copied twice");
+            bridged.await(() -> exchange.records().stream()
+                            .filter(record -> record.payload().key() != null)
+                            .count()
+                    == 2);
+            bridged.world.brokers().goBack(home, end);
+            bridged.pass(10);
+
+            bridged.acceptLosses();
+            bridged.send(key, "last");
+            bridged.await(() -> bridged.output().stream().anyMatch(output -> output.startsWith("last")));
+
+            assertThat(bridged.output()).as("the later stage's count").endsWith("last 3");
+        }
+    }
+
+    private static String keyOfFirstLane(Scene scene) {
+        return IntStream.range(0, 100)
+                .mapToObj(number -> ("key" + number).getBytes(UTF_8))
+                .filter(name -> scene.world.layout().stage(0).laneOf(KeyHash.of(name, 0, name.length)) == 0)
+                .map(name -> new String(name, UTF_8))
+                .findFirst()
+                .orElseThrow();
     }
 
     private static List<String> outputAfterLostCopies(boolean isFlowing) {
@@ -223,11 +350,7 @@ class AcceptedLossTest {
     void aMisplacedEventWhoseCopyIsLostCountsOnce() {
         try (Scene wide = new Scene(Setup.standard(2, 1), 2)) {
             wide.pass(15);
-            byte[] key = IntStream.range(0, 100)
-                    .mapToObj(number -> ("key" + number).getBytes(UTF_8))
-                    .filter(name -> wide.world.layout().stage(0).laneOf(KeyHash.of(name, 0, name.length)) == 0)
-                    .findFirst()
-                    .orElseThrow();
+            byte[] key = keyOfFirstLane(wide).getBytes(UTF_8);
             long end = wide.source.end();
             wide.world.input(new LaneId(0, 1)).produce(new Stored.Payload(key, "stray".getBytes(UTF_8), Map.of()));
             wide.await(() -> !wide.output().isEmpty());

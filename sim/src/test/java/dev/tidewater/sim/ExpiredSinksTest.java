@@ -120,6 +120,45 @@ class ExpiredSinksTest {
     }
 
     @Test
+    @KnownBug(id = "losses-4", failsWith = "the losses of an idle job")
+    void anIdleJobGoesOnByItselfThoughItWasKilledJustAfterATakeover() {
+        try (Scene scene = running(2)) {
+            scene.pass(15);
+            sendRound(scene);
+            scene.pass(15);
+            long end = scene.sink.end();
+            scene.cluster.workers().getFirst().kill();
+            scene.await(() -> scene.sink.end() > end);
+            scene.world.scheduler().runFor(100 * MS);
+
+            scene.cluster.workers().getLast().kill();
+            stayAway(scene);
+
+            assertThat(scene.leader().losses()).as("the losses of an idle job").isEmpty();
+            assertThat(scene.output()).containsExactlyInAnyOrderElementsOf(rounds(2));
+        }
+    }
+
+    @Test
+    void anAcceptanceCoversWhatHasExpiredSinceTheLossWasFound() {
+        try (Scene scene = running(2)) {
+            scene.pass(15);
+            sendRound(scene);
+            scene.await(() -> scene.output().size() == KEYS);
+            scene.cluster.workers().forEach(WorkerNode::kill);
+            stayAway(scene);
+            assertThat(scene.leader().losses()).isNotEmpty();
+
+            var accepted = scene.leader().acceptLosses();
+            scene.await(accepted::isDone);
+            scene.expireSinks();
+            scene.pass(20);
+
+            assertThat(scene.output()).containsAll(rounds(2));
+        }
+    }
+
+    @Test
     void acceptingAnExpiryRepeatsNothingThatWasMarked() {
         List<String> output = outputOfAJobThatWasKilledWhileSending();
 

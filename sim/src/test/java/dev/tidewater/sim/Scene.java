@@ -36,7 +36,8 @@ import java.util.function.UnaryOperator;
 /// A cluster with one lane of four bins, for a test that tells its story step by step. The job keeps a text for each
 /// key, and answers every event with the event's value, a space and that text.
 final class Scene implements AutoCloseable {
-    private record Keeping(String name, boolean isBridged, UnaryOperator<String> step) implements Job {
+    private record Keeping(String name, boolean isBridged, boolean isRekeyed, UnaryOperator<String> step)
+            implements Job {
         private static final ValueState<String> TEXT = new ValueState<>("text", Codecs.strings());
 
         @Override
@@ -44,6 +45,9 @@ final class Scene implements AutoCloseable {
             var events = isBridged
                     ? flow.bridge("in", Codecs.strings(), Codecs.strings())
                     : flow.source("in", Codecs.strings(), Codecs.strings());
+            if (isRekeyed) {
+                events = events.keyBy("again", _ -> "all", Codecs.strings(), Codecs.strings());
+            }
             events.process("keep", new KeyedFunction<String, String, String>() {
                         @Override
                         public List<State> states() {
@@ -78,7 +82,12 @@ final class Scene implements AutoCloseable {
 
     /// The same, with `in` read through a bridge.
     static Scene bridged(Setup setup) {
-        return new Scene(setup, 1, new Keeping("job", true, Scene::count));
+        return new Scene(setup, 1, new Keeping("job", true, false, Scene::count));
+    }
+
+    /// The same with two lanes, whose events a later stage counts under one key.
+    static Scene bridgedAndRekeyed(Setup setup) {
+        return new Scene(setup, 2, new Keeping("job", true, true, Scene::count));
     }
 
     private static String count(String before) {
@@ -87,7 +96,7 @@ final class Scene implements AutoCloseable {
 
     /// @param step gives a key's next text from its last, which is empty at first
     Scene(Setup setup, int lanes, UnaryOperator<String> step) {
-        this(setup, lanes, new Keeping("job", false, step));
+        this(setup, lanes, new Keeping("job", false, false, step));
     }
 
     private Scene(Setup setup, int lanes, Keeping job) {

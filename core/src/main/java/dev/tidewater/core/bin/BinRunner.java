@@ -329,6 +329,11 @@ public final class BinRunner {
         return !rewinds.all().isEmpty();
     }
 
+    /// See [Rewinds#passesOver].
+    public boolean passesOver(LogRecord record) {
+        return rewinds.passesOver(lane.index(), record.offset());
+    }
+
     /// Says where the lane's offsets have been used again.
     public void setRewinds(Rewinds accepted) {
         rewinds = accepted;

@@ -40,7 +40,7 @@ public record Footing(
     /// The same after one of the lane's sinks has gone back to an offset.
     public Footing withGap(int sink, long offset) {
         int last = generation + FORGOTTEN_GENERATIONS;
-        Rewinds.Rewind rewind = new Rewinds.Rewind(Rewinds.Rewind.NO_PARTITION, offset, last, 0, null, sink);
+        Rewinds.Rewind rewind = new Rewinds.Rewind(Rewinds.Rewind.NO_PARTITION, offset, last, 0, null, sink, 0);
         return new Footing(last, starts, writers, rewinds.plus(rewind), bridged, rejections);
     }
 
@@ -53,18 +53,20 @@ public record Footing(
     /// The same, with all that some bins have sent since their checkpoints to be sent anew.
     public Footing outdated(BinSet bins) {
         int last = generation + FORGOTTEN_GENERATIONS;
-        Rewinds.Rewind rewind = new Rewinds.Rewind(Rewinds.Rewind.NO_PARTITION, 0, last, 0, bins, null);
+        Rewinds.Rewind rewind = new Rewinds.Rewind(Rewinds.Rewind.NO_PARTITION, 0, last, 0, bins, null, 0);
         return new Footing(last, starts, writers, rewinds.plus(rewind), bridged, rejections);
     }
 
     /// The same after one of the partitions that the lane reads has gone back to an offset.
-    public Footing rewound(int partition, long offset, long survivedMs) {
+    ///
+    /// @param passedTo see [Rewinds.Rewind]
+    public Footing rewound(int partition, long offset, long survivedMs, long passedTo) {
         int last = generation + FORGOTTEN_GENERATIONS;
         return new Footing(
                 last,
                 starts,
                 writers,
-                rewinds.plus(new Rewinds.Rewind(partition, offset, last, survivedMs, null, null)),
+                rewinds.plus(new Rewinds.Rewind(partition, offset, last, survivedMs, null, null, passedTo)),
                 bridged.noFurtherThan(partition, offset),
                 rejections.withoutKeyIds());
     }

@@ -1,5 +1,6 @@
 package dev.tidewater.core.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.ledger.LedgerRecord.Assign;
 import dev.tidewater.core.ledger.LedgerRecord.Evicted;
@@ -12,6 +13,7 @@ import dev.tidewater.core.ledger.LedgerRecord.Scanned;
 import dev.tidewater.core.ledger.LedgerRecord.Summary;
 import dev.tidewater.core.ledger.LedgerRecord.Term;
 import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
+import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
@@ -32,6 +34,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// What a prefix of a lane's ledger adds up to. Every reader applies the same rules, so all agree on who owns what.
@@ -59,6 +62,7 @@ public final class LaneLedger {
     /// @param marks null in a summary that was stored without them
     /// @param hung null unless a call has hung
     /// @param stopped null unless a writer has stopped and is not yet fenced
+    /// @param waivedBefore see [#mayHaveExpired]; null unless the last acceptance was of an expiry or a divergence
     public record Snapshot(
             int format,
             long term,
@@ -78,7 +82,10 @@ public final class LaneLedger {
             @Nullable Progress bridged,
             @Nullable List<Mark> marks,
             @Nullable List<HungCall> hung,
-            @Nullable List<Long> stopped) {}
+            @Nullable List<Long> stopped,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            List<Long> waivedBefore) {}
 
     private final Checkpoint origin;
     private final Statuses statuses;
@@ -103,6 +110,7 @@ public final class LaneLedger {
     private BinSet unscanned = BinSet.EMPTY;
 
     private List<Long> fenceOffsets;
+    private @Nullable List<Long> waivedBefore;
     private int format;
     private Progress bridged = Progress.NONE;
     private Rewinds rewinds = Rewinds.NONE;
@@ -345,10 +353,12 @@ public final class LaneLedger {
         unscanned = all();
         List<Long> unexpiredFrom = resumed.unexpiredFrom();
         if (unexpiredFrom == null) {
-            all().stream().forEach(bin -> cuts.set(bin, firstCut));
-            marks.load(List.of());
+            forgetOutput(all());
         } else {
             all().stream().forEach(bin -> cuts.set(bin, lastCut(bin).scannedFrom(unexpiredFrom)));
+            resumed.losses().stream()
+                    .flatMap(lost -> Stream.ofNullable(lost.diverged()))
+                    .forEach(this::forgetOutput);
         }
         stopped.clear();
         evicted.addAll(footing.writers());
@@ -357,7 +367,22 @@ public final class LaneLedger {
         bridged = footing.bridged();
         rejections.load(footing.rejections());
         format = Math.max(format, resumed.format());
+        boolean waives = format >= Formats.FOURTH && !resumed.losses().stream().allMatch(Sighting::hasGoneBack);
+        waivedBefore = waives ? fenceOffsets : null;
         return Verdict.of(all());
+    }
+
+    private void forgetOutput(BinSet bins) {
+        for (int bin : bins.toArray()) {
+            cuts.set(bin, firstCut);
+            marks.forget(bin);
+        }
+    }
+
+    /// Whether an operator has accepted that a scan does without a sink's record. Retention goes on removing records
+    /// during an acceptance, so that covers all which had been sent by then.
+    public boolean mayHaveExpired(int sink, long offset) {
+        return waivedBefore != null && offset < waivedBefore.get(sink);
     }
 
     /// The head tenure, if it is of this generation and its writer still has rights.
@@ -535,7 +560,8 @@ public final class LaneLedger {
                 bridged.equals(Progress.NONE) ? null : bridged,
                 marks.store(),
                 hung.store(),
-                stopped.isEmpty() ? null : List.copyOf(stopped));
+                stopped.isEmpty() ? null : List.copyOf(stopped),
+                waivedBefore);
     }
 
     /// Jumps from any earlier state to a summary's.
@@ -555,6 +581,7 @@ public final class LaneLedger {
         unfenced.clear();
         unfenced.addAll(snapshot.unfenced());
         fenceOffsets = snapshot.fenceOffsets();
+        waivedBefore = snapshot.waivedBefore();
         published.clear();
         published.putAll(snapshot.published());
         transfers.load(Objects.requireNonNullElse(snapshot.transfers(), List.of()));

@@ -134,7 +134,8 @@ public sealed interface LedgerRecord {
     /// @param fenceOffsets for each sink, an offset beyond all that has been sent
     /// @param losses those of the lane's own partitions, for the record
     /// @param unexpiredFrom null if one of those has gone back. Otherwise the lane's cuts and marks still hold,
-    ///     and this gives for each sink the offset before which no scan reads. That needs format 4.
+    ///     except those of bins that have diverged, and this gives for each sink the offset before which no scan
+    ///     reads. That needs format 4.
     record Resumed(
             long term,
             Footing footing,
@@ -147,7 +148,7 @@ public sealed interface LedgerRecord {
         @Override
         public int format() {
             boolean hasNewRewinds = footing.rewinds().all().stream()
-                    .anyMatch(rewind -> rewind.partition() == Rewinds.Rewind.NO_PARTITION);
+                    .anyMatch(rewind -> rewind.partition() == Rewinds.Rewind.NO_PARTITION || rewind.passedTo() != 0);
             return unexpiredFrom != null || hasNewRewinds ? Formats.FOURTH : Formats.SECOND;
         }
     }

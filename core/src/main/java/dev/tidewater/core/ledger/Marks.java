@@ -70,6 +70,13 @@ public final class Marks {
         }
     }
 
+    void forget(int bin) {
+        places[bin] = null;
+        timesMs[bin] = 0;
+        Arrays.fill(records, bin * channels, (bin + 1) * channels, 0);
+        Arrays.fill(digests, bin * channels, (bin + 1) * channels, 0);
+    }
+
     /// The fewest marks that add up to the same.
     List<Mark> store() {
         Map<Mark.Place, List<Integer>> byPlace = new LinkedHashMap<>();

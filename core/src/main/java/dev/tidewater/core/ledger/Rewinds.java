@@ -22,6 +22,8 @@ public record Rewinds(List<Rewind> all) {
     /// @param bins null unless only these bins' output is in doubt, and no partition is known to have gone back.
     ///     That needs format 4.
     /// @param sink null unless it is the lane's sink of this number that went back to the offset. Likewise.
+    /// @param passedTo 0 unless bins pass over the lane's records from the offset up to this one, which a bridge
+    ///     copies again. Likewise.
     public record Rewind(
             int partition,
             long offset,
@@ -32,7 +34,9 @@ public record Rewinds(List<Rewind> all) {
             BinSet bins,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Integer sink) {
+            Integer sink,
+
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long passedTo) {
         static final int NO_PARTITION = -1;
 
         private boolean outdates(int bin, int sentBy, long timeMs) {
@@ -52,6 +56,17 @@ public record Rewinds(List<Rewind> all) {
                         .anyMatch(rewind -> Integer.valueOf(sink).equals(rewind.sink())
                                 && offset >= rewind.offset()
                                 && generation <= rewind.generation());
+    }
+
+    /// Whether the lane's record at an offset is to have no effect. The latest loss that reached it decides.
+    public boolean passesOver(int partition, long offset) {
+        for (int index = all.size() - 1; index >= 0; index--) {
+            Rewind rewind = all.get(index);
+            if (rewind.partition() == partition && rewind.offset() <= offset) {
+                return offset < rewind.passedTo();
+            }
+        }
+        return false;
     }
 
     Rewinds plus(Rewind rewind) {

@@ -186,6 +186,9 @@ public final class WorkerRig {
         public CheckpointId newest = CheckpointId.ORIGIN;
         public double stretch = 1;
         public long missingBytes;
+        public List<Capture> captured = List.of();
+        /// The latest load, which only a test completes.
+        public CompletableFuture<List<Restored>> restoring = new CompletableFuture<>();
 
         @Override
         public BinState empty(LaneId lane, int bin) {
@@ -199,7 +202,8 @@ public final class WorkerRig {
 
         @Override
         public CompletableFuture<List<Restored>> restore(LaneId lane, CheckpointId from, BinSet bins, Urgency urgency) {
-            return new CompletableFuture<>();
+            restoring = new CompletableFuture<>();
+            return restoring;
         }
 
         @Override
@@ -209,6 +213,7 @@ public final class WorkerRig {
         public CompletableFuture<Void> checkpoint(LaneId lane, CheckpointId id, List<Capture> bins) {
             checkpoints++;
             newest = id;
+            captured = bins;
             return new CompletableFuture<>();
         }
 

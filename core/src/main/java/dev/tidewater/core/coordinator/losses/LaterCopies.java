@@ -10,6 +10,8 @@ import dev.tidewater.core.wire.Origin;
 
 /// Finds out whether a bridge has copied records to a lane since that went back. Bins that applied those would drop
 /// the lost copies as repeats when they come again. So they pass over all since their checkpoints, and get it anew.
+///
+/// Only a lane before format 4 needs it. Later ones pass over just what has come since the loss.
 final class LaterCopies {
     private static final byte[] ORIGIN_HEADER = Origin.HEADER.getBytes(UTF_8);
 

@@ -171,7 +171,10 @@ final class Resumption {
     private boolean hasLookedForCopies() {
         Partition input = lostInput();
         RewindSearch search = regrowths.get(input);
-        if (input == null || search == null || !logs.layout().hasSourceTime(logs.stage())) {
+        if (input == null
+                || search == null
+                || hasFourthFormat()
+                || !logs.layout().hasSourceTime(logs.stage())) {
             return true;
         }
         laterCopies = laterCopies == null ? new LaterCopies(log, input, search.offset(), search.end()) : laterCopies;
@@ -188,7 +191,10 @@ final class Resumption {
         Footing footing = found.footing().withCheckpoints(checkpoint -> fit(checkpoint, ends));
         for (Map.Entry<Partition, RewindSearch> lost : regrowths.entrySet()) {
             if (logs.isInput(lost.getKey())) {
-                footing = footing.rewound(lost.getKey().index(), lost.getValue().offset(), survivedMs(lost.getValue()));
+                RewindSearch input = lost.getValue();
+                // A later copy would make lost ones look like repeats, and a later frontier would change their times.
+                long passedTo = logs.layout().hasSourceTime(logs.stage()) && hasFourthFormat() ? input.end() : 0;
+                footing = footing.rewound(lost.getKey().index(), input.offset(), survivedMs(input), passedTo);
             }
         }
         for (Sighting lost : losses) {
@@ -201,8 +207,7 @@ final class Resumption {
         if (hasLostCopies) {
             footing = footing.uncopied();
         }
-        boolean holdsCounts =
-                losses.stream().allMatch(Sighting::expired) && lane.ledger().format() >= Formats.FOURTH;
+        boolean holdsCounts = losses.stream().noneMatch(Sighting::hasGoneBack) && hasFourthFormat();
         lane.resume(
                 footing,
                 ends,
@@ -213,7 +218,11 @@ final class Resumption {
     /// A writer's next batch may have reached a sink before it noticed the loss there. A bin's last record then
     /// proves nothing about those before it. A bridge's rejects have no digests to be told apart by.
     private boolean canFillGaps() {
-        return logs.stage().kind() != Stage.Kind.BRIDGE && lane.ledger().format() >= Formats.FOURTH;
+        return logs.stage().kind() != Stage.Kind.BRIDGE && hasFourthFormat();
+    }
+
+    private boolean hasFourthFormat() {
+        return lane.ledger().format() >= Formats.FOURTH;
     }
 
     /// Only in a source whose time is the brokers' does a stamp tell which outputs the surviving records gave.
@@ -232,6 +241,7 @@ final class Resumption {
     private Checkpoint fit(Checkpoint old, List<Long> sinkEnds) {
         RewindSearch input = regrowths.get(lostInput());
         if (input != null && laterCopies != null && laterCopies.areThere()) {
+            // Older workers cannot pass over a part of the lane, so they get anew all since the checkpoint.
             return old.with(input.end(), scanStarts(old, sinkEnds), null);
         }
         return input != null

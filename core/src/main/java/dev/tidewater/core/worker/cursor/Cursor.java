@@ -251,6 +251,10 @@ public final class Cursor implements BinCursor, AutoCloseable {
         } else {
             inflow.onEvent(record.timestampMs(), presentMs);
         }
+        if (runner.passesOver(record) && !(control instanceof Control.Upgrade)) {
+            allowance.spendOnPassing(record);
+            return true;
+        }
         long toMs = timeMs();
         SourceOrder next = order;
         if (stage.kind() != Stage.Kind.EXCHANGE) {

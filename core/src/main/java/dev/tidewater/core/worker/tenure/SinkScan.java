@@ -298,13 +298,24 @@ final class SinkScan implements AutoCloseable {
                     worked |= !expired.containsKey(sinks.get(sink))
                             && read(sink, readers.get(sink), items * RECORDS_PER_ITEM);
                 } catch (TrimmedException e) {
-                    expired.put(sinks.get(sink), Sighting.expiredBefore(sinks.get(sink), e.start()));
+                    worked |= onTrimmed(sink, e.start());
                 }
             }
         } catch (LogGapException | IllegalStateException | IndexOutOfBoundsException e) {
             problem = "cannot tell what was sent before the takeover: " + e.getMessage();
         }
         return worked;
+    }
+
+    /// Returns whether it reads on from the sink's new start.
+    private boolean onTrimmed(int sink, long start) {
+        if (!ledger.mayHaveExpired(sink, Math.min(start, fences.get(sink)) - 1)) {
+            expired.put(sinks.get(sink), Sighting.expiredBefore(sinks.get(sink), start));
+            return false;
+        }
+        readers.set(sink, context.log().read(sinks.get(sink), start, Log.Isolation.REPLICATED))
+                .close();
+        return true;
     }
 
     private boolean read(int sink, LogReader reader, int limit) {

@@ -23,11 +23,13 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.core.worker.Crowd;
 import dev.tidewater.core.worker.Echo;
 import dev.tidewater.core.worker.WorkerRig;
 import dev.tidewater.core.worker.context.WorkerSettings;
 import dev.tidewater.testing.KnownBug;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,12 +50,29 @@ class SinkScanTest {
     }
 
     @Test
-    void aFollowerThatNothingCanBeComparedWithWaitsForTheCheckpoint() {
+    void aFollowerThatNothingCanBeComparedWithWaitsForTheCheckpointAndCountsWhatThatCovers() {
         rig.record(new LedgerRecord.Follow(1, BIN, SELF));
         rig.work();
         takeOver();
 
         assertThat(rig.values("out")).isEmpty();
+
+        rig.state.restoring.complete(List.of(checkpointedBin()));
+        rig.work();
+
+        assertThat(tenures().getFirst().toOrdinals()).element(Echo.SINK).isEqualTo(5L);
+        assertThat(tenures().getFirst().checkpointedMs()).isZero();
+        assertThat(rig.values("out")).containsExactly("2/0", "2/1", "2/2");
+    }
+
+    private static StateBackend.Restored checkpointedBin() {
+        WorkerRig owner = new WorkerRig(new Echo());
+        owner.assign(1, SELF, Tenure.AT_ONCE);
+        owner.append(CHECKPOINT_MS, 5);
+        owner.pass(600_000);
+        StateBackend.Capture bin = owner.state.captured.getFirst();
+        return new StateBackend.Restored(
+                bin.bin(), bin.state(), ByteBuffer.wrap(bin.extra().get()));
     }
 
     @Test
