@@ -14,3 +14,20 @@ They were found by reading the journal. Nothing was done to close them.
 | K1-47 | [Unit tests became looser](../job-check.md), or run without standbys: `DamagedStoreTest`, `TakeoverTest`, `BurstWindowTest`, `MemoryPlanTest` and two of `state`. |
 | K2-37 | No test shows that the secrets of S3 or of bridges stay out of logs. |
 | K2-53 | `verify` of seeded state shares the engine's file format. The control of the power-cut check was not run again. Many runs at scale only counted their outputs. |
+
+## Tests that the fixes of 0.4.0 made weaker
+
+These tests were changed together with a fix. A review by someone who did not make the change found each less strict than before. None has been restored.
+
+| Test | What it lost |
+|---|---|
+| `GuardTest` | It watches 0.5 s of a wait of 10 s, and no wait in native code. |
+| `HungCallsTest` | The cases for the method's name and for the window of time. |
+| `ManualTest.totals`, `MergesTest` | Their cases for combined totals and for a bad value check less. |
+| `FinishedRun` | It is pinned to format 3, and needs a fixture under the fourth rules as well. |
+| `RejecterTest` | The takeover without a mark. |
+| `LostDiskTest`, and `BrokerDisks.allInSync` in `chaos` | They accept more than they did. |
+| `BackendTest` | Its notices of checkpoints are not those of a real worker. The earlier form is the failing test of [store-1](store-1.md). |
+| `FirstStageWaitsForNobody` | It was eased, and the seeds of K1-15 were not run again. |
+
+`experiments/outside-check/own-jobs/totals.py` and `experiments/old-codecs/run` still expect the behaviour of 0.3.0.
