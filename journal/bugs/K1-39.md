@@ -25,6 +25,7 @@ These tests were changed together with a fix. A review by someone who did not ma
 | `HungCallsTest` | The cases for the method's name and for the window of time. |
 | `ManualTest.totals`, `MergesTest` | Their cases for combined totals and for a bad value check less. |
 | `FinishedRun` | It is pinned to format 3, and needs a fixture under the fourth rules as well. |
+| `MisplacedRecordsTest`, `StraysTest` | On a proven source, any number of `mistimed` findings pass, and the large misplaced record no longer meets such a source. |
 | `RejecterTest` | The takeover without a mark. |
 | `LostDiskTest`, and `BrokerDisks.allInSync` in `chaos` | They accept more than they did. |
 | `BackendTest` | Its notices of checkpoints are not those of a real worker. The earlier form is the failing test of [store-1](store-1.md). |
