@@ -1,9 +1,12 @@
 # K2-33: Quotas and managed clusters
 
-**Open.**
-
 - **Found by** the work on [Kafka's limits](../kafka-limits.md).
-- **How it shows.** If only the leader is throttled, the first throttle costs an election. A topic policy that demands one setting and forbids another makes `create` fail. zstd and snappy need a folder that can run programs.
-- **Cause.** These are what that work left. No vendor's service was tried, and the simulator has no quotas.
-- **What was tried.** No further fix was tried.
-- **Test.** `TopicsTest.aManagedClusterMayDemandOneSettingAndForbidAnother` is expected to fail. It shows the policy: the topic is made with only the demanded setting, and is then refused. The rest has no test.
+- **How it showed.** A topic policy that demands one setting and forbids another made `create` fail.
+- **Cause.** Each setting was tried alone, so the policy refused all but the demanded one.
+- **Fix.** `TopicPolicy` finds the fewest settings that the cluster takes, up to three, and tries each of the others on top of those.
+- **Cost.** Some hundred trial requests where a cluster refuses a topic whatever its settings.
+- **Test.** `TopicsTest.aManagedClusterMayDemandOneSettingAndForbidAnother`.
+
+## Still open
+
+If only the leader is throttled, the first throttle costs an election. No fix was tried, and it has no test. No vendor's service was tried, and the simulator has no quotas.

@@ -2,9 +2,12 @@ package dev.tidewater.kafka;
 
 import static dev.tidewater.kafka.AdminCalls.join;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -15,6 +18,9 @@ import org.apache.kafka.common.errors.PolicyViolationException;
 
 /// Finds out which of a topic's settings a cluster lets its users choose. Managed ones fix some, and cap others.
 final class TopicPolicy {
+    /// It bounds the trials where a cluster refuses a topic whatever its settings.
+    private static final int MOST_DEMANDED = 3;
+
     private TopicPolicy() {}
 
     /// Subclasses of the last stand for other faults, such as a missing permission.
@@ -24,15 +30,39 @@ final class TopicPolicy {
                 || e.getClass() == InvalidConfigurationException.class;
     }
 
-    /// The settings that the cluster takes, each by itself, with lesser values where those will do. It creates nothing.
+    /// The settings that the cluster takes together, with lesser values where those will do. It creates nothing.
     static Map<String, String> allowed(Admin admin, NewTopic topic) {
-        Map<String, String> allowed = new TreeMap<>();
+        Map<String, String> allowed = new TreeMap<>(demanded(admin, topic));
         topic.configs()
-                .forEach((name, wanted) -> TopicSettings.choices(name, wanted).stream()
-                        .filter(value -> takes(admin, topic, Map.of(name, value)))
+                .forEach((name, wanted) -> choices(allowed, name, wanted)
+                        .filter(more -> takes(admin, topic, more))
                         .findFirst()
-                        .ifPresent(value -> allowed.put(name, value)));
+                        .ifPresent(allowed::putAll));
         return allowed;
+    }
+
+    /// The fewest settings that the cluster takes, since it may demand some. None if it takes no choice of them.
+    private static Map<String, String> demanded(Admin admin, NewTopic topic) {
+        List<Map<String, String>> all = new ArrayList<>(List.of(Map.of()));
+        topic.configs()
+                .forEach((name, wanted) -> all.addAll(all.stream()
+                        .filter(some -> some.size() < MOST_DEMANDED)
+                        .flatMap(some -> choices(some, name, wanted))
+                        .toList()));
+        all.sort(Comparator.comparingInt(Map::size));
+        return all.stream()
+                .filter(some -> takes(admin, topic, some))
+                .findFirst()
+                .orElse(Map.of());
+    }
+
+    /// `settings` with one more, at each value that will do.
+    private static Stream<Map<String, String>> choices(Map<String, String> settings, String name, String wanted) {
+        return TopicSettings.choices(name, wanted).stream().map(value -> {
+            Map<String, String> more = new TreeMap<>(settings);
+            more.put(name, value);
+            return more;
+        });
     }
 
     private static boolean takes(Admin admin, NewTopic topic, Map<String, String> settings) {

@@ -8,7 +8,6 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Topic;
-import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -117,7 +116,6 @@ class TopicsTest extends OnSharedBrokers {
     }
 
     @Test
-    @KnownBug(id = "K2-33", failsWith = "message.timestamp.type is CreateTime")
     void aManagedClusterMayDemandOneSettingAndForbidAnother() {
         String sink = "managed-demanding-" + name;
         brokers.setup.create(List.of(new Topic(sink, 1, Topic.Use.SINK)), Durability.REPLICATED);
