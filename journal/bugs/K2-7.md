@@ -5,12 +5,16 @@
 - **Cause.** A deposed leader answered `OUT_OF_ORDER_SEQUENCE_NUMBER`. The producer then renumbered batches that the true leader already had.
 - **Fix.** Tidewater's brokers never give that answer. `SequenceGaps` turns it into `NOT_LEADER_OR_FOLLOWER`, on which clients send the batch again as it is.
   The message begins with the true reason, so Tidewater's own writer still stops at a loss. A lease from the controllers would not do, since a broker can pause between the check and the answer.
-- **On another Kafka** nothing on our side can help: the copy has new numbers, and equal contents may be two events. The manual's conditions for producers stay.
 - **Cost.** After a real gap, a producer's sends fail only after `delivery.timeout.ms`. One more of Kafka's classes is changed at start.
 - **Test.** `PlainTopicTest.aBatchThatIsOutOfSequenceIsToBeSentAgainUnderItsOwnNumber`. The script with paused brokers doubled nothing.
 
 ## Still open
 
-On a Kafka that is not Tidewater's own, a stock producer can still log an input twice, and it then counts twice. No fix was tried.
+On a Kafka that is not Tidewater's own, a stock producer can still log an input twice, and it then counts twice. The engine sees only the log, and the log does not say.
 
-It has no test yet. The copy is made between the producer and that Kafka, before Tidewater reads it.
+- **It cannot recognise the copy.** Take a producer that sends X, and another that sends X twice in one millisecond, whose second batch is renumbered after a true gap or a time-out.
+  Both leave X at epoch 0 and X at epoch 1, sequence 0, byte for byte. One has one input and the other two, so any rule is wrong for one of them.
+- **It cannot refuse the producer.** Its settings are not in the log, and a new epoch is no sign of harm: each expired batch brings one, and so can each transaction.
+- **Not built.** Holding back only a batch that equals a recent one of an earlier epoch, times included, would seldom hit good input. It is still a guess, and a lane's checkpoint would have to keep every producer's last batches.
+
+`RenumberedBatchTest` sends such a pair, and is expected to fail. The manual's conditions for producers exclude it, and so does `dropRepeats`.

@@ -1,0 +1,69 @@
+package dev.tidewater.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.testing.KnownBug;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+
+/// Sends what Kafka's producer sends once a deposed leader has told it that its batch is out of order.
+class RenumberedBatchTest extends OnSharedBrokers {
+    @Test
+    @KnownBug(id = "K2-7", failsWith = "the inputs that a lane gets")
+    void aBatchThatIsSentAgainInANewEpochIsReadOnce() {
+        Partition partition = rig.partition();
+        SimpleRecord once = new SimpleRecord(System.currentTimeMillis(), "once".getBytes(UTF_8));
+        for (short epoch = 0; epoch < 2; epoch++) {
+            send(partition, MemoryRecords.withIdempotentRecords(Compression.NONE, 77_777, epoch, 0, once));
+        }
+        assertThat(rig.readAll(rig.open(), partition, 0))
+                .as("the inputs that a lane gets")
+                .containsExactly("once");
+    }
+
+    private void send(Partition partition, MemoryRecords batch) {
+        var data = new ProduceRequestData().setAcks((short) -1).setTimeoutMs((int) Rig.TIMEOUT.toMillis());
+        data.topicData()
+                .add(new ProduceRequestData.TopicProduceData()
+                        .setName(partition.topic())
+                        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData().setRecords(batch))));
+        ProduceRequest request = ProduceRequest.builder(data).build((short) 11);
+        RequestHeader header = new RequestHeader(request.apiKey(), request.version(), "stock", 0);
+        byte[] bytes = Utils.toArray(request.serializeWithHeader(header));
+        rig.await(() -> {
+            Node leader = brokers.topics
+                    .describe(partition.topic())
+                    .partitions()
+                    .getFirst()
+                    .leader();
+            try (Socket socket = new Socket(leader.host(), leader.port())) {
+                DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+                out.writeInt(bytes.length);
+                out.write(bytes);
+                DataInputStream in = new DataInputStream(socket.getInputStream());
+                return AbstractResponse.parseResponse(ByteBuffer.wrap(in.readNBytes(in.readInt())), header)
+                        .errorCounts()
+                        .containsKey(Errors.NONE);
+            } catch (IOException _) {
+                return false;
+            }
+        });
+    }
+}
