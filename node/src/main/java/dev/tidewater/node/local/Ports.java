@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -14,15 +16,28 @@ public record Ports(int base) {
     static final int MOST_BROKERS = 9;
 
     private static final int SPAN = 100;
+    /// Kept so that they are not collected, and with that closed.
+    private static final List<ServerSocket> RESERVATIONS = new CopyOnWriteArrayList<>();
 
-    /// A base whose ports are free now. It is below the range that outgoing connections take theirs from.
+    /// A base whose ports are free now. It is below the range that outgoing connections take theirs from. This
+    /// process keeps the last port, so that no other chooses the same base while the nodes are not running.
     public static Ports free() {
         return ThreadLocalRandom.current()
                 .ints(1_000, 200, 320)
                 .mapToObj(block -> new Ports(block * SPAN))
-                .filter(ports -> IntStream.range(ports.base, ports.base + SPAN).allMatch(Ports::isFree))
+                .filter(ports ->
+                        IntStream.range(ports.base, ports.base + SPAN - 1).allMatch(Ports::isFree))
+                .filter(Ports::reserve)
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private boolean reserve() {
+        try {
+            return RESERVATIONS.add(new ServerSocket(base + SPAN - 1, 1, InetAddress.getLoopbackAddress()));
+        } catch (IOException taken) {
+            return false;
+        }
     }
 
     static boolean isFree(int port) {
