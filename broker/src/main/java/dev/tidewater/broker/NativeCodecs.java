@@ -1,9 +1,14 @@
 package dev.tidewater.broker;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -18,23 +23,38 @@ import org.slf4j.LoggerFactory;
 public final class NativeCodecs {
     private static final List<String> PROPERTIES = List.of("ZstdTempFolder", "org.xerial.snappy.tempdir");
 
-    private static final long ROOM_BYTES = 4 << 20;
+    private static final int ROOM_BYTES = 4 << 20;
     private static final Logger LOG = LoggerFactory.getLogger(NativeCodecs.class);
 
     private NativeCodecs() {}
 
-    /// Loads them now if the disk has room, since it may have none when the first such batch comes.
-    public static void load(Path data) throws IOException {
-        if (Files.getFileStore(data).getUsableSpace() >= ROOM_BYTES) {
-            for (CompressionType codec : List.of(CompressionType.ZSTD, CompressionType.SNAPPY)) {
-                try (OutputStream out = Compression.of(codec)
-                        .build()
-                        .wrapForOutput(new ByteBufferOutputStream(0), RecordBatch.CURRENT_MAGIC_VALUE)) {
-                    out.write(0);
-                } catch (RuntimeException | Error e) { // Snappy has an Error of its own.
-                    LOG.warn("Records that are compressed with {} cannot be read here: {}", codec, e.toString());
-                }
+    /// Loads them now, since the disk may be full when the first such batch comes. It waits for room, because a library
+    /// that has once failed to load stays unusable in this process.
+    public static void load(Path data) throws InterruptedException {
+        for (int tries = 0; !hasRoom(data); tries++) {
+            if (tries % 60 == 0) {
+                LOG.warn("Waiting until {} has room for {} MiB", data, ROOM_BYTES >> 20);
             }
+            Thread.sleep(Duration.ofSeconds(1));
+        }
+        for (CompressionType codec : List.of(CompressionType.ZSTD, CompressionType.SNAPPY)) {
+            try (OutputStream out = Compression.of(codec)
+                    .build()
+                    .wrapForOutput(new ByteBufferOutputStream(0), RecordBatch.CURRENT_MAGIC_VALUE)) {
+                out.write(0);
+            } catch (IOException | RuntimeException | Error e) { // Snappy has an Error of its own.
+                LOG.warn("Records that are compressed with {} cannot be read here: {}", codec, e.toString());
+            }
+        }
+    }
+
+    /// Only a write shows it, since free space leaves out quotas and inodes.
+    private static boolean hasRoom(Path data) {
+        try (OutputStream out = Files.newOutputStream(data.resolve("room"), CREATE, WRITE, DELETE_ON_CLOSE)) {
+            out.write(new byte[ROOM_BYTES]);
+            return true;
+        } catch (IOException _) {
+            return false;
         }
     }
 

@@ -3,10 +3,11 @@ package dev.tidewater.broker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -20,7 +21,7 @@ class NativeCodecsTest {
 
     /// Starts as a node does, and meets its first compressed batches when nothing can be unpacked any more.
     static final class Node {
-        public static void main(String[] args) throws IOException {
+        public static void main(String[] args) throws Exception {
             Path data = Path.of(args[0]);
             NativeCodecs.unpackUnder(data);
             NativeCodecs.load(data);
@@ -32,28 +33,27 @@ class NativeCodecsTest {
         }
     }
 
-    /// Starts on a full disk, where nothing is loaded, and meets compressed batches before and after there is room.
+    /// Starts on a full disk, which gets room once the node waits for it.
     static final class CrampedNode {
-        public static void main(String[] args) throws IOException {
+        public static void main(String[] args) throws Exception {
             Path data = Path.of(args[0]);
             NativeCodecs.unpackUnder(data);
             Utils.delete(data.toFile());
             Files.createFile(data);
-            meetAll("full");
-            Files.delete(data);
-            Files.createDirectories(data.resolve("native"));
-            meetAll("room");
-        }
-
-        private static void meetAll(String disk) {
-            for (String codec : CODECS) {
-                System.out.print(disk + " ");
-                try {
-                    meet(codec);
-                } catch (RuntimeException | Error e) {
-                    System.out.println(codec + " failed: " + e);
-                }
+            FutureTask<Boolean> start = new FutureTask<>(() -> {
+                NativeCodecs.load(data);
+                Stream.of(CODECS).forEach(NativeCodecsTest::meet);
+                return true;
+            });
+            Thread node = Thread.ofPlatform().start(start);
+            while (node.isAlive() && node.getState() != Thread.State.TIMED_WAITING) {
+                Thread.sleep(10);
             }
+            Path roomy = data.resolveSibling("roomy");
+            Files.createDirectories(roomy.resolve("native"));
+            Files.delete(data);
+            Files.move(roomy, data);
+            start.get();
         }
     }
 
@@ -63,12 +63,10 @@ class NativeCodecsTest {
     }
 
     @Test
-    @KnownBug(id = "storage-6", failsWith = "batches once the disk has room")
     void aNodeThatStartedOnAFullDiskReadsThemOnceItHasRoom(@TempDir Path dir) throws IOException {
         assertThat(outputOf(CrampedNode.class, dir))
-                .contains("zstd failed", "room ")
                 .as("batches once the disk has room")
-                .contains("room zstd 9", "room snappy 9");
+                .contains("zstd 9", "snappy 9");
     }
 
     private static void meet(String codec) {
