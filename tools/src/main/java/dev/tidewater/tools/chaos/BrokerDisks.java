@@ -1,6 +1,7 @@
 package dev.tidewater.tools.chaos;
 
 import dev.tidewater.node.Waits;
+import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.local.LocalCluster;
 import dev.tidewater.tools.StockKafka;
 import java.time.Duration;
@@ -73,6 +74,12 @@ final class BrokerDisks {
         if (!Waits.until(SYNC_TIME, Duration.ofMillis(200), this::allInSync)) {
             return false;
         }
+        if (!Waits.until(SYNC_TIME, Duration.ofMillis(200), this::noneLacks)) {
+            if (allInSync()) {
+                throw new UserError("Every broker is in sync, but one still marks its disk as lacking.");
+            }
+            return false;
+        }
         steps.accept(
                 old
                         ? () -> rig.disks().restoreBroker(victim)
@@ -93,10 +100,11 @@ final class BrokerDisks {
         local.start(victim);
     }
 
+    private boolean noneLacks() {
+        return incident.nodes().stream().noneMatch(rig.disks()::isLacking);
+    }
+
     private boolean allInSync() {
-        if (incident.nodes().stream().anyMatch(rig.disks()::isLacking)) {
-            return false;
-        }
         try {
             Admin admin = rig.kafka().admin();
             var topics =
