@@ -7,15 +7,23 @@
   empty, if it has lost a log, or if it is a controller's and ends before that broker's latest registration. It stays so, through formatting and restarts, until its broker is in sync.
   `go-on-without` ends a wait. It is kept in memory alone, so that it is not there at the next failed mount.
   A broker that joins also forgets a clean shutdown, and takes a partition that it seems to lead itself for one with no leader.
-- **Not done.** Letting two brokers vouch for each other in any form: [an old disk can look exactly like a current one](../broker-disks.md). For that reason two bad disks beside a stale one
-  still lose records, if one is old and no disk has seen a later start of its broker.
+- **Not done.** Letting two brokers vouch for each other in any form: [an old disk can look exactly like a current one](../broker-disks.md).
 - **Cost.** With one broker away, a restart of another stops Kafka until the first is back or the command is given. So does a restart of all, with any number of brokers.
   Each broker that joins checks its logs' last segments. `tidewater-caught-up` and `REPORT` have new contents.
 - **Tests.** `ColdStartTest`, `CatchUpTest` and `LostDiskTest`. The scripts for brokers-2 and K2-4 now expect the wait for two empty disks, and lose nothing.
 
+## Two bad disks beside a lagging third
+
+An old disk passed as current if its broker had not restarted since the copy. Beside an empty disk and a third that lagged, that looked like one bad disk, and healed to the old log.
+
+- **Fix.** Two controllers run until a cluster stops, so two disks must have the latest metadata, within 5 s or ten records. If only one has, the brokers wait (`Witnesses.demandSecond`).
+- **Cost.** If the third broker was away, and then one of the others loses its disk, a start without a quorum takes `go-on-without`. It used to heal.
+- **Tests.** `ColdStartTest.twoBadDisksBesideALaggingThirdWait` and `LostDiskTest.anOldDiskAndAnEmptyOneWaitBesideALaggingThird`.
+
 ## Still open
 
-Records are lost if two brokers get old disks, or an old and an empty one, while the third lags. Nothing makes them wait. No further fix was tried.
+Records are lost if two brokers get bad disks, and the two latest of the three disks are from the same moment. Say C stops at time T, A gets a copy from T, and B an empty disk.
+Every byte is then as after a power cut at T that destroyed B's disk, which must heal. With a copy from T on B too, it is as after a plain power cut. No rule on the disks can tell these apart, short of waiting at every start.
+`CatchUpTest.anOldDiskAndAnEmptyOneLoseNothingBesideALaggingThird` has that state, and is expected to fail.
 
-`CatchUpTest.anOldDiskAndAnEmptyOneLoseNothingBesideALaggingThird` is expected to fail.
-The brokers' reports there are those of one empty disk that heals, so a fix needs evidence that they do not carry yet.
+The new rule also does not apply while a quorum runs. An old disk that joins it unseen, and has not caught up when a second disk is lost, still counts as a witness. That was not run.

@@ -6,6 +6,6 @@
 - **Fix.** `LogFiles.end` checks all that Kafka will. The copy is then seen to be short, and is filled from the longest before Kafka runs.
   The metadata log's end is asked for too often for that, so `Triage` checks it once, and sets it aside if a batch before its tail is bad.
 - **Not done.** The disk is not marked as damaged for a bad batch in a topic, just as it is not for one after the recovery point. So it does not count towards the wait for two bad disks.
-  Segments before the recovery point's are not checked.
+  Segments before the recovery point's are checked since [late-1](late-1.md).
 - **Cost.** Comparing a log reads its last segment whole, after a clean stop too. Each start reads the whole metadata log.
 - **Tests.** `DamagedLogTest.aLogEndsWhereKafkaWillCutIt` and `aBadBitInTheMetadataLogIsDamage`.

@@ -5,12 +5,14 @@
 - **Cause.** Only logs' ends were compared, and `Triage` looked only for missing folders.
 - **Fix.** `Triage` sets aside a log that has an index without its segment, and marks the disk. The log is then copied anew.
   A crash amid trimming or compaction leaves the segment under another suffix, and that counts as present.
-- **Rejected.** Comparing the first segment with `log-start-offset-checkpoint` or the leader epochs, which lag behind a trim. And looking for gaps in offsets, which compacted topics have. Each would condemn sound disks.
 - **Cost.** The whole log is copied for one missing segment.
 - **Tests.** `DamagedLogTest.aLogThatLacksASegmentIsSetAside`, and the cases of sound disks beside it.
 
-## Still open
+## A segment that is lost with its indexes
 
-An older segment that is lost together with both of its indexes looks like a trimmed one, and its records are lost as before when that broker leads.
-A fix needs a record of the log's start that is synced before each trim, or a comparison with the other copies.
-`DamagedLogTest.aSegmentThatIsLostWithItsIndexesIsNoticed` is expected to fail.
+- **The oldest.** `leader-epoch-checkpoint` begins where the log does. It used to lag behind a trim, which is why the first fix did not use it. `EpochSync` now has it written before any segment goes,
+  so `Segments` takes a log that begins later for damaged.
+- **A later one.** Each segment must begin where the one before it ends, unless the topic is compacted or shows that it was. A power cut can leave such a gap after the recovery point.
+  There the log is only cut at the gap, and filled again like any short copy.
+- **Not covered.** A compacted log's later segment that is lost with its indexes looks like compaction. Of a job's own topics, none is compacted.
+- **Tests.** `DamagedLogTest.aSegmentThatIsLostWithItsIndexesIsNoticed`, and the cases after it. With every file of the oldest segment deleted, the script lost none of 1,535 records.

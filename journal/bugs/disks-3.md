@@ -7,7 +7,8 @@
 - **Cost.** Each start reads the snapshots once more.
 - **Tests.** `DamagedLogTest.aBadBitInASnapshotIsDamage` and `anIdentityWithoutItsVersionIsDamage`.
 
-## Still open
+## A changed `node.id`
 
-A changed `node.id` still ends the broker, until it is corrected or the folder is emptied. It looks like another broker's disk mounted in the wrong place, which must not be taken over. No fix was tried.
-`DamagedLogTest.aBadBitInTheNodesIdIsDamage` is expected to fail.
+It looked like another broker's disk in the wrong place. The disk's own metadata tells them apart, since each broker registers its folders' `directory.id`.
+A folder that is registered to another broker is refused untouched, before the broker answers any peer. Any other wrong id is damage, and heals, as it did in the script.
+The tests are `DamagedLogTest.aBadBitInTheNodesIdIsDamage` and the two after it.

@@ -1,11 +1,15 @@
-# late-1: one bad bit in a leader epoch erases records on all three brokers
-
-**Open.** The fix of [disks-1](disks-1.md) does not reach it.
+# late-1: one bad bit in a leader epoch erased records on all three brokers
 
 - **Found by** the outside check of clients' records, on the fixes of 0.4.0.
 - **How it showed.** Broker 0 was killed, input went on, and then brokers 1 and 2 were killed. One bit was changed in the leader epoch of broker 0's last batch, and all were started.
-  In two runs of two, 1,457 of 9,405 and 1,485 of 9,479 acknowledged records were gone from every disk. Without the changed bit, none was.
-- **Cause.** A batch's CRC covers neither its epoch nor its base offset, and `Batches` and `LogFiles.endFrom` check only the CRC.
-  `LogEnd.isAheadOf` prefers the higher epoch, so `LogCopy` cuts the two good copies.
-- **Fix.** None has been tried, and no test of the project shows it yet. A batch could count as damaged if its epoch is above the partition's in the metadata, or is not in `leader-epoch-checkpoint`.
-- **Nearby.** The same bit on a copy that was in sync lost nothing in one run, but replicas were still out of sync after 70 s. The metadata log was not tried.
+  In two runs of two, 1,457 of 9,405 and 1,485 of 9,479 acknowledged records were gone from every disk.
+- **Cause.** A batch's CRC covers neither its epoch nor its base offset, and only the CRC was checked. The copy with the higher epoch won, and the two good ones were cut.
+- **Fix.** `Headers` checks both fields of every batch that a broker reads from its disk, in the metadata log too. The epoch must be the one in `leader-epoch-checkpoint`, and the offset must fit between its neighbours.
+  At a start, all of every log is read, and one that fails is set aside and copied anew. A running broker refuses to report or hand out such a batch, so the others wait.
+  An epoch that has no batch must be in the broker's own metadata.
+- **Also changed.** `EpochSync` has Kafka write that file at once when it cuts or trims a log, so that a crash cannot leave it behind. `LogCopy` could drop an entry from it.
+- **Not covered.** Kafka itself serves a batch that goes bad while it runs. In a compacted log, an offset that changes within a gap passes. A fourth or later broker does not sync its metadata, so its epochs without batches are not checked.
+- **Cost.** A start takes as long as reading the whole disk, and `up` waits for that. Each trim syncs one small file under the log's lock. Neither was timed.
+  A bad batch marks the disk, so two such disks wait for `go-on-without`. A follower that is killed while it copies a compacted log may copy it again.
+- **Tests.** `DamagedLogTest.everyBitThatTheChecksumLeavesOutIsChecked`, the three cases after it, and `AppendSyncTest`. The script lost none of 9,358 records.
+  In 19 rounds of kills and stops under compaction, retention and trims, no sound log was set aside.

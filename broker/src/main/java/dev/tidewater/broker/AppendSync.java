@@ -28,19 +28,15 @@ public final class AppendSync {
     private static final Set<LogSegment> SETTLED =
             Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
-    private AppendSync() {}
+    /// For `UnifiedLog`. It redirects the one call.
+    static final KafkaPatch PATCH = new KafkaPatch(
+            "lambda$append$",
+            AppendSync::isFlush,
+            1,
+            code -> code.invokestatic(
+                    ClassDesc.of(AppendSync.class.getName()), "sync", FLUSH.insertParameterTypes(0, LOG)));
 
-    /// Redirects the one call. It comes before any use of Kafka's logs in this process.
-    static void install() throws IOException, IllegalAccessException {
-        new KafkaPatch(
-                        LOG.displayName(),
-                        "lambda$append$",
-                        AppendSync::isFlush,
-                        1,
-                        code -> code.invokestatic(
-                                ClassDesc.of(AppendSync.class.getName()), "sync", FLUSH.insertParameterTypes(0, LOG)))
-                .install();
-    }
+    private AppendSync() {}
 
     private static boolean isFlush(CodeElement element) {
         return element instanceof InvokeInstruction call

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /// Reads record batches as Kafka stores them, from a file or a peer.
 final class Batches implements Closeable {
+    /// More than Kafka takes in one request. A damaged length must not fill the heap.
+    private static final int MOST_BYTES = 128 << 20;
+
     private final InputStream in;
 
     Batches(InputStream in) {
@@ -25,7 +28,7 @@ final class Batches implements Closeable {
         byte[] head = in.readNBytes(Records.LOG_OVERHEAD);
         int size =
                 head.length < Records.LOG_OVERHEAD ? 0 : ByteBuffer.wrap(head).getInt(Records.SIZE_OFFSET);
-        if (size < DefaultRecordBatch.RECORD_BATCH_OVERHEAD - Records.LOG_OVERHEAD) {
+        if (size < DefaultRecordBatch.RECORD_BATCH_OVERHEAD - Records.LOG_OVERHEAD || size > MOST_BYTES) {
             return null;
         }
         byte[] body = in.readNBytes(size);

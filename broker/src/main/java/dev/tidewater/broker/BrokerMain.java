@@ -23,8 +23,7 @@ public final class BrokerMain {
     public static void main(String[] args) throws IOException, InterruptedException, IllegalAccessException {
         Parent.watch();
         Locale.setDefault(Locale.US); // Kafka changes the case of its own names, which Turkish rules break.
-        AppendSync.install();
-        SequenceGaps.install();
+        patchKafka();
         Path file = Path.of(args[0]);
         Properties settings = Utils.loadProps(args[0]);
         Members members = Members.of(settings);
@@ -40,7 +39,9 @@ public final class BrokerMain {
         try (FileChannel _ = disk.lock()) {
             NativeCodecs.unpackUnder(file.resolveSibling(""));
             if (hasPeers) {
+                Path checking = Files.write(file.resolveSibling(LocalBroker.CHECKING_FILE), new byte[0]);
                 Triage.run(disk, members.self());
+                Files.delete(checking);
             }
             door.open();
             new Admission(members, disk, door, file).await(notice);
@@ -59,6 +60,12 @@ public final class BrokerMain {
             words.add("--override=advertised.listeners=" + withController(advertised, own));
         }
         Kafka.main(words.toArray(String[]::new));
+    }
+
+    /// It comes before any use of Kafka's logs in this process.
+    static void patchKafka() throws IOException, IllegalAccessException {
+        KafkaPatch.install("UnifiedLog", AppendSync.PATCH, EpochSync.PATCH);
+        SequenceGaps.install();
     }
 
     private static Optional<String> controller(List<String> listeners) {

@@ -24,6 +24,13 @@ final class ColdStart {
 
     /// @param heard by broker, with this one's own
     static Go decide(int self, int voters, NavigableMap<Integer, Report> heard) throws NotYet {
+        Go go = takeTurn(self, voters, heard);
+        Witnesses.demandSecond(go.longest(), voters, go.reports());
+        return go;
+    }
+
+    /// Enough to find the longest metadata, which may then name the disks that are old.
+    static Go takeTurn(int self, int voters, NavigableMap<Integer, Report> heard) throws NotYet {
         Report own = requireNonNull(heard.get(self));
         Optional<String> clusterId = clusterId(own, heard);
         NavigableMap<Integer, Report> reports = new TreeMap<>(heard);

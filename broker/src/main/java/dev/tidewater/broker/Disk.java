@@ -1,6 +1,5 @@
 package dev.tidewater.broker;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -25,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 /// A broker's own folders.
 record Disk(List<Path> logDirs, Path metadataDir) {
     static final String IDENTITY = "meta.properties";
+    static final String RECOVERY_POINTS = "recovery-point-offset-checkpoint";
+    static final String HIGH_WATERMARKS = "replication-offset-checkpoint";
 
     static Disk of(Properties settings) {
         List<Path> dirs = Stream.of(settings.getProperty("log.dirs").split(","))
@@ -130,11 +131,15 @@ record Disk(List<Path> logDirs, Path metadataDir) {
     Map<TopicPartition, Long> recoveryPoints() throws IOException {
         Map<TopicPartition, Long> all = new HashMap<>();
         for (Path dir : logDirs) {
-            File file = dir.resolve("recovery-point-offset-checkpoint").toFile();
-            if (file.exists()) {
-                all.putAll(new OffsetCheckpointFile(file, new LogDirFailureChannel(1)).read());
-            }
+            all.putAll(offsets(dir.resolve(RECOVERY_POINTS)));
         }
         return all;
+    }
+
+    /// Reads one of Kafka's notes of an offset for each log. The file need not exist.
+    static Map<TopicPartition, Long> offsets(Path file) throws IOException {
+        return Files.exists(file)
+                ? new OffsetCheckpointFile(file.toFile(), new LogDirFailureChannel(1)).read()
+                : Map.of();
     }
 }

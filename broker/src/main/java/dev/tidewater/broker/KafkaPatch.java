@@ -19,10 +19,20 @@ import org.apache.kafka.storage.internals.log.LogConfig;
 ///
 /// @param methods how the names of the methods to change begin
 /// @param places how many instructions must match, so that another version of Kafka is not changed unread
-record KafkaPatch(
-        String className, String methods, Predicate<CodeElement> match, int places, Consumer<CodeBuilder> replacement) {
-    /// It comes before any use of the class in this process.
-    void install() throws IOException, IllegalAccessException {
+record KafkaPatch(String methods, Predicate<CodeElement> match, int places, Consumer<CodeBuilder> replacement) {
+    /// It comes before any use of the class in this process, and only once for each class.
+    static void install(String className, KafkaPatch... patches) throws IOException, IllegalAccessException {
+        try (InputStream in = requireNonNull(LogConfig.class.getResourceAsStream(className + ".class"))) {
+            byte[] bytes = in.readAllBytes();
+            for (KafkaPatch patch : patches) {
+                bytes = patch.apply(className, bytes);
+            }
+            MethodHandles.privateLookupIn(LogConfig.class, MethodHandles.lookup())
+                    .defineClass(bytes);
+        }
+    }
+
+    private byte[] apply(String className, byte[] bytes) {
         AtomicInteger found = new AtomicInteger();
         CodeTransform replace = (code, element) -> {
             if (match.test(element)) {
@@ -32,18 +42,15 @@ record KafkaPatch(
                 code.with(element);
             }
         };
-        byte[] changed;
-        try (InputStream in = requireNonNull(LogConfig.class.getResourceAsStream(className + ".class"))) {
-            changed = ClassFile.of()
-                    .transformClass(
-                            ClassFile.of().parse(in.readAllBytes()),
-                            ClassTransform.transformingMethodBodies(
-                                    method -> method.methodName().stringValue().startsWith(methods), replace));
-        }
+        byte[] changed = ClassFile.of()
+                .transformClass(
+                        ClassFile.of().parse(bytes),
+                        ClassTransform.transformingMethodBodies(
+                                method -> method.methodName().stringValue().startsWith(methods), replace));
         if (found.get() != places) {
             throw new IllegalStateException(
                     "This version of Kafka has %s places to change in %s, not %d.".formatted(found, className, places));
         }
-        MethodHandles.privateLookupIn(LogConfig.class, MethodHandles.lookup()).defineClass(changed);
+        return changed;
     }
 }

@@ -28,13 +28,17 @@ public record LocalBroker(int id, List<Endpoint> cluster, Path dir, int cores, M
     /// In a broker's directory while it waits for others, with the reason.
     public static final String WAITING_FILE = "waiting";
 
+    /// In a broker's directory while it reads all of its logs, which takes as long as they are large.
+    public static final String CHECKING_FILE = "checking";
+
     /// Properties that Kafka ignores: every broker's `HOST:PORT` for clients, and for its [Door].
     static final String BROKERS = "tidewater.brokers";
 
     static final String DOORS = "tidewater.doors";
 
+    static final int MAX_CONTROLLERS = 3;
+
     private static final String DATA = "data";
-    private static final int MAX_CONTROLLERS = 3;
     private static final int MANY_CORES = 8;
 
     /// Where a broker listens, and where clients and other brokers reach it.

@@ -86,6 +86,7 @@ final class LogCopy {
                 && end.offset() < log.logEndOffset()
                 && log.leaderEpochCache().epochForOffset(end.offset()).orElse(end.epoch()) < end.epoch()
                 && log.truncateTo(end.offset());
+        boolean endsAfterGap = false;
         try (Peer.Tail tail = source.tail(partition, commonOffset(end))) {
             if (tail.start() > log.logEndOffset()) {
                 log.truncateFullyAndStartAt(tail.start(), Optional.empty());
@@ -101,9 +102,15 @@ final class LogCopy {
                     }
                     log.truncateTo(batch.baseOffset());
                 }
+                // Otherwise an epoch that this copy led without being written to would take the one before it along.
+                log.leaderEpochCache().truncateFromEndAsyncFlush(log.logEndOffset());
+                endsAfterGap = batch.baseOffset() > log.logEndOffset();
                 log.appendAsFollower(one, batch.partitionLeaderEpoch());
                 copied = true;
             }
+        }
+        if (endsAfterGap) {
+            log.roll(); // The new segment's name shows [Headers] that the gap is compaction's.
         }
         return copied;
     }

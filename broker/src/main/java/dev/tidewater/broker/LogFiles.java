@@ -9,10 +9,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -21,6 +22,7 @@ import org.apache.kafka.storage.internals.checkpoint.PartitionMetadataFile;
 import org.apache.kafka.storage.internals.log.EpochEntry;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 import org.apache.kafka.storage.internals.log.LogFileUtils;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /// Reads one log's folder without changing it, whether or not Kafka has it open. The folder need not exist.
 record LogFiles(Path dir) {
@@ -51,18 +53,22 @@ record LogFiles(Path dir) {
         return segments.isEmpty() ? 0 : base(segments.getFirst());
     }
 
-    /// An index whose segment is gone. Offsets cannot show that, since trimming and compaction leave gaps too. But
-    /// Kafka
-    /// renames a segment and its indexes before it deletes any of them, so it never leaves an index alone.
-    Optional<Path> orphanedIndex() throws IOException {
-        Set<Long> segments = files("").stream()
-                .filter(file -> file.getFileName().toString().matches("\\d{20}\\.log(\\..+)?"))
-                .map(LogFiles::base)
-                .collect(Collectors.toSet());
-        return files("index").stream()
-                .filter(file -> file.getFileName().toString().matches("\\d{20}\\.(time)?index"))
-                .filter(index -> !segments.contains(base(index)))
-                .findFirst();
+    /// The leader epochs that Kafka has noted, by the offsets at which they begin.
+    NavigableMap<Long, Integer> epochs() throws IOException {
+        NavigableMap<Long, Integer> epochs = new TreeMap<>();
+        var file = LeaderEpochCheckpointFile.newFile(dir.toFile());
+        if (file.exists()) {
+            for (EpochEntry entry : new LeaderEpochCheckpointFile(file, new LogDirFailureChannel(1)).read()) {
+                epochs.merge(entry.startOffset(), entry.epoch(), Math::max);
+            }
+        }
+        return epochs;
+    }
+
+    /// As Kafka last noted it, or 0.
+    long highWatermark() throws IOException {
+        return Disk.offsets(dir.resolveSibling(Disk.HIGH_WATERMARKS))
+                .getOrDefault(UnifiedLog.parseTopicPartitionName(dir.toFile()), 0L);
     }
 
     /// Where the log ends once Kafka has recovered it. Kafka checks all of the segment that holds the recovery point,
@@ -88,13 +94,7 @@ record LogFiles(Path dir) {
 
     /// A leader that was never written to has still committed all that it held, and may have told producers so.
     LogEnd withEpochsLed(LogEnd end) throws IOException {
-        var file = LeaderEpochCheckpointFile.newFile(dir.toFile());
-        int epoch = end.epoch();
-        if (file.exists()) {
-            for (EpochEntry entry : new LeaderEpochCheckpointFile(file, new LogDirFailureChannel(1)).read()) {
-                epoch = entry.startOffset() <= end.offset() ? Math.max(epoch, entry.epoch()) : epoch;
-            }
-        }
+        int epoch = epochs().headMap(end.offset(), true).values().stream().reduce(end.epoch(), Math::max);
         return new LogEnd(end.offset(), end.batchEpoch(), epoch, end.timeMs());
     }
 
@@ -107,8 +107,12 @@ record LogFiles(Path dir) {
         });
     }
 
-    /// Begins a little before `offset`, or a little before the end if that comes first.
-    private void scan(long offset, Visitor visitor) throws IOException {
+    /// Begins a little before `offset`, or a little before the end if that comes first. It throws at a batch that
+    /// [Headers] refuses, since Kafka would believe that one.
+    ///
+    /// @return the base of the segment in which a torn or damaged batch ended the log, if one did
+    OptionalLong scan(long offset, Visitor visitor) throws IOException {
+        Headers headers = new Headers(this, visitor);
         List<Path> segments = files(LogFileUtils.LOG_FILE_SUFFIX);
         int first = 0;
         for (int i = 0; i < segments.size(); i++) {
@@ -117,16 +121,20 @@ record LogFiles(Path dir) {
         for (Path segment : segments.subList(first, segments.size())) {
             long size = Files.size(segment);
             long position = indexed(segment, offset, size);
+            headers.enterSegment(base(segment), position == 0);
             try (Batches batches = open(segment, position)) {
                 for (MemoryRecords one = batches.next(); one != null; one = batches.next()) {
-                    visitor.accept(one);
+                    headers.accept(one);
                     position += one.sizeInBytes();
                 }
             }
             if (position < size) {
-                return;
+                headers.finish();
+                return OptionalLong.of(base(segment));
             }
         }
+        headers.finish();
+        return OptionalLong.empty();
     }
 
     /// A place in the segment before `offset`. The index may be left from before a crash, so it is only a hint.
@@ -156,7 +164,7 @@ record LogFiles(Path dir) {
         return new Batches(Channels.newInputStream(FileChannel.open(file).position(position)));
     }
 
-    private static long base(Path segment) {
+    static long base(Path segment) {
         return LogFileUtils.offsetFromFile(segment.toFile());
     }
 }

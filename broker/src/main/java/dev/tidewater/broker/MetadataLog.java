@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,7 +13,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.metadata.BrokerRegistrationChangeRecord;
+import org.apache.kafka.common.metadata.ConfigRecord;
 import org.apache.kafka.common.metadata.PartitionChangeRecord;
 import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.metadata.RegisterBrokerRecord;
@@ -23,6 +26,7 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.metadata.BrokerRegistrationFencingChange;
+import org.apache.kafka.metadata.LeaderConstants;
 import org.apache.kafka.metadata.MetadataRecordSerde;
 import org.apache.kafka.raft.ElectionState;
 import org.apache.kafka.raft.FileQuorumStateStore;
@@ -32,6 +36,8 @@ import org.apache.kafka.snapshot.Snapshots;
 
 /// One broker's copy of Kafka's metadata: a snapshot, if there is one yet, and the log after it.
 record MetadataLog(LogFiles files) {
+    record Place(String topicId, int number) {}
+
     private record TopicReplicas(String name, Map<Integer, List<Integer>> byNumber) {}
 
     LogEnd end() throws IOException {
@@ -87,6 +93,47 @@ record MetadataLog(LogFiles files) {
         topics.forEach((id, topic) -> topic.byNumber.forEach(
                 (number, replicas) -> all.add(new Partition(topic.name, id.toString(), number, replicas))));
         return all;
+    }
+
+    /// The topics that it has known as compacted.
+    Set<String> compacted() throws IOException {
+        Set<String> topics = new HashSet<>();
+        read(message -> {
+            if (message instanceof ConfigRecord setting
+                    && setting.name().equals(TopicConfig.CLEANUP_POLICY_CONFIG)
+                    && String.valueOf(setting.value()).contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+                topics.add(setting.resourceName());
+            }
+        });
+        return topics;
+    }
+
+    /// Each partition's leader epoch, which rises with every record that names a leader.
+    Map<Place, Integer> leaderEpochs() throws IOException {
+        Map<Place, Integer> epochs = new HashMap<>();
+        read(message -> {
+            switch (message) {
+                case PartitionRecord made ->
+                    epochs.put(new Place(made.topicId().toString(), made.partitionId()), made.leaderEpoch());
+                case PartitionChangeRecord change
+                when change.leader() != LeaderConstants.NO_LEADER_CHANGE ->
+                    epochs.computeIfPresent(
+                            new Place(change.topicId().toString(), change.partitionId()), (_, epoch) -> epoch + 1);
+                default -> {}
+            }
+        });
+        return epochs;
+    }
+
+    /// The brokers, by the `directory.id` of each folder that they have registered.
+    Map<String, Integer> owners() throws IOException {
+        Map<String, Integer> owners = new HashMap<>();
+        read(message -> {
+            if (message instanceof RegisterBrokerRecord broker) {
+                broker.logDirs().forEach(id -> owners.put(id.toString(), broker.brokerId()));
+            }
+        });
+        return owners;
     }
 
     /// For each broker, an offset that its own copy is known to have held. A broker's epoch is the offset of its

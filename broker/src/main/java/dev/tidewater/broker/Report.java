@@ -22,6 +22,8 @@ record Report(
     static final String EMPTY = "is empty";
 
     private static final long LEVEL_MS = 5_000;
+    /// What an idle cluster appends in that time.
+    private static final long LEVEL_RECORDS = 10;
 
     /// Earlier releases send neither `lack` nor `waived`.
     Report {
@@ -33,5 +35,11 @@ record Report(
     /// twice a second, with the time of whoever leads.
     boolean isLevelWith(Report other) {
         return Math.abs(metadata.timeMs() - other.metadata.timeMs()) <= LEVEL_MS;
+    }
+
+    /// Whether the cluster went on for a while after this disk was last written. The times alone do not say, since a
+    /// new leader's first record may follow a long stop.
+    boolean stoppedBefore(Report latest) {
+        return !isLevelWith(latest) && Math.abs(latest.metadata.offset() - metadata.offset()) > LEVEL_RECORDS;
     }
 }

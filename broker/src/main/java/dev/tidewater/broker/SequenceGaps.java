@@ -21,8 +21,9 @@ public final class SequenceGaps {
     private SequenceGaps() {}
 
     static void install() throws IOException, IllegalAccessException {
-        new KafkaPatch(
-                        "ProducerAppendInfo",
+        KafkaPatch.install(
+                "ProducerAppendInfo",
+                new KafkaPatch(
                         "checkSequence",
                         ThrowInstruction.class::isInstance,
                         4,
@@ -30,8 +31,7 @@ public final class SequenceGaps {
                                         ClassDesc.of(SequenceGaps.class.getName()),
                                         "retriable",
                                         MethodTypeDesc.of(THROWN, THROWN))
-                                .athrow())
-                .install();
+                                .athrow()));
     }
 
     /// Kafka throws this in place of `gap`. The wrapper has it send the message along, by whose first word Tidewater's

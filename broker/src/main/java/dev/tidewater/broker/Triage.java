@@ -1,17 +1,18 @@
 package dev.tidewater.broker;
 
+import dev.tidewater.broker.MetadataLog.Place;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.Properties;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpointFile;
-import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 import org.apache.kafka.storage.internals.log.LogFileUtils;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.Logger;
@@ -22,28 +23,33 @@ import org.slf4j.LoggerFactory;
 final class Triage {
     private static final Logger LOG = LoggerFactory.getLogger(Triage.class);
     private static final List<String> OFFSET_FILES = List.of(
-            "recovery-point-offset-checkpoint",
-            "replication-offset-checkpoint",
-            "log-start-offset-checkpoint",
-            "cleaner-offset-checkpoint");
+            Disk.RECOVERY_POINTS, Disk.HIGH_WATERMARKS, "log-start-offset-checkpoint", "cleaner-offset-checkpoint");
     private static final String DAMAGED = "damaged";
 
-    private final Disk disk;
+    private interface Check {
+        void of(LogFiles files) throws IOException;
+    }
 
-    private Triage(Disk disk) {
+    private final Disk disk;
+    private final int self;
+
+    private Triage(Disk disk, int self) {
+        this.self = self;
         this.disk = disk;
     }
 
     static void run(Disk disk, int self) throws IOException {
-        Triage triage = new Triage(disk);
+        Triage triage = new Triage(disk, self);
+        for (Path dir : disk.dirs()) {
+            triage.refuseIfAnothers(dir);
+        }
         Set<TopicPartition> onceHeld = new HashSet<>();
         for (Path dir : disk.dirs()) {
             triage.checkIdentity(dir);
             onceHeld.addAll(listed(dir));
-            for (Path folder : folders(dir)) {
-                triage.checkLog(folder);
-            }
         }
+        triage.setAsideUnless(disk.metadata().files(), triage::checkMetadata);
+        triage.checkTopics();
         for (Partition partition : disk.metadata().partitions()) {
             if (partition.replicas().contains(self)
                     && onceHeld.contains(partition.name())
@@ -56,19 +62,39 @@ final class Triage {
 
     private void checkIdentity(Path dir) throws IOException {
         Path file = dir.resolve(Disk.IDENTITY);
-        if (Files.exists(file) && !isReadable(file)) {
+        if (Files.exists(file) && !isOwn(identity(dir))) {
             disk.caughtUp().deny("has a damaged " + file);
             Files.move(file, dir.resolve(Disk.IDENTITY + "." + DAMAGED), StandardCopyOption.REPLACE_EXISTING);
         }
     }
 
-    private static boolean isReadable(Path identity) {
+    private boolean isOwn(Properties identity) {
+        return identity.keySet().containsAll(Set.of("cluster.id", "version"))
+                && String.valueOf(self).equals(identity.getProperty("node.id"));
+    }
+
+    /// Another id is damage, unless the disk's metadata says the same. Then the disk is mounted in the wrong place.
+    private void refuseIfAnothers(Path dir) {
+        Properties identity = identity(dir);
+        Integer owner;
         try {
-            return Utils.loadProps(identity.toString())
-                    .keySet()
-                    .containsAll(Set.of("cluster.id", "node.id", "version"));
+            owner = isOwn(identity) ? null : disk.metadata().owners().get(identity.getProperty("directory.id"));
+        } catch (IOException | RuntimeException _) {
+            return; // The disk is damaged, whoever's it is.
+        }
+        if (owner != null && owner != self) {
+            throw new IllegalStateException(
+                    "%s is the disk of broker %d, and this is broker %d. Mount the right one, or an empty one."
+                            .formatted(dir, owner, self));
+        }
+    }
+
+    /// Empty if it cannot be read.
+    private static Properties identity(Path dir) {
+        try {
+            return Utils.loadProps(dir.resolve(Disk.IDENTITY).toString());
         } catch (IOException | IllegalArgumentException _) {
-            return false;
+            return new Properties();
         }
     }
 
@@ -78,9 +104,7 @@ final class Triage {
         for (Path file :
                 OFFSET_FILES.stream().map(dir::resolve).filter(Files::exists).toList()) {
             try {
-                all.addAll(new OffsetCheckpointFile(file.toFile(), new LogDirFailureChannel(1))
-                        .read()
-                        .keySet());
+                all.addAll(Disk.offsets(file).keySet());
             } catch (RuntimeException e) {
                 LOG.warn("Deleting {}, which cannot be read", file, e);
                 Files.delete(file);
@@ -89,23 +113,56 @@ final class Triage {
         return all;
     }
 
-    private static List<Path> folders(Path dir) throws IOException {
-        return new LogFiles(dir).files("").stream().filter(Files::isDirectory).toList();
+    private void checkTopics() throws IOException {
+        Map<TopicPartition, Long> recoveryPoints = disk.recoveryPoints();
+        Set<String> compacted = disk.metadata().compacted();
+        // Only a controller syncs its metadata, and so has every epoch that it has led.
+        Map<Place, Integer> epochs =
+                self < LocalBroker.MAX_CONTROLLERS ? disk.metadata().leaderEpochs() : Map.of();
+        for (LogFiles log : topics()) {
+            setAsideUnless(log, files -> {
+                String topicId = files.topicId().orElse("");
+                files.epochs();
+                String folder = files.dir().toString();
+                if (!folder.endsWith(LogFileUtils.DELETE_DIR_SUFFIX)
+                        && !folder.endsWith(LogFileUtils.STRAY_DIR_SUFFIX)) {
+                    TopicPartition name =
+                            UnifiedLog.parseTopicPartitionName(files.dir().toFile());
+                    cutOff(Segments.check(
+                            files, recoveryPoints.getOrDefault(name, 0L), compacted.contains(name.topic())));
+                    checkEpochLed(files, epochs.getOrDefault(new Place(topicId, name.partition()), Integer.MAX_VALUE));
+                }
+            });
+        }
     }
 
-    private void checkLog(Path folder) throws IOException {
+    private List<LogFiles> topics() throws IOException {
+        List<LogFiles> all = new ArrayList<>();
+        for (Path dir : disk.dirs()) {
+            new LogFiles(dir)
+                    .files("").stream()
+                            .filter(Files::isDirectory)
+                            .map(LogFiles::new)
+                            .forEach(all::add);
+        }
+        all.remove(disk.metadata().files());
+        return all;
+    }
+
+    /// An epoch without a batch counts in comparisons, and only the metadata can show that it is too high.
+    private static void checkEpochLed(LogFiles files, int latestKnown) throws IOException {
+        LogEnd end = files.withEpochsLed(files.endFrom(Long.MAX_VALUE));
+        if (end.epoch() > end.batchEpoch() && end.epoch() > latestKnown) {
+            throw new IOException("it cannot have led epoch " + end.epoch() + ", which its metadata does not have");
+        }
+    }
+
+    private void setAsideUnless(LogFiles files, Check check) throws IOException {
+        Path folder = files.dir();
         try {
-            LogFiles files = new LogFiles(folder);
-            files.topicId();
-            files.withEpochsLed(LogEnd.NOTHING);
-            checkSegments(files);
-            if (files.equals(disk.metadata().files())) {
-                checkMetadata();
-            }
+            check.of(files);
         } catch (IOException | RuntimeException e) {
-            // Kafka opens a stray log too, but not the folders within it.
-            Path stray = folder.resolveSibling(
-                    UnifiedLog.logStrayDirName(UnifiedLog.parseTopicPartitionName(folder.toFile())));
+            Path stray = stray(folder);
             LOG.warn("Cannot read {}. Moving it into {}", folder, stray, e);
             disk.caughtUp().deny("had a damaged folder, which is now in " + stray);
             Files.move(folder, Files.createDirectory(stray).resolve(DAMAGED));
@@ -113,19 +170,29 @@ final class Triage {
         }
     }
 
-    /// Kafka would take the log for a trimmed one, and as its leader have the other copies trimmed to match.
-    private static void checkSegments(LogFiles files) throws IOException {
-        String name = files.dir().toString();
-        Optional<Path> index = files.orphanedIndex();
-        if (index.isPresent()
-                && !name.endsWith(LogFileUtils.DELETE_DIR_SUFFIX)
-                && !name.endsWith(LogFileUtils.STRAY_DIR_SUFFIX)) {
-            throw new IOException("the segment of " + index.get() + " is missing");
+    /// The log is then merely short, as after any power cut, and is filled from the longest copy.
+    private void cutOff(List<Path> tail) throws IOException {
+        if (!tail.isEmpty()) {
+            Path folder = tail.getFirst().resolveSibling("");
+            Path aside = Files.createDirectories(stray(folder).resolve(DAMAGED));
+            LOG.warn("{} has a gap. Moving what follows it into {}", folder, aside);
+            disk.forgetCleanShutdown();
+            for (Path file : tail) {
+                Files.move(file, aside.resolve(file.getFileName()));
+            }
+            Utils.flushDir(folder);
         }
     }
 
-    private void checkMetadata() throws IOException {
-        MetadataLog metadata = disk.metadata();
+    /// Kafka opens a stray log too, but not the folders within it.
+    private static Path stray(Path folder) throws IOException {
+        return folder.resolveSibling(UnifiedLog.logStrayDirName(UnifiedLog.parseTopicPartitionName(folder.toFile())));
+    }
+
+    private void checkMetadata(LogFiles files) throws IOException {
+        MetadataLog metadata = new MetadataLog(files);
+        files.topicId();
+        Segments.check(files, Long.MAX_VALUE, false);
         metadata.check();
         metadata.election();
         metadata.partitions();

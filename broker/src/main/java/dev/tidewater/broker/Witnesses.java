@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
@@ -38,6 +39,27 @@ final class Witnesses {
         }
     }
 
+    /// Two controllers ran until the end, so two disks have the latest metadata. If only one has, another is empty or
+    /// old, and the third lagged. Nothing then shows that the first is not old too.
+    ///
+    /// @param longest the controller with the latest metadata
+    static void demandSecond(int longest, int voters, Map<Integer, Report> reports) throws NotYet {
+        Report latest = requireNonNull(reports.get(longest));
+        SortedSet<Integer> behind = new TreeSet<>();
+        for (int id = 0; id < voters; id++) {
+            Report report = reports.get(id);
+            if (report == null || report.stoppedBefore(latest)) {
+                behind.add(id);
+            }
+        }
+        if (behind.size() > 1
+                && reports.values().stream().allMatch(each -> Collections.disjoint(each.waived(), behind))) {
+            throw new NotYet("Only broker %d has the latest metadata, so one of brokers %s has an empty or old disk."
+                            .formatted(longest, behind)
+                    + advise(behind));
+        }
+    }
+
     private static String explain(SortedSet<Integer> needed, Map<Integer, Report> reports) {
         List<String> facts = new ArrayList<>();
         List<Integer> absent =
@@ -50,8 +72,11 @@ final class Witnesses {
                 facts.add("The disk of broker %d %s.".formatted(id, report.lack()));
             }
         });
-        return String.join(" ", facts)
-                + " They may hold the only copy of acknowledged records, so start them on their own disks."
+        return String.join(" ", facts) + advise(needed);
+    }
+
+    private static String advise(SortedSet<Integer> needed) {
+        return " They may hold the only copy of acknowledged records, so start them on their own disks."
                 + " If you cannot, 'tidewater go-on-without "
                 + needed.stream().map(String::valueOf).collect(joining(" "))
                 + "' gives up whatever only they have.";

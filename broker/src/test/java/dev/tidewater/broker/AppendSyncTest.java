@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.server.util.KafkaScheduler;
 import org.apache.kafka.storage.internals.log.LogConfig;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
+import org.apache.kafka.storage.internals.log.LogStartOffsetIncrementReason;
 import org.apache.kafka.storage.internals.log.ProducerStateManagerConfig;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.apache.kafka.storage.log.metrics.BrokerTopicStats;
@@ -41,13 +43,14 @@ class AppendSyncTest {
                         "synced [0.log], recovers from 1",
                         "synced [0.log, 3.log, events-0], recovers from 4",
                         "synced [3.log], recovers from 4");
+        assertThat(output).contains("epochs after a trim [0, 1, 0 3]");
     }
 
     static final class Appends {
         private Appends() {}
 
         public static void main(String[] args) throws Exception {
-            AppendSync.install();
+            BrokerMain.patchKafka();
             Path dir = Path.of(args[0]);
             // It is not started, so nothing is synced in the background.
             KafkaScheduler scheduler = new KafkaScheduler(1);
@@ -71,6 +74,10 @@ class AppendSyncTest {
                 }
                 System.out.println("synced " + append(log, dir) + ", recovers from " + log.recoveryPoint());
             }
+            log.updateHighWatermark(5);
+            log.maybeIncrementLogStartOffset(3, LogStartOffsetIncrementReason.ClientRecordDeletion);
+            System.out.println(
+                    "epochs after a trim " + Files.readAllLines(dir.resolve("events-0/leader-epoch-checkpoint")));
             System.exit(0);
         }
 

@@ -69,7 +69,14 @@ class ColdStartTest {
                     if (twoEmpty) {
                         assertThat(starters(Map.of(0, a, 1, b, 2, c))).isEmpty();
                     }
-                    check(Map.of(0, twoEmpty ? waiving(a, 0, 1, 2) : a, 1, b, 2, c));
+                    boolean oneLatest = Stream.of(a, b, c)
+                                    .filter(each -> each.metadata().offset() > 100)
+                                    .count()
+                            == 1;
+                    if (oneLatest) {
+                        assertThat(starters(Map.of(0, a, 1, b, 2, c))).isEmpty();
+                    }
+                    check(Map.of(0, twoEmpty || oneLatest ? waiving(a, 0, 1, 2) : a, 1, b, 2, c));
                 }
             }
         }
@@ -95,6 +102,28 @@ class ColdStartTest {
         } else {
             assertThat(starters).as("%s", heard).isEmpty();
         }
+    }
+
+    /// Broker 2 stopped at second 30, and the others went on until second 100.
+    @Test
+    void twoBadDisksBesideALaggingThirdWait() {
+        for (Report second : List.of(EMPTY, stoppedAt(10), stoppedAt(45))) {
+            for (int oldAt : List.of(20, 60)) {
+                assertThat(starters(Map.of(0, stoppedAt(oldAt), 1, second, 2, stoppedAt(30))))
+                        .isEmpty();
+            }
+        }
+        assertThatThrownBy(() -> decide(0, Map.of(0, stoppedAt(60), 1, EMPTY, 2, stoppedAt(30))))
+                .hasMessageContainingAll("Only broker 0", "go-on-without 1 2'");
+        assertThat(starters(Map.of(0, stoppedAt(100), 1, stoppedAt(100), 2, stoppedAt(30))))
+                .containsExactly(0, 1);
+    }
+
+    @Test
+    void aLeadersFirstRecordAfterALongStopIsNoSignOfOldDisks() {
+        Report elected = new Report("ours", false, null, new LogEnd(201, 2, 2, 9_000_000), 2, Set.of());
+        assertThat(starters(Map.of(0, elected, 1, stoppedAt(100), 2, stoppedAt(100))))
+                .containsExactly(0, 1);
     }
 
     @Test

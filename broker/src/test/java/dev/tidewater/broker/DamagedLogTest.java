@@ -1,24 +1,38 @@
 package dev.tidewater.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.LeaderChangeMessage;
+import org.apache.kafka.common.metadata.ConfigRecord;
+import org.apache.kafka.common.metadata.PartitionChangeRecord;
+import org.apache.kafka.common.metadata.PartitionRecord;
+import org.apache.kafka.common.metadata.RegisterBrokerRecord;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.metadata.MetadataRecordSerde;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// The log has three segments of ten records, one to a batch, and each batch is in the index.
@@ -40,8 +54,9 @@ class DamagedLogTest {
         for (int base = 0; base < 30; base += 10) {
             segment(LOG, base);
         }
-        Files.writeString(dir.resolve(LOG).resolve("leader-epoch-checkpoint"), "0\n1\n0 0\n");
+        epochs(LOG, "0 0");
         segment(METADATA, 0);
+        epochs(METADATA, "0 0");
     }
 
     @ParameterizedTest
@@ -52,12 +67,118 @@ class DamagedLogTest {
         assertThat(end()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void aSegmentThatIsLostWithItsIndexesIsNoticed(int base) throws IOException {
+        Files.writeString(dir.resolve("recovery-point-offset-checkpoint"), "0\n1\nevents 0 " + 2 * base + "\n");
+        Files.delete(file(LOG, base, ".log"));
+        Files.delete(file(LOG, base, ".index"));
+        assertThat(lackAtStart()).as("the lost segment is noticed").isNotNull();
+        assertThat(end()).isZero();
+    }
+
     @Test
-    @KnownBug(id = "disks-2", failsWith = "the lost segment is noticed")
-    void aSegmentThatIsLostWithItsIndexesIsNoticed() throws IOException {
+    void aLogEndsAtAGapThatAPowerCutMayHaveLeft() throws IOException {
+        Files.writeString(dir.resolve("recovery-point-offset-checkpoint"), "0\n1\nevents 0 10\n");
+        keepBatches(file(LOG, 10, ".log"), 0, 5);
+        assertThat(lackAtStart()).isNull();
+        assertThat(end()).isEqualTo(15);
+        assertThat(lackAtStart()).isNull();
+    }
+
+    @Test
+    void aTrimmedLogIsSoundThoughItsFirstBatchesHaveNoNotedEpoch() throws IOException {
         Files.delete(file(LOG, 0, ".log"));
         Files.delete(file(LOG, 0, ".index"));
-        assertThat(lackAtStart()).as("the lost segment is noticed").isNotNull();
+        epochs(LOG, "0 13");
+        assertThat(lackAtStart()).isNull();
+    }
+
+    @Test
+    void aGapBetweenSegmentsIsSoundIfTheTopicIsCompacted() throws IOException {
+        keepBatches(file(LOG, 10, ".log"), 0, 5);
+        metadata(new ConfigRecord()
+                .setResourceName("events")
+                .setName("cleanup.policy")
+                .setValue("compact"));
+        assertThat(lackAtStart()).isNull();
+        assertThat(end()).isEqualTo(30);
+    }
+
+    @Test
+    void aGapBetweenSegmentsIsSoundIfTheLogWasOnceCompacted() throws IOException {
+        keepBatches(file(LOG, 10, ".log"), 2, 5);
+        assertThat(lackAtStart()).isNull();
+        assertThat(end()).isEqualTo(30);
+    }
+
+    @Test
+    void aLastBatchMayFollowAGapIfKafkaNotedItsEnd() throws IOException {
+        keepBatches(file(LOG, 20, ".log"), 9, 10);
+        Files.writeString(dir.resolve("replication-offset-checkpoint"), "0\n1\nevents 0 30\n");
+        assertThat(lackAtStart()).isNull();
+        assertThat(end()).isEqualTo(30);
+    }
+
+    /// Bytes 0 to 7 of a batch are its base offset, and 12 to 15 its leader epoch.
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10, 20})
+    void everyBitThatTheChecksumLeavesOutIsChecked(int base) throws IOException {
+        Path segment = file(LOG, base, ".log");
+        for (int batch = 0; batch < 10; batch++) {
+            for (int at : new int[] {0, 1, 2, 3, 4, 5, 6, 7, 12, 13, 14, 15}) {
+                for (int bit = 0; bit < 8; bit++) {
+                    flip(segment, batch, at, bit);
+                    assertThatThrownBy(() -> Segments.check(new LogFiles(dir.resolve(LOG)), 0, true))
+                            .as("bit %d of byte %d of batch %d", bit, at, batch)
+                            .isInstanceOf(IOException.class);
+                    flip(segment, batch, at, bit);
+                }
+            }
+        }
+        assertThat(lackAtStart()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({LOG + ",20,5", LOG + ",20,14", METADATA + ",0,5", METADATA + ",0,14"})
+    void aBadOffsetOrEpochInTheLastBatchIsDamage(String log, int base, int at) throws IOException {
+        flip(file(log, base, ".log"), 9, at, 0);
+        assertThat(lackAtStart()).contains("damaged", log);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 14})
+    void aBatchThatGoesBadAfterTheStartIsNeitherCountedNorHandedOut(int at) throws IOException {
+        flip(file(LOG, 20, ".log"), 9, at, 0);
+        assertThatThrownBy(this::end).isInstanceOf(IOException.class);
+        List<Long> handed = new ArrayList<>();
+        assertThatThrownBy(() -> new LogFiles(dir.resolve(LOG))
+                        .read(27, one -> handed.add(one.firstBatch().baseOffset())))
+                .isInstanceOf(IOException.class);
+        assertThat(handed).containsExactly(27L, 28L);
+    }
+
+    @Test
+    void anEpochWithoutBatchesMustBeInTheMetadata() throws IOException {
+        Uuid id = Uuid.fromString(PARTITION.topicId());
+        Files.writeString(dir.resolve(LOG).resolve("partition.metadata"), "version: 0\ntopic_id: " + id);
+        metadata(
+                new PartitionRecord().setTopicId(id).setPartitionId(0).setLeaderEpoch(1),
+                new PartitionChangeRecord().setTopicId(id).setPartitionId(0).setLeader(0),
+                new PartitionChangeRecord().setTopicId(id).setPartitionId(0).setIsr(List.of(0)));
+        epochs(LOG, "0 0", "2 30");
+        assertThat(lackAtStart()).isNull();
+        epochs(LOG, "0 0", "3 30");
+        assertThat(lackAtStart()).contains("damaged", LOG);
+    }
+
+    @Test
+    void aBadBatchInAnOlderSegmentIsDamageOnceThatWasSynced() throws IOException {
+        damage(file(LOG, 10, ".log"), 3);
+        Files.writeString(dir.resolve("recovery-point-offset-checkpoint"), "0\n1\nevents 0 19\n");
+        assertThat(lackAtStart()).isNull();
+        Files.writeString(dir.resolve("recovery-point-offset-checkpoint"), "0\n1\nevents 0 20\n");
+        assertThat(lackAtStart()).contains("damaged", LOG);
     }
 
     /// Kafka's notes of where the log starts are from before the trim.
@@ -118,10 +239,31 @@ class DamagedLogTest {
     }
 
     @Test
-    @KnownBug(id = "disks-3", failsWith = "the changed id is noticed")
     void aBadBitInTheNodesIdIsDamage() throws IOException {
         Files.writeString(dir.resolve("meta.properties"), "cluster.id=ours\nnode.id=8\nversion=1\n");
         assertThat(lackAtStart()).as("the changed id is noticed").isNotEmpty();
+    }
+
+    @Test
+    void aDiskThatItsMetadataKnowsAsAnotherBrokersIsRefusedAndLeftAlone() throws IOException {
+        Uuid folder = Uuid.randomUuid();
+        String identity = "cluster.id=ours\nnode.id=1\nversion=1\ndirectory.id=" + folder;
+        Files.writeString(dir.resolve("meta.properties"), identity);
+        metadata(new RegisterBrokerRecord().setBrokerId(1).setLogDirs(List.of(folder)));
+        assertThatThrownBy(this::lackAtStart).hasMessageContaining("is the disk of broker 1");
+        assertThat(dir.resolve("meta.properties")).hasContent(identity);
+        assertThat(disk.lack()).isNull();
+    }
+
+    @Test
+    void anotherBrokersIdOnADiskThatIsRegisteredAsOursIsDamage() throws IOException {
+        Uuid folder = Uuid.randomUuid();
+        Files.writeString(
+                dir.resolve("meta.properties"), "cluster.id=ours\nnode.id=1\nversion=1\ndirectory.id=" + folder);
+        metadata(
+                new RegisterBrokerRecord().setBrokerId(0).setLogDirs(List.of(folder)),
+                new RegisterBrokerRecord().setBrokerId(1).setLogDirs(List.of(Uuid.randomUuid())));
+        assertThat(lackAtStart()).contains("damaged");
     }
 
     private @Nullable String lackAtStart() throws IOException {
@@ -153,6 +295,38 @@ class DamagedLogTest {
         }
         Files.write(file(log, base, ".log"), Arrays.copyOf(records.array(), records.position()));
         Files.write(file(log, base, ".index"), index.array());
+    }
+
+    /// Each entry is an epoch and the offset at which it begins.
+    private void epochs(String log, String... entries) throws IOException {
+        Files.writeString(
+                dir.resolve(log).resolve("leader-epoch-checkpoint"),
+                "0\n" + entries.length + "\n" + String.join("\n", entries) + "\n");
+    }
+
+    private void metadata(ApiMessage... messages) throws IOException {
+        SimpleRecord[] records = Stream.of(messages)
+                .map(message -> {
+                    var versioned = new ApiMessageAndVersion(message, message.highestSupportedVersion());
+                    var sizes = new ObjectSerializationCache();
+                    ByteBuffer bytes = ByteBuffer.allocate(MetadataRecordSerde.INSTANCE.recordSize(versioned, sizes));
+                    MetadataRecordSerde.INSTANCE.write(versioned, sizes, new ByteBufferAccessor(bytes));
+                    return new SimpleRecord(bytes.array());
+                })
+                .toArray(SimpleRecord[]::new);
+        MemoryRecords batch = MemoryRecords.withRecords(10, Compression.NONE, 0, records);
+        Files.write(file(METADATA, 0, ".log"), Utils.toArray(batch.buffer()), StandardOpenOption.APPEND);
+    }
+
+    private static void keepBatches(Path file, int from, int to) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        Files.write(file, Arrays.copyOfRange(bytes, bytes.length / 10 * from, bytes.length / 10 * to));
+    }
+
+    private static void flip(Path file, int batch, int at, int bit) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bytes.length / 10 * batch + at] ^= (byte) (1 << bit);
+        Files.write(file, bytes, StandardOpenOption.WRITE);
     }
 
     private static void damage(Path file, int batch) throws IOException {

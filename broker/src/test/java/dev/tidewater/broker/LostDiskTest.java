@@ -103,6 +103,41 @@ class LostDiskTest {
         assertThat(read()).isEqualTo(acknowledged);
     }
 
+    /// No registration shows that the old disk is old, since its broker did not restart after the copy was made.
+    @Test
+    void anOldDiskAndAnEmptyOneWaitBesideALaggingThird() throws Exception {
+        write();
+        brokers.kill(2);
+        Report lagging = new Report(
+                "", false, null, new Disk(List.of(data(2)), data(2)).metadata().end(), 0, Set.of());
+        write();
+        await(() -> lagging.stoppedBefore(new Peer(doors().get(0)).report()));
+        brokers.pause(0);
+        try (Stream<Path> files = Files.walk(data(0))) {
+            for (Path file : files.toList()) {
+                Files.copy(file, dir.resolve("old").resolve(data(0).relativize(file)));
+            }
+        }
+        brokers.resume(0);
+        write();
+        for (int id = 0; id < 2; id++) {
+            brokers.kill(id);
+            Files.move(data(id), dir.resolve("right-" + id));
+        }
+        Files.move(dir.resolve("old"), data(0));
+        IntStream.range(0, 3).forEach(brokers::launch);
+        reasonToWait(0, "go-on-without 1 2'");
+
+        for (int id = 0; id < 2; id++) {
+            brokers.kill(id);
+            Utils.delete(data(id).toFile());
+            Files.move(dir.resolve("right-" + id), data(id));
+        }
+        brokers.startStopped();
+        write();
+        assertThat(read()).isEqualTo(acknowledged);
+    }
+
     @Test
     void twoBrokersWaitForTheThirdUntilAnOperatorGoesOnWithoutIt() throws Exception {
         write();

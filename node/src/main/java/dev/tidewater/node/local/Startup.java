@@ -2,6 +2,7 @@ package dev.tidewater.node.local;
 
 import static dev.tidewater.node.config.ConfigFile.ALL;
 
+import dev.tidewater.broker.LocalBroker;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.kafka.Topics;
@@ -33,6 +34,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -198,9 +200,14 @@ final class Startup {
                 Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
         CompletableFuture<Void> done = CompletableFuture.runAsync(step, thread);
         try {
-            if (!Waits.until(LIMIT, POLL, () -> done.isDone() || !allAlive())) {
-                throw new UserError("Gave up waiting for %s. The logs are in %s."
-                        .formatted(waitingFor, directory.root().resolve("logs")));
+            BooleanSupplier over = () -> done.isDone() || !allAlive();
+            // The limit begins anew after the brokers have read their logs, however large those are.
+            while (!over.getAsBoolean()) {
+                if (!Waits.until(LIMIT, POLL, () -> over.getAsBoolean() || anyChecks())) {
+                    throw new UserError("Gave up waiting for %s. The logs are in %s."
+                            .formatted(waitingFor, directory.root().resolve("logs")));
+                }
+                Waits.until(Waits.FOREVER, POLL, () -> over.getAsBoolean() || !anyChecks());
             }
             started.values().forEach(NodeProcess::demandAlive);
             done.join();
@@ -223,6 +230,11 @@ final class Startup {
 
     private boolean areReady(ConfigFile file) {
         return started.keySet().stream().allMatch(node -> processes.isReady(file, node));
+    }
+
+    private boolean anyChecks() {
+        return started.keySet().stream()
+                .anyMatch(node -> Files.exists(directory.data(node).resolve(LocalBroker.CHECKING_FILE)));
     }
 
     private boolean allAlive() {

@@ -1,0 +1,99 @@
+package dev.tidewater.broker;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.OptionalLong;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/// Reads a whole log, and throws if it lacks anything but its end. Comparing ends would not show that. Kafka would take
+/// the log for a trimmed or compacted one, and as its leader hand it on as such.
+final class Segments {
+    /// A segment or one of its indexes, also after Kafka has renamed it.
+    private static final String ANY_PART = "(log|index|timeindex)(\\..+)?";
+
+    private final LogFiles files;
+    private final NavigableSet<Long> bases;
+    /// The segments at whose base no batch has ended.
+    private final NavigableSet<Long> unjoined;
+
+    private long next;
+    /// A topic that is no longer compacted keeps its gaps. Compaction shows in gaps within segments, and in the renamed
+    /// files of one that it was removing.
+    private boolean wasCompacted;
+
+    private Segments(LogFiles files) throws IOException {
+        this.files = files;
+        bases = named(files, "log");
+        next = files.start();
+        unjoined = new TreeSet<>(bases.tailSet(next, false));
+        wasCompacted = !bases.containsAll(named(files, ANY_PART).tailSet(next, false));
+    }
+
+    /// Returns the files that lie beyond a gap in the unsynced part, the last first. A power cut can leave such a gap,
+    /// which Kafka would not notice.
+    ///
+    /// @param recoveryPoint Kafka itself cuts the log at a bad batch from that offset's segment on
+    static List<Path> check(LogFiles files, long recoveryPoint, boolean compacted) throws IOException {
+        Segments segments = new Segments(files);
+        segments.checkNames();
+        return segments.checkBatches(recoveryPoint, compacted);
+    }
+
+    /// Kafka notes a log's new start among its epochs, then renames a segment and its indexes, and only then deletes
+    /// them. Compaction keeps the first segment's name.
+    private void checkNames() throws IOException {
+        NavigableSet<Long> orphans = named(files, "(time)?index");
+        orphans.removeAll(named(files, "log(\\..+)?"));
+        if (!orphans.isEmpty()) {
+            throw new IOException("the segment at offset " + orphans.first() + " is missing");
+        }
+        Map.Entry<Long, Integer> first = files.epochs().firstEntry();
+        if (first != null && named(files, ANY_PART).floor(first.getKey()) == null) {
+            throw new IOException("the segment with offset " + first.getKey() + " is missing");
+        }
+    }
+
+    private List<Path> checkBatches(long recoveryPoint, boolean compacted) throws IOException {
+        OptionalLong torn = files.scan(0, this::accept);
+        Long afterTorn = bases.higher(torn.orElse(Long.MAX_VALUE));
+        if (afterTorn != null && afterTorn <= recoveryPoint) {
+            throw new IOException("a batch after offset " + next + " is damaged");
+        }
+        Long afterGap = unjoined.ceiling(0L);
+        if (afterGap == null || afterGap > torn.orElse(Long.MAX_VALUE) || compacted || wasCompacted) {
+            return List.of();
+        }
+        if (afterGap <= recoveryPoint) {
+            throw new IOException("records before offset " + afterGap + " are missing");
+        }
+        return files.files("").reversed().stream()
+                .filter(file -> isNamed(file, ".+") && LogFiles.base(file) >= afterGap)
+                .toList();
+    }
+
+    private void accept(MemoryRecords one) {
+        RecordBatch batch = one.firstBatch();
+        wasCompacted |= (batch.baseOffset() != next && !bases.contains(batch.baseOffset()))
+                || batch.countOrNull() < batch.nextOffset() - batch.baseOffset();
+        next = batch.nextOffset();
+        unjoined.remove(next);
+    }
+
+    /// The offsets in the names of the files whose suffixes match.
+    private static NavigableSet<Long> named(LogFiles files, String suffixes) throws IOException {
+        return files.files("").stream()
+                .filter(file -> isNamed(file, suffixes))
+                .map(LogFiles::base)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private static boolean isNamed(Path file, String suffixes) {
+        return file.getFileName().toString().matches("\\d{20}\\." + suffixes);
+    }
+}
