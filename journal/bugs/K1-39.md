@@ -27,7 +27,6 @@ These tests were changed together with a fix. A review by someone who did not ma
 | `FinishedRun` | It is pinned to format 3, and needs a fixture under the fourth rules as well. |
 | `MisplacedRecordsTest`, `StraysTest` | On a proven source, any number of `mistimed` findings pass, and the large misplaced record no longer meets such a source. |
 | `RejecterTest` | The takeover without a mark. |
-| `LostDiskTest`, and `BrokerDisks.allInSync` in `chaos` | They accept more than they did. |
 | `BackendTest` | Its notices of checkpoints are not those of a real worker. The earlier form is the failing test of [store-1](store-1.md). |
 | `FirstStageWaitsForNobody` | It was eased, and the seeds of K1-15 were not run again. |
 

@@ -14,5 +14,10 @@
   so `Segments` takes a log that begins later for damaged.
 - **A later one.** Each segment must begin where the one before it ends, unless the topic is compacted or shows that it was. A power cut can leave such a gap after the recovery point.
   There the log is only cut at the gap, and filled again like any short copy.
-- **Not covered.** A compacted log's later segment that is lost with its indexes looks like compaction. Of a job's own topics, none is compacted.
 - **Tests.** `DamagedLogTest.aSegmentThatIsLostWithItsIndexesIsNoticed`, and the cases after it. With every file of the oldest segment deleted, the script lost none of 1,535 records.
+
+## Still open
+
+A compacted log's later segment that is lost with its indexes looks like compaction. None of a job's own topics is compacted, but Kafka's for offsets and transactions are.
+The cleaner's note of how far it got does not help, since a follower copies gaps that its own cleaner never made. A fix needs a list of the segments that is synced at each change.
+`DamagedLogTest.aCompactedLogsLaterSegmentThatIsLostWithItsIndexesIsNoticed` is expected to fail.

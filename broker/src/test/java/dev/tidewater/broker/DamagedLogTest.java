@@ -3,6 +3,7 @@ package dev.tidewater.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -75,6 +76,16 @@ class DamagedLogTest {
         Files.delete(file(LOG, base, ".index"));
         assertThat(lackAtStart()).as("the lost segment is noticed").isNotNull();
         assertThat(end()).isZero();
+    }
+
+    @Test
+    @KnownBug(id = "disks-2", failsWith = "the lost segment is noticed")
+    void aCompactedLogsLaterSegmentThatIsLostWithItsIndexesIsNoticed() throws IOException {
+        metadata(new ConfigRecord()
+                .setResourceName("events")
+                .setName("cleanup.policy")
+                .setValue("compact"));
+        aSegmentThatIsLostWithItsIndexesIsNoticed(10);
     }
 
     @Test
