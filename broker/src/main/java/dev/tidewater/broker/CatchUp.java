@@ -1,8 +1,7 @@
 package dev.tidewater.broker;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -27,8 +26,11 @@ final class CatchUp {
             return false;
         }
         Witnesses.demand(partitions.stream().map(Partition::replicas).toList(), reports);
-        NavigableMap<Integer, List<LogEnd>> ends = ends(members, partitions, reports);
-        List<LogEnd> own = requireNonNull(ends.get(members.self()));
+        // Not through the door, which would not say what is wrong with a log.
+        List<LogEnd> own = disk.ends(partitions);
+        Map<Integer, Report> others = new HashMap<>(reports);
+        others.remove(members.self());
+        NavigableMap<Integer, List<LogEnd>> ends = ends(members, partitions, others);
         boolean copied = false;
         for (int i = 0; i < partitions.size(); i++) {
             Partition partition = partitions.get(i);

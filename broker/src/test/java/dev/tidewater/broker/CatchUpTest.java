@@ -111,6 +111,14 @@ class CatchUpTest {
         assertThat(own()).containsExactly("0=1a", "5=1b");
     }
 
+    /// A lone broker sets nothing aside, since it has no other copy.
+    @Test
+    void aBrokerWhoseOwnLogHasABadHeaderSaysWhere() throws Exception {
+        segment(0, 0, "1a", "3b");
+        Files.writeString(folder(0).resolve("leader-epoch-checkpoint"), "0\n1\n1 0\n");
+        assertThatThrownBy(this::catchUp).hasMessageContainingAll("events-0", "offset 1 has epoch 3");
+    }
+
     @Test
     void anOldDiskSkipsWhatTheOthersHaveTrimmed() throws Exception {
         segment(0, 0, "1a");
