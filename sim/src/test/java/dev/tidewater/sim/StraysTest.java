@@ -16,15 +16,19 @@ import dev.tidewater.api.Params;
 import dev.tidewater.api.Windows;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.Signer;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.cluster.World;
 import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.log.Stored.Payload;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
@@ -38,6 +42,8 @@ import java.util.TreeMap;
 import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Events in other lanes than their keys' homes. What is right follows here from the brokers' timestamps alone.
 class StraysTest {
@@ -106,6 +112,30 @@ class StraysTest {
         void sendOne(int lane, String value) {
             world.input(new LaneId(0, lane))
                     .produce(new Payload("k0".getBytes(UTF_8), value.getBytes(UTF_8), Map.of()));
+        }
+
+        /// Runs until an older job's first lane is told when the new rules begin, and returns that time.
+        long awaitNewRules() {
+            LaneId lane = new LaneId(0, 0);
+            Signer signer = new Signer(world.layout().spec());
+            for (int waitedMs = 0; waitedMs < 60_000; waitedMs += 100) {
+                for (Stored stored : world.input(lane).records()) {
+                    if (stored.payload().control(signer, lane) instanceof Control.Upgrade(JobVersion version)) {
+                        assertThat(nowMs()).isLessThan(version.fromMs());
+                        return version.fromMs();
+                    }
+                }
+                world.scheduler().runFor(100 * MS);
+            }
+            throw new AssertionError("the new rules were not announced");
+        }
+
+        void passUntil(long timeMs) {
+            world.scheduler().runFor((timeMs - nowMs()) * MS);
+        }
+
+        private long nowMs() {
+            return world.scheduler().wallMs();
         }
 
         void sendWithNoWorkers(int seconds, IntBinaryOperator partitioner) {
@@ -203,8 +233,38 @@ class StraysTest {
     }
 
     @Test
-    void aSourceWithNoMisplacedRecordSoonWaitsForNobody() {
-        try (Run run = new Run(Formats.NEWEST)) {
+    void alsoIfNoWorkerRunsWhenThoseBegin() {
+        try (Run run = new Run(Formats.THIRD)) {
+            long fromMs = run.awaitNewRules();
+            run.cluster.workers().forEach(WorkerNode::kill);
+            run.passUntil(fromMs);
+            run.sendWithNoWorkers(20, (home, round) -> round % 2 == 0 ? home : 1);
+            run.assertAll();
+        }
+    }
+
+    @Test
+    void andIfItsLastMisplacedRecordCameUnderTheOldOnes() {
+        try (Run run = new Run(Formats.THIRD)) {
+            run.sendOne(0, "0");
+            run.passUntil(run.awaitNewRules() + 10_000);
+            run.send(10, (home, _) -> home);
+            run.sendOne(0, "10");
+            run.world.scheduler().runFor(MS);
+            run.sendOne(1, "11");
+            run.world.scheduler().runFor(10 * SECOND);
+
+            assertThat(run.read("seen", "k0")).hasSize(13).endsWith("10", "11");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Formats.THIRD, Formats.NEWEST})
+    void aSourceWithNoMisplacedRecordSoonWaitsForNobody(int format) {
+        try (Run run = new Run(format)) {
+            if (format < Formats.FOURTH) {
+                run.passUntil(run.awaitNewRules());
+            }
             run.send(10, (home, _) -> home);
             run.cluster.coordinators().forEach(node -> node.machine().pause());
             run.cluster.workers().getFirst().machine().pause();

@@ -1,14 +1,14 @@
 package dev.tidewater.testkit;
 
 /// The time of a source's lane. It is the largest timestamp so far, except while the lane waits for the copies of
-/// misplaced records: at a new job's start, and for good once the source has had one.
+/// misplaced records: on trial when the rules for them begin, and for good once the source has had one.
 final class LaneClock {
     private long timeMs = Long.MIN_VALUE;
     private long stampMs = Long.MIN_VALUE;
     private int trialLeft;
     private boolean hasStrays;
 
-    /// Has it wait from the start, for so many events at most.
+    /// Has it wait from the next record on, for so many events at most.
     void beginTrial(int events) {
         trialLeft = events;
         timeMs = Math.max(timeMs, 0);

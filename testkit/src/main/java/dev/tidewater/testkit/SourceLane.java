@@ -1,6 +1,5 @@
 package dev.tidewater.testkit;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tidewater.api.graph.Graph;
@@ -19,6 +18,10 @@ import java.util.function.Consumer;
 /// The reference run of one source lane. Lanes share nothing, so each may have a thread or a machine of its own.
 public final class SourceLane {
     private static final int PAGE_BITS = 14;
+    private static final byte[] ANY_KEY = {};
+
+    /// The most events of the trial that an older job's lane has when it gets the fourth rules.
+    private static final int LATER_TRIAL_EVENTS = 100_000;
 
     @SuppressWarnings("ArrayRecordComponent") // Compared only by the queue.
     private record Waiting(long timeMs, byte[] cause, Input input) {}
@@ -80,14 +83,16 @@ public final class SourceLane {
         byte[] key = input.key();
         boolean isKeyed = key != null && key.length > 0;
         boolean isMisplaced = key != null && isKeyed && partitioner.laneOf(key, lanes) != lane.index();
+        boolean datesStrays = awaitsStrays && hasNewRules(Math.max(clock.stampMs(), input.timestampMs()));
+        boolean beginsTrial = datesStrays && !clock.waits() && !hasNewRules(clock.timeMs());
+        if (beginsTrial) {
+            clock.beginTrial(LATER_TRIAL_EVENTS);
+        }
         clock.accept(
                 input.timestampMs(),
-                signal,
+                beginsTrial && signal instanceof Signal.Frontier ? Signal.NONE : signal,
                 isKeyed,
-                isMisplaced
-                        && awaitsStrays
-                        && run.rules(requireNonNull(key), Math.max(clock.stampMs(), input.timestampMs()))
-                                >= Rules.FOURTH);
+                isMisplaced && datesStrays);
         long timeMs = clock.timeMs();
         while (!waiting.isEmpty() && waiting.element().timeMs() <= timeMs) {
             Waiting due = waiting.remove();
@@ -112,6 +117,11 @@ public final class SourceLane {
                 run.apply(timeMs, Causes.ofEvent(lane, input.offset()), key, input.value());
             }
         }
+    }
+
+    /// A source's lane has one version for all keys.
+    private boolean hasNewRules(long timeMs) {
+        return run.rules(ANY_KEY, timeMs) >= Rules.FOURTH;
     }
 
     /// Has it wait for the copies of misplaced records as a cluster's lane does. It must come before the first record.

@@ -122,6 +122,10 @@ public final class Bin implements AutoCloseable {
         receiver.accept(output);
     }
 
+    boolean hasHadCopy() {
+        return !forwarded.isEmpty();
+    }
+
     boolean isFirstCopy(Origin origin) {
         return origin.offset() > forwarded.getOrDefault(origin.lane(), -1L);
     }

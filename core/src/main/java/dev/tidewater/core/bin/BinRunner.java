@@ -50,6 +50,7 @@ public final class BinRunner {
     private final Consumer<ByteWriter> eventCause;
 
     private Rewinds rewinds = Rewinds.NONE;
+    private boolean hasMetCopy;
 
     public BinRunner(Layout layout, LaneId lane, Signer signer) {
         this.lane = lane;
@@ -151,6 +152,22 @@ public final class BinRunner {
         }
         Origin origin = originOf(record);
         return origin != null && origin.timeMs() != 0;
+    }
+
+    /// Whether a step of time takes an older job's lane to the rules for misplaced records. Its source is then as unproven
+    /// as a new job's.
+    public boolean beginsTrial(long fromMs, long toMs) {
+        return mayHaveStrays && rulesAt(fromMs) < Rules.FOURTH && rulesAt(toMs) >= Rules.FOURTH;
+    }
+
+    /// Takes note of a bin that has been loaded.
+    public void meet(Bin bin) {
+        hasMetCopy |= bin.hasHadCopy();
+    }
+
+    /// Whether one of the bins that it has met has ever had a copy.
+    public boolean hasMetCopy() {
+        return hasMetCopy;
     }
 
     /// Like [#apply], in a source's lane that waits. A misplaced record is forwarded at once, or lanes would wait for
@@ -291,6 +308,7 @@ public final class BinRunner {
         }
         if (origin != null) {
             bin.noteCopy(origin);
+            hasMetCopy = true;
         }
         return true;
     }

@@ -67,6 +67,11 @@ public record JobSpec(
         return format > Formats.FIRST;
     }
 
+    /// Like [#trialEvents], but also for the trial that an older job has when it gets the fourth rules.
+    public int trialLength() {
+        return trialEvents > 0 ? trialEvents : TRIAL_EVENTS;
+    }
+
     public JobSpec withTrial(int events) {
         return new JobSpec(lanes, bins, exchangeLanes, exchangeBins, secret, startOffsets, format, events);
     }

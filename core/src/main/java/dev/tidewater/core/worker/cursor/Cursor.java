@@ -3,6 +3,7 @@ package dev.tidewater.core.worker.cursor;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bridge.LaneReaders;
 import dev.tidewater.core.bridge.Skip;
@@ -120,7 +121,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
                 timetable,
                 allowance,
                 context.state().prefetcher());
-        this.clock = new SourceClock(runner, context.layout().spec().trialEvents());
+        this.clock = new SourceClock(runner, context.layout().spec().trialLength());
         this.firstOrder = SourceOrder.first(context.layout(), stage);
         this.order = requireNonNullElse(start.order(), firstOrder);
         this.term = start.term();
@@ -301,6 +302,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
         requireNonNull(holding.copy()).cursor = this;
         isPrompt |= holding.isAssigned();
         members.add(holding);
+        runner.meet(CursorMembers.binOf(holding));
         dispatcher.onBinAdded();
         timetable.setAlarm(holding);
     }
@@ -487,6 +489,17 @@ public final class Cursor implements BinCursor, AutoCloseable {
     @Override
     public SourceOrder order() {
         return order;
+    }
+
+    /// What the leader is to hear of its order. Under older rules that is nothing, since it proves nothing. Their copies
+    /// made no lane wait, so it asks for that once the new ones have begun.
+    public List<SourceOrder> ordersToReport() {
+        if (!order.waits() && runner.rulesAt(timeMs()) < Rules.FOURTH) {
+            return List.of();
+        }
+        return runner.hasMetCopy() && order.mode() != SourceOrder.Mode.WAITING
+                ? List.of(new SourceOrder(SourceOrder.Mode.WAITING, 0, 0), order)
+                : List.of(order);
     }
 
     public long term() {

@@ -20,7 +20,7 @@ record SourceClock(BinRunner runner, int trialEvents) {
                 || (control == null ? runner.showsStrays(record, stampMs) : control instanceof Control.Await)) {
             return new SourceOrder(Mode.WAITING, stampMs, 0);
         }
-        if (before.mode() == Mode.INDEPENDENT) {
+        if (before.mode() == Mode.INDEPENDENT && !runner.beginsTrial(timeMs, stampMs)) {
             return before;
         }
         int events = before.events() + (record.key().length() > 0 ? 1 : 0);
@@ -34,6 +34,6 @@ record SourceClock(BinRunner runner, int trialEvents) {
         if (!after.waits()) {
             return Math.max(before.stampMs(), record.timestampMs());
         }
-        return control instanceof Control.Frontier(long passedMs) ? passedMs - 1 : SourceOrder.FIRST_MS;
+        return before.waits() && control instanceof Control.Frontier(long passedMs) ? passedMs - 1 : SourceOrder.FIRST_MS;
     }
 }

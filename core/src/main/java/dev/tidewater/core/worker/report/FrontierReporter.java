@@ -162,7 +162,7 @@ public final class FrontierReporter {
         for (LaneWorker lane : sources) {
             for (Cursor cursor : lane.cursors.all()) {
                 if (!cursor.sending().isEmpty()) {
-                    orders.add(new WorkerMessage.Order(lane.id, cursor.order()));
+                    cursor.ordersToReport().forEach(order -> orders.add(new WorkerMessage.Order(lane.id, order)));
                 }
             }
         }
