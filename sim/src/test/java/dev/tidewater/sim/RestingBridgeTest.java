@@ -6,7 +6,6 @@ import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.sim.cluster.Setup;
-import dev.tidewater.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /// A bridge's first record is older than the job, so its time rests for 5 s before it follows the clock.
@@ -17,7 +16,6 @@ class RestingBridgeTest {
     }
 
     @Test
-    @KnownBug(id = "seeds-1", failsWith = "handoffs that fell back")
     void soDoesOneDuringIt() {
         assertThat(handoffsThatFellBack(0)).as("handoffs that fell back").isZero();
     }

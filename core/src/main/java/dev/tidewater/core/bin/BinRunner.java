@@ -154,7 +154,8 @@ public final class BinRunner {
         return origin != null && origin.timeMs() != 0;
     }
 
-    /// Whether a step of time takes an older job's lane to the rules for misplaced records. Its source is then as unproven
+    /// Whether a step of time takes an older job's lane to the rules for misplaced records. Its source is then as
+    /// unproven
     /// as a new job's.
     public boolean beginsTrial(long fromMs, long toMs) {
         return mayHaveStrays && rulesAt(fromMs) < Rules.FOURTH && rulesAt(toMs) >= Rules.FOURTH;

@@ -7,7 +7,8 @@ package dev.tidewater.core.model;
 /// @param events how many it has had while unproven
 public record SourceOrder(Mode mode, long stampMs, int events) {
     public enum Mode {
-        /// It waits, until its source has shown under the fourth rules that its producers place keys in their home lanes.
+        /// It waits, until its source has shown under the fourth rules that its producers place keys in their home
+        /// lanes.
         UNPROVEN,
         /// Its time is the largest timestamp so far, and events apply as they are read. Exchanges and bridges say this
         /// too.

@@ -8,6 +8,9 @@ public final class SourceTime {
     /// How far a producer's clock may be ahead of the log's.
     public static final long SKEW_MS = 1_000;
 
+    /// A bridge's time rests for 5 s after a slow record, and a ferry that is moved meanwhile begins that wait again.
+    private static final long LONGEST_REST_MS = 12_000;
+
     /// How far the time of a job's lanes may be ahead of the log's clock.
     public static long mostAheadMs(Layout layout) {
         return layout.stages().stream().anyMatch(layout::hasSourceTime) ? SKEW_MS : 0;
@@ -25,5 +28,10 @@ public final class SourceTime {
             return control instanceof Control.Frontier(long timeMs) ? timeMs : 0;
         }
         return origin == null ? 0 : origin.timeMs();
+    }
+
+    /// For how long a job's time may stand still although nothing has failed.
+    public static long longestRestMs(Layout layout) {
+        return layout.stages().stream().anyMatch(layout::hasSourceTime) ? LONGEST_REST_MS : 0;
     }
 }

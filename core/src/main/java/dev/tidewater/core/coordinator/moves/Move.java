@@ -66,6 +66,7 @@ public final class Move {
     private final Loads loads;
     private final Clock clock;
     private final long mostAheadMs;
+    private final long longestRestMs;
     private Phase phase = Phase.QUEUED;
     /// Whether its plan's time has come for it. Until then it only copies ahead.
     private boolean mayCommit;
@@ -88,6 +89,7 @@ public final class Move {
         this.expiry = expiry;
         this.cluster = ledger.state();
         this.mostAheadMs = SourceTime.mostAheadMs(ledger.layout());
+        this.longestRestMs = SourceTime.longestRestMs(ledger.layout());
         this.planId = planId;
         this.plan = cluster.plan(planId).plan();
         this.index = index;
@@ -362,7 +364,7 @@ public final class Move {
                         ? step.to().worker() + " to find where the output stopped"
                         : step.from().worker() + " to release the bins");
         long overdueMs = Math.min(phaseMs(), clock.wallMs() - plan.plannedMs());
-        if (!mayEvict || overdueMs <= TROUBLED_RELEASE_MS) {
+        if (!mayEvict || overdueMs <= TROUBLED_RELEASE_MS + longestRestMs) {
             return;
         }
         for (Member owner : lane.holders()) {

@@ -34,6 +34,8 @@ record SourceClock(BinRunner runner, int trialEvents) {
         if (!after.waits()) {
             return Math.max(before.stampMs(), record.timestampMs());
         }
-        return before.waits() && control instanceof Control.Frontier(long passedMs) ? passedMs - 1 : SourceOrder.FIRST_MS;
+        return before.waits() && control instanceof Control.Frontier(long passedMs)
+                ? passedMs - 1
+                : SourceOrder.FIRST_MS;
     }
 }

@@ -7,6 +7,7 @@ import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.SourceTime;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.cursor.Cursor;
 import dev.tidewater.core.worker.holding.Holding;
@@ -108,7 +109,7 @@ public final class Handoff {
     /// handoff is late, they wait for each other.
     public LedgerRecord.@Nullable Released advance(long nowMs) {
         if (sent == null) {
-            boolean isLate = nowMs >= deadlineMs;
+            boolean isLate = nowMs >= deadlineMs && !awaitsRest(nowMs);
             fireTimersFirst(isLate);
             stop(holding ->
                     isLate ? !holding.hasPassedTimers() : ownershipOf(holding).hasEnded(holding.frontierMs()));
@@ -126,6 +127,17 @@ public final class Handoff {
         missedRecord = false;
         sent = null;
         return released;
+    }
+
+    /// While a bridge's time rests, the bins have sent all that there is, so waiting for the agreed time delays no
+    /// output.
+    private boolean awaitsRest(long nowMs) {
+        return nowMs - deadlineMs < SourceTime.longestRestMs(context.layout())
+                && running.stream()
+                        .allMatch(holding -> ownershipOf(holding).hasEnd()
+                                && holding.copy() != null
+                                && holding.copy().cursor.isSettled()
+                                && holding.copy().cursor.timeMs() < agreedMs);
     }
 
     private BinSet stopped() {
