@@ -9,6 +9,7 @@ import dev.tidewater.core.wire.ByteReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /// A bin's future: its timers and, in a later stage, the records that wait for the frontier.
 ///
 /// The heap holds a bounded part. The rest is kept in pages among the bin's cells, and comes back when it is due.
+///
+/// A source's events of one millisecond can be more than the heap holds, since a whole batch has one timestamp. They
+/// come back in *portions*. Each is all of them up to some cause, and the pages with the rest wait until it is gone.
 final class Agenda {
     static final long NEVER = Long.MAX_VALUE;
     private static final int PAGE_BYTES = 8 << 10;
@@ -39,10 +43,24 @@ final class Agenda {
         void take(long timeMs, Slice entry);
     }
 
-    private record Page(long firstMs, long number) implements Comparable<Page> {
+    /// @param least the least cause of its entries for `firstMs`, if those are known to be a source's events. Otherwise
+    /// it
+    ///     is empty. It is not stored.
+    @SuppressWarnings("ArrayRecordComponent") // Compared only by this method.
+    private record Page(long firstMs, byte[] least, long number) implements Comparable<Page> {
+        static final byte[] UNKNOWN = {};
+
         @Override
         public int compareTo(Page other) {
-            return firstMs != other.firstMs ? Long.compare(firstMs, other.firstMs) : Long.compare(number, other.number);
+            int order = firstMs != other.firstMs
+                    ? Long.compare(firstMs, other.firstMs)
+                    : Arrays.compareUnsigned(least, other.least);
+            return order != 0 ? order : Long.compare(number, other.number);
+        }
+
+        /// The earliest that it may start with.
+        long firstTurn() {
+            return least.length == 0 ? Turn.ofTimers(firstMs) : Turn.ofRecords(firstMs);
         }
 
         Slice cell() {
@@ -53,7 +71,39 @@ final class Agenda {
         }
     }
 
+    /// Fills pages with entries that come in the order of their turns.
+    private final class PageWriter {
+        private final ByteWriter bytes = new ByteWriter();
+        private long firstMs;
+        private byte[] least = Page.UNKNOWN;
+
+        void add(long timeMs, Slice entry) {
+            if (bytes.length() == 0) {
+                firstMs = timeMs;
+                least = isOfSource && !Entries.isTimer(entry)
+                        ? Entries.causeOf(entry).toArray()
+                        : Page.UNKNOWN;
+            } else if (timeMs == firstMs && least.length > 0 && isBefore(entry, least)) {
+                least = Entries.causeOf(entry).toArray();
+            }
+            writeEntry(bytes, timeMs, entry);
+            if (bytes.length() >= PAGE_BYTES) {
+                flush();
+            }
+        }
+
+        void flush() {
+            if (bytes.length() > 0) {
+                Page page = new Page(firstMs, least, pagesWritten++);
+                cells.put(page.cell(), new Slice().set(bytes));
+                pages.add(page);
+                bytes.truncate(0);
+            }
+        }
+    }
+
     private final BinState cells;
+    private final boolean isOfSource;
     private final AgendaBudget budget;
     /// By [Turn].
     private final TreeMap<Long, Moment> moments = new TreeMap<>();
@@ -77,8 +127,12 @@ final class Agenda {
     /// Entries up to this time are due soon, and stay on the heap.
     private long keptThroughMs = -1;
 
-    Agenda(BinState cells, AgendaBudget budget) {
+    /// The time whose records on the heap are a portion, or [#NEVER].
+    private long portionMs = NEVER;
+
+    Agenda(BinState cells, AgendaBudget budget, boolean isOfSource) {
         this.cells = cells;
+        this.isOfSource = isOfSource;
         this.budget = budget;
         budget.join();
     }
@@ -207,17 +261,20 @@ final class Agenda {
                 .values();
     }
 
-    /// The moments up to a time, as far as all of their entries are on the heap.
+    /// The moments up to a time, as far as all of their entries are on the heap, or a portion.
     Collection<Moment> whole(long throughMs) {
-        long lastMs =
-                pages.isEmpty() ? throughMs : Math.min(throughMs, pages.first().firstMs() - 1);
+        long unpagedMs = pages.isEmpty() ? NEVER : pages.first().firstMs() - 1;
+        long lastMs = Math.min(throughMs, portionMs == NEVER ? unpagedMs : portionMs);
         return lastMs < 0 ? List.of() : between(0, lastMs);
     }
 
     /// Brings back pages until the first `count` entries up to a time are on the heap, where they may be spilled
     /// again. Returns false if a page is still being read.
     boolean loadAhead(long throughMs, int count) {
-        while (hasPageBy(throughMs) && !hasWhole(count)) {
+        while (hasPageBy(throughMs)
+                && !hasWhole(count)
+                && portionMs == NEVER
+                && !hasEnoughFor(pages.first().firstMs())) {
             if (loadPages(pages.first().firstMs()) == 0) {
                 return false;
             }
@@ -236,9 +293,53 @@ final class Agenda {
     /// Like [#prepareThrough], for the [#first] moment alone.
     int prepareFirst() {
         keptThroughMs = Math.max(keptThroughMs, nextMs());
-        return hasPageBy(nextMs())
-                ? loadPages(nextMs()) * ENTRIES_PER_PAGE
-                : requireNonNull(momentAt(nextTurn)).sortStep();
+        if (!awaitsPage()) {
+            return requireNonNull(momentAt(nextTurn)).sortStep();
+        }
+        long timeMs = nextMs();
+        int loaded = loadPages(timeMs);
+        if (loaded > 0 && hasPageBy(timeMs) && hasEnoughFor(timeMs)) {
+            cutPortion(timeMs);
+        }
+        return loaded * ENTRIES_PER_PAGE;
+    }
+
+    private boolean awaitsPage() {
+        return portionMs == NEVER && hasPageBy(nextMs());
+    }
+
+    /// Whether the heap has as many of a source's events for a time as it should have at once.
+    private boolean hasEnoughFor(long timeMs) {
+        Moment events = isOfSource ? moments.get(Turn.ofRecords(timeMs)) : null;
+        return events != null && events.bytes() > budget.portionBytes();
+    }
+
+    /// Keeps those of a due time's events that precede all in its pages, and moves the others there. After a restore,
+    /// none
+    /// stays until every page has been read once, and its least cause is known.
+    private void cutPortion(long timeMs) {
+        Moment events = requireNonNull(moments.remove(Turn.ofRecords(timeMs)));
+        forget(events);
+        due = null;
+        while (!events.isSorted()) {
+            events.sortStep();
+        }
+        byte[] least = pages.first().least();
+        PageWriter writer = new PageWriter();
+        for (Slice event : events.rest()) {
+            if (isBefore(event, least)) {
+                keep(timeMs, event);
+                portionMs = timeMs;
+            } else {
+                writer.add(timeMs, event);
+            }
+        }
+        writer.flush();
+        findNext();
+    }
+
+    private static boolean isBefore(Slice record, byte[] cause) {
+        return Entries.compare(Entries.causeOf(record), Slice.of(cause)) < 0;
     }
 
     /// The entries for [#nextTurn], or null until they have been prepared.
@@ -257,7 +358,7 @@ final class Agenda {
     /// The entries for [#nextTurn], in any order, or null if some are not on the heap.
     @Nullable
     Moment next() {
-        return hasPageBy(nextMs()) ? null : momentAt(nextTurn);
+        return awaitsPage() ? null : momentAt(nextTurn);
     }
 
     /// The moments up to `timeMs`, which must have been prepared, that may have an entry that starts with `prefix`.
@@ -275,7 +376,9 @@ final class Agenda {
     void remove(Moment first, int count) {
         first.removeFirst(count);
         if (first.size() == 0) {
-            moments.pollFirstEntry();
+            if (moments.pollFirstEntry().getKey() == Turn.ofRecords(first.timeMs)) {
+                portionMs = NEVER;
+            }
             forget(first);
             if (unspillableBytes != OFFERED) {
                 unspillableBytes = Math.min(unspillableBytes, heapBytes);
@@ -300,29 +403,33 @@ final class Agenda {
         grow(-(MOMENT_OVERHEAD_BYTES + moment.bytes() + (long) moment.added() * ENTRY_OVERHEAD_BYTES));
     }
 
-    /// A page may start with timers.
     private void findNext() {
         nextTurn = Math.min(
                 moments.isEmpty() ? Turn.NEVER : moments.firstKey(),
-                pages.isEmpty() ? Turn.NEVER : Turn.ofTimers(pages.first().firstMs()));
+                pages.isEmpty() ? Turn.NEVER : pages.first().firstTurn());
     }
 
-    /// Brings back some of the pages that start by `timeMs`, and returns how many.
+    /// Brings back some of the pages that start by `timeMs`, and returns how many. Those behind a cold one are only
+    /// asked for.
     private int loadPages(long timeMs) {
         int loaded = 0;
+        boolean isBehindCold = false;
         ByteWriter bytes = new ByteWriter();
-        for (Page page : pages.headSet(new Page(timeMs, Long.MAX_VALUE)).stream()
+        for (Page page : pages.stream()
+                .takeWhile(each -> each.firstMs() <= timeMs)
                 .limit(PAGES_PER_STEP)
                 .toList()) {
             bytes.truncate(0);
             switch (cells.get(page.cell(), bytes)) {
-                case COLD -> {}
+                case COLD -> isBehindCold = true;
                 case ABSENT -> throw new AssertionError(page + " is missing");
                 case FOUND -> {
-                    readEntries(new ByteReader().reset(bytes.array(), 0, bytes.length()), this::keep);
-                    cells.remove(page.cell());
-                    pages.remove(page);
-                    loaded++;
+                    if (!isBehindCold) {
+                        readEntries(new ByteReader().reset(bytes.array(), 0, bytes.length()), this::keep);
+                        cells.remove(page.cell());
+                        pages.remove(page);
+                        loaded++;
+                    }
                 }
             }
         }
@@ -339,29 +446,11 @@ final class Agenda {
             forget(last);
             leaving.addFirst(last);
         }
-        ByteWriter bytes = new ByteWriter();
-        long firstMs = 0;
-        for (Moment moment : leaving) {
-            for (Slice entry : moment.rest()) {
-                firstMs = bytes.length() == 0 ? moment.timeMs : firstMs;
-                writeEntry(bytes, moment.timeMs, entry);
-                if (bytes.length() >= PAGE_BYTES) {
-                    writePage(firstMs, bytes);
-                }
-            }
-        }
-        if (bytes.length() > 0) {
-            writePage(firstMs, bytes);
-        }
+        PageWriter writer = new PageWriter();
+        leaving.forEach(moment -> moment.rest().forEach(entry -> writer.add(moment.timeMs, entry)));
+        writer.flush();
         unspillableBytes = heapBytes > leftBytes ? heapBytes : 0;
         offerIfGrown();
-    }
-
-    private void writePage(long firstMs, ByteWriter bytes) {
-        Page page = new Page(firstMs, pagesWritten++);
-        cells.put(page.cell(), new Slice().set(bytes));
-        pages.add(page);
-        bytes.truncate(0);
     }
 
     private static void writeEntry(ByteWriter out, long timeMs, Slice entry) {
@@ -399,7 +488,7 @@ final class Agenda {
     void restore(ByteReader in) {
         pagesWritten = in.getVarint();
         for (long left = in.getVarint(); left > 0; left--) {
-            pages.add(new Page(in.getVarint(), in.getVarint()));
+            pages.add(new Page(in.getVarint(), Page.UNKNOWN, in.getVarint()));
         }
         findNext();
         readEntries(in, this::add);

@@ -11,6 +11,8 @@ public final class AgendaBudget {
     /// Less than this is worth a page only where agendas are so many that they could not all keep as much.
     private static final long LEAST_SPILL_BYTES = 4 << 10;
 
+    private static final long LARGEST_PORTION_BYTES = 64 << 10;
+
     private final long limitBytes;
     /// Those that may have enough to spill, in the order of their turns.
     private final SequencedSet<Agenda> grown = new LinkedHashSet<>();
@@ -41,6 +43,11 @@ public final class AgendaBudget {
     /// Counts a change in an agenda's size.
     void charge(long bytes) {
         agendaBytes += bytes;
+    }
+
+    /// About how much of a millisecond's events a source's bin takes back from its pages at once.
+    long portionBytes() {
+        return Math.min(LARGEST_PORTION_BYTES, limitBytes / 4);
     }
 
     long leastSpillBytes() {

@@ -33,7 +33,7 @@ public final class Bin implements AutoCloseable {
     /// An empty bin, which hands its output to `receiver`.
     public Bin(BinState cells, Stage stage, AgendaBudget budget, Consumer<Output> receiver) {
         this.cells = cells;
-        this.agenda = new Agenda(cells, budget);
+        this.agenda = new Agenda(cells, budget, stage.kind() == Stage.Kind.SOURCE);
         this.windows = new WindowTables(budget);
         this.stage = stage.index();
         this.produced = new long[stage.channels().size()];

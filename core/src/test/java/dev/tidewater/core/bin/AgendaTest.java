@@ -36,7 +36,7 @@ class AgendaTest {
     void givesEntriesInOrderThroughSpillsColdPagesAndRestores(int limitBytes) {
         Random random = new Random(limitBytes);
         cells.isCold = random::nextBoolean;
-        Agenda agenda = new Agenda(cells, new AgendaBudget(limitBytes));
+        Agenda agenda = new Agenda(cells, new AgendaBudget(limitBytes), false);
         for (long nowMs = 0; nowMs < 2_000; nowMs += random.nextInt(20)) {
             takeThrough(agenda, nowMs);
             for (int left = (int) Math.pow(2, random.nextInt(11)); left > 0; left--) {
@@ -59,7 +59,7 @@ class AgendaTest {
     @Test
     void manyAgendasWithAFewTimersEachKeepToTheBudget() {
         AgendaBudget budget = new AgendaBudget(640_000);
-        List<Agenda> agendas = Stream.generate(() -> new Agenda(new MapCells(), budget))
+        List<Agenda> agendas = Stream.generate(() -> new Agenda(new MapCells(), budget, false))
                 .limit(1_000)
                 .toList();
         for (int id = 0; id < 15_000; id++) {
@@ -71,7 +71,7 @@ class AgendaTest {
 
     @Test
     void keepsABoundedPartOnTheHeap() {
-        Agenda agenda = new Agenda(cells, new AgendaBudget(10_000));
+        Agenda agenda = new Agenda(cells, new AgendaBudget(10_000), false);
         for (int id = 0; id < 100_000; id++) {
             add(agenda, 1 + id % 7, id);
         }
@@ -85,14 +85,14 @@ class AgendaTest {
     @Test
     void anIdleAgendaGivesWayToBusyOnesAndAllGiveTheirHeapBack() {
         AgendaBudget budget = new AgendaBudget(1_000_000);
-        Agenda idle = new Agenda(cells, budget);
+        Agenda idle = new Agenda(cells, budget, false);
         for (int id = 0; budget.usedBytes() < 990_000; id++) {
             add(idle, 1 + id, id);
         }
         assertThat(cells.cells).isEmpty();
 
         for (int others = 0; others < 20; others++) {
-            Agenda busy = new Agenda(new MapCells(), budget);
+            Agenda busy = new Agenda(new MapCells(), budget, false);
             for (int timeMs = 1; timeMs < 5_000; timeMs++) {
                 busy.add(timeMs, Slice.of(new byte[ENTRY_BYTES]));
                 assertThat(budget.usedBytes()).isLessThan(1_010_000);
@@ -106,7 +106,7 @@ class AgendaTest {
 
     @Test
     void aCheckpointOfALargerWorkerIsRestoredWithinTheBudget() {
-        Agenda large = new Agenda(cells, new AgendaBudget(1 << 30));
+        Agenda large = new Agenda(cells, new AgendaBudget(1 << 30), false);
         for (int id = 0; id < 10_000; id++) {
             add(large, 1 + id, id);
         }
@@ -118,7 +118,7 @@ class AgendaTest {
 
     @Test
     void aCaptureIsNotChangedByWhatFollows() {
-        Agenda agenda = new Agenda(cells, new AgendaBudget(1 << 20));
+        Agenda agenda = new Agenda(cells, new AgendaBudget(1 << 20), false);
         add(agenda, 5, 2);
         add(agenda, 5, 1);
         Consumer<ByteWriter> capture = agenda.capture();
@@ -156,7 +156,7 @@ class AgendaTest {
     private Agenda restore(Consumer<ByteWriter> capture, int limitBytes) {
         ByteWriter out = new ByteWriter();
         capture.accept(out);
-        Agenda agenda = new Agenda(cells, new AgendaBudget(limitBytes));
+        Agenda agenda = new Agenda(cells, new AgendaBudget(limitBytes), false);
         agenda.restore(new ByteReader().reset(out.array(), 0, out.length()));
         return agenda;
     }

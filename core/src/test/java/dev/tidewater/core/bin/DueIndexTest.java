@@ -68,7 +68,7 @@ class DueIndexTest {
 
     /// It has many moments, all far ahead. One with few is searched without an index.
     private static Agenda agendaWorthIndexing() {
-        Agenda agenda = new Agenda(new MapCells(), new AgendaBudget(1 << 20));
+        Agenda agenda = new Agenda(new MapCells(), new AgendaBudget(1 << 20), false);
         for (int timeMs = 1_000; timeMs < 1_010; timeMs++) {
             agenda.add(timeMs, Timers.entry(3, 0));
         }
