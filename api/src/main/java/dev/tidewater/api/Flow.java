@@ -61,7 +61,7 @@ public final class Flow {
     }
 
     private String copyOf(String existingTopic) {
-        return jobName + ".bridge." + existingTopic;
+        return Node.Source.copiesOf(jobName, existingTopic);
     }
 
     /// Brings two streams together by key, in order of time, in a stage called `name`.

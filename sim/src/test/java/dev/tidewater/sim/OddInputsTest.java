@@ -32,6 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Inputs that a job does not handle rightly yet. Every record has the key "a", whose home is the first of two lanes.
 class OddInputsTest {
@@ -78,7 +80,6 @@ class OddInputsTest {
     }
 
     @Test
-    @KnownBug(id = "connectors-1", failsWith = "outputs of the mirrored event")
     void anotherJobsCopyThatIsMirroredIntoASourceIsNoEvent() {
         try (Run run = new Run(
                 new JobSpec(2, 2, 1, 1, "secret", Map.of()),
@@ -92,6 +93,22 @@ class OddInputsTest {
                     .contains("once")
                     .as("outputs of the mirrored event")
                     .hasSize(1);
+            assertThat(run.read("job.rejects")).containsExactly("once");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void norIfTheMirrorPlacesBothByItsOwnRule(int partition) {
+        try (Run run = new Run(
+                new JobSpec(2, 2, 1, 1, "secret", Map.of()),
+                flow -> flow.source("in", TEXT, TEXT).sink("out", TEXT))) {
+            run.send("in", partition, "once", Map.of());
+            run.send("in", partition, "once", foreignOrigin(new Origin(new LaneId(0, 7), 0, 1_000), "once"));
+            run.pass(10);
+
+            assertThat(run.read("out")).containsExactly("once");
+            assertThat(run.read("job.rejects")).containsExactly("once");
         }
     }
 
@@ -160,14 +177,17 @@ class OddInputsTest {
 
     /// The header with which a job that has another secret copies the first record of `from` into its first lane.
     private static Map<String, byte[]> foreignOrigin(LaneId from, String value) {
+        return foreignOrigin(new Origin(from, 0), value);
+    }
+
+    private static Map<String, byte[]> foreignOrigin(Origin origin, String value) {
         ByteWriter header = new ByteWriter();
-        new Origin(from, 0)
-                .write(
-                        header,
-                        new Signer(new JobSpec(2, 2, 1, 1, "other", Map.of())),
-                        new LaneId(0, 0),
-                        Slice.of("a".getBytes(UTF_8)),
-                        Slice.of(value.getBytes(UTF_8)));
+        origin.write(
+                header,
+                new Signer(new JobSpec(2, 2, 1, 1, "other", Map.of())),
+                new LaneId(0, 0),
+                Slice.of("a".getBytes(UTF_8)),
+                Slice.of(value.getBytes(UTF_8)));
         return Map.of(Origin.HEADER, header.toArray());
     }
 }

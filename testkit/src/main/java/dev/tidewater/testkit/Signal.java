@@ -9,6 +9,9 @@ public sealed interface Signal {
     /// The record is the copy of a misplaced one that had this time.
     record Dated(long timeMs) implements Signal {}
 
+    /// The record is the copy of a misplaced one, but was not made for this job and lane.
+    record ForeignCopy() implements Signal {}
+
     /// The copies of all misplaced records before this time are earlier in the lane.
     record Frontier(long timeMs) implements Signal {}
 

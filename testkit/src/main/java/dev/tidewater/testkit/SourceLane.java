@@ -101,7 +101,9 @@ public final class SourceLane {
         }
         run.fireThrough(timeMs);
         lateMs = 0;
-        if (key != null && isMisplaced) {
+        if (signal instanceof Signal.ForeignCopy && (clock.waits() || hasNewRules(timeMs))) {
+            run.reject(timeMs, key, input.value(), "the record is the copy of a misplaced event");
+        } else if (key != null && isMisplaced) {
             // A key that does not decode is rejected where it is found, so that its reject does not wait for a copy.
             run.checkKey(timeMs, Causes.ofEvent(lane, input.offset()), key, input.value());
         } else if (isEvent(input)) {

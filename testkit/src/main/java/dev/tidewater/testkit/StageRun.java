@@ -181,7 +181,7 @@ final class StageRun {
         }
     }
 
-    private void reject(long timeMs, byte @Nullable [] key, byte @Nullable [] value, String reason) {
+    void reject(long timeMs, byte @Nullable [] key, byte @Nullable [] value, String reason) {
         if (!isRehearsing) {
             onOutput.accept(new Output(
                     topology.graph().rejectsTopic(),

@@ -31,6 +31,11 @@ public sealed interface Node {
             valueCodec = valueCodec.forUse(Use.SOURCE);
         }
 
+        /// The topic to which a job copies a bridged one.
+        public static String copiesOf(String job, String bridgedTopic) {
+            return job + ".bridge." + bridgedTopic;
+        }
+
         public Source(
                 int id, String topic, @Nullable String bridgedTopic, Codec<Object> keyCodec, Codec<Object> valueCodec) {
             this(id, topic, bridgedTopic, keyCodec, valueCodec, null);

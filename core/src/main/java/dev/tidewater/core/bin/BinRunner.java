@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Rules;
+import dev.tidewater.core.bridge.Leftovers;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Formats;
@@ -31,9 +33,12 @@ public final class BinRunner {
 
     private static final byte[] TOO_LARGE_HEADER = Topic.TOO_LARGE_HEADER.getBytes(UTF_8);
     private static final String TOO_LARGE = "the record has more than " + Graph.MAX_RECORD_BYTES + " bytes";
+    private static final String FOREIGN_COPY =
+            "the record is the copy of a misplaced event, made for another job or partition, and no event itself";
 
     private final LaneId lane;
     private final Stage stage;
+    private final Partition partition;
     private final Programs programs;
     private final Step step;
     private final Signer signer;
@@ -55,6 +60,7 @@ public final class BinRunner {
     public BinRunner(Layout layout, LaneId lane, Signer signer) {
         this.lane = lane;
         this.stage = layout.stage(lane.stage());
+        this.partition = stage.partition(lane.index());
         this.programs = new Programs(layout, stage, lane.index());
         this.step = programs.step;
         this.signer = signer;
@@ -134,6 +140,8 @@ public final class BinRunner {
             rejectKeyless(bin, record, timeMs);
         } else if (stage.kind() == Stage.Kind.EXCHANGE) {
             buffer(bin, record, timeMs);
+        } else if (isForeignCopy(record) && rulesAt(timeMs) >= Rules.FOURTH) {
+            committer.reject(bin, timeMs, record, FOREIGN_COPY);
         } else if (number == Stage.HOUSEKEEPING_BIN && !homeOf(record).equals(lane)) {
             return forward(bin, record, timeMs, 0);
         } else {
@@ -178,6 +186,10 @@ public final class BinRunner {
             return apply(bin, number, record, timeMs);
         }
         committer.offset = record.offset();
+        if (isForeignCopy(record)) {
+            committer.reject(bin, timeMs, record, FOREIGN_COPY);
+            return true;
+        }
         if (!isAtHome(record)) {
             return forward(bin, record, timeMs, stampMs);
         }
@@ -224,7 +236,7 @@ public final class BinRunner {
     /// the key's own timers can matter to it they run first, and their output waits for their turn.
     public Passing applyAhead(Bin bin, LogRecord record, long timeMs, Prefetcher prefetcher) {
         Slice key = record.key();
-        if (!isAtHome(record)) {
+        if (!isOwnEvent(record)) {
             return Passing.WAITS_FOR_TIMERS;
         }
         Passing passing = programs.isSealing() ? pass(bin, record, timeMs, true, prefetcher) : null;
@@ -242,8 +254,19 @@ public final class BinRunner {
     /// Like [#applyAhead], if that runs no timer. Returns whether the event has been applied.
     public boolean applyPastWindows(Bin bin, LogRecord record, long timeMs, Prefetcher prefetcher) {
         return programs.isSealing()
-                && isAtHome(record)
+                && isOwnEvent(record)
                 && pass(bin, record, timeMs, true, prefetcher) == Passing.APPLIED;
+    }
+
+    private boolean isOwnEvent(LogRecord record) {
+        return isAtHome(record) && !isForeignCopy(record);
+    }
+
+    /// A mirror of another job's source brings such a copy along with its original.
+    private boolean isForeignCopy(LogRecord record) {
+        return stage.kind() == Stage.Kind.SOURCE
+                && Leftovers.isForward(record, partition, stage.lanes())
+                && originOf(record) == null;
     }
 
     private boolean isAtHome(LogRecord record) {
@@ -326,7 +349,7 @@ public final class BinRunner {
     private void rejectKeyless(Bin bin, LogRecord record, long timeMs) {
         Origin origin = originOf(record);
         if (record.header(TOO_LARGE_HEADER) != null) {
-            String where = "; see offset " + record.offset() + " of " + stage.partition(lane.index());
+            String where = "; see offset " + record.offset() + " of " + partition;
             committer.reject(bin, timeMs, record, TOO_LARGE + where);
         } else if (origin == null) {
             committer.reject(bin, timeMs, record, "the key is null or empty");
@@ -420,7 +443,7 @@ public final class BinRunner {
     /// anything that the bin has applied. Returns false if another rehearsal could find more.
     public boolean rehearse(Bin bin, LogRecord record, long timeMs) {
         Slice key = record.key();
-        if (stage.kind() != Stage.Kind.SOURCE || !isAtHome(record)) {
+        if (stage.kind() != Stage.Kind.SOURCE || !isOwnEvent(record)) {
             return true;
         }
         if (!bin.cells.mayReadAhead()) {
@@ -449,7 +472,7 @@ public final class BinRunner {
     /// have applied all that comes before it for its key.
     public void tryEvent(Bin bin, LogRecord record, long timeMs) {
         Origin origin = originOf(record);
-        if (isAtHome(record) && !isTooLarge(record, timeMs) && (origin == null || bin.isFirstCopy(origin))) {
+        if (isOwnEvent(record) && !isTooLarge(record, timeMs) && (origin == null || bin.isFirstCopy(origin))) {
             committer.offset = record.offset();
             step.begin(bin, timeMs, record.key());
             step.cause = eventCause;

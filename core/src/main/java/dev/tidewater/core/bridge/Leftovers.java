@@ -5,18 +5,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
 import java.util.stream.IntStream;
 
 /// Knows what another job has added to its source: control records, and copies of misplaced events. Neither is an
-/// event. That job's secret is not at hand, so a copy is known by its [Origin]'s form and by where it lies.
+/// event. That job's secret is not at hand, so a copy is known by its [Origin]'s form. The untimed form is
+/// a bridge's too, and there it also counts where the record lies.
 public final class Leftovers {
     private static final byte[] CONTROL_HEADER = Control.HEADER.getBytes(UTF_8);
     private static final byte[] ORIGIN_HEADER = Origin.HEADER.getBytes(UTF_8);
     private static final int SIGNATURE_BYTES = 16;
-    private static final int LAST_VERSION = 3;
 
     private Leftovers() {}
 
@@ -30,7 +31,12 @@ public final class Leftovers {
     /// Whether the record is the copy of one in another partition of the same topic.
     public static boolean isForward(LogRecord record, Partition partition, int partitions) {
         Slice header = record.header(ORIGIN_HEADER);
-        if (header == null || record.key().length() <= 0) {
+        return header != null && isForward(header, record.key(), partition, partitions);
+    }
+
+    /// The same, given the record's origin header and key.
+    public static boolean isForward(Slice header, Slice key, Partition partition, int partitions) {
+        if (key.length() <= 0 || header.length() <= SIGNATURE_BYTES) {
             return false;
         }
         ByteReader in = new ByteReader().reset(header.array(), header.offset(), header.length() - SIGNATURE_BYTES);
@@ -38,15 +44,17 @@ public final class Leftovers {
             int version = in.getByte();
             long stage = in.getVarint();
             long from = in.getVarint();
-            do {
-                in.getVarint();
-            } while (in.remaining() > 0);
+            in.getVarint();
+            if (version == Origin.MISPLACED) {
+                return in.getVarint() > 0 && in.remaining() == 0;
+            }
             // A bridge is never a job's first stage, and the originals of its copies are in another topic.
             boolean isBridges = stage > 0 && partition.topic().contains(".bridge.");
-            return version >= 1
-                    && version <= LAST_VERSION
+            return version == Origin.UNTIMED
+                    && in.remaining() == 0
                     && !isBridges
-                    && isSentHome(record.keyHash(), from, partition.index(), partitions);
+                    && isSentHome(
+                            KeyHash.of(key.array(), key.offset(), key.length()), from, partition.index(), partitions);
         } catch (IndexOutOfBoundsException _) {
             return false;
         }

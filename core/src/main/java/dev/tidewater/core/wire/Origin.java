@@ -12,8 +12,14 @@ import org.jspecify.annotations.Nullable;
 public record Origin(LaneId lane, long offset, long timeMs) {
     public static final String HEADER = "tidewater.origin";
 
-    private static final int UNTIMED = 1;
-    private static final int TIMED = 2;
+    /// The version of a copy that has no time, whether a source or a bridge made it.
+    public static final int UNTIMED = 1;
+
+    /// That of a bridge's copy with a time.
+    public static final int BRIDGED = 2;
+
+    /// That of a misplaced record's copy with a time. Its original is in the same topic.
+    public static final int MISPLACED = 3;
 
     public Origin(LaneId lane, long offset) {
         this(lane, offset, 0);
@@ -22,7 +28,8 @@ public record Origin(LaneId lane, long offset, long timeMs) {
     /// Replaces the contents of `out` with the header for a copy of this record in lane `home`.
     public void write(ByteWriter out, Signer signer, LaneId home, Slice key, Slice value) {
         out.truncate(0);
-        out.putByte(timeMs == 0 ? UNTIMED : TIMED);
+        int timed = lane.stage() == home.stage() ? MISPLACED : BRIDGED;
+        out.putByte(timeMs == 0 ? UNTIMED : timed);
         out.putVarint(lane.stage());
         out.putVarint(lane.index());
         out.putVarint(offset);
@@ -39,12 +46,12 @@ public record Origin(LaneId lane, long offset, long timeMs) {
         }
         ByteReader in = new ByteReader().reset(header);
         int version = in.getByte();
-        if (version != UNTIMED && version != TIMED) {
+        if (version < UNTIMED || version > MISPLACED) {
             throw new IllegalStateException("a forward in lane " + home + " needs a newer Tidewater");
         }
         return new Origin(
                 new LaneId((int) in.getVarint(), (int) in.getVarint()),
                 in.getVarint(),
-                version == TIMED ? in.getVarint() : 0);
+                version == UNTIMED ? 0 : in.getVarint());
     }
 }

@@ -18,25 +18,37 @@ import org.junit.jupiter.api.Test;
 
 class LeftoversTest {
     private static final Slice KEY = Slice.of("k0".getBytes(UTF_8));
+    private static final int SOURCE = 1;
+    private static final int BRIDGE = 2;
 
     @Test
     void theForwardsOfAJobsSecondSourceAreKnown() {
-        assertThat(isForwardIn("toll.tunnel.crossings")).isTrue();
+        assertThat(isForwardIn("toll.tunnel.crossings", SOURCE, 0)).isTrue();
+    }
+
+    @Test
+    void whateverItsName() {
+        assertThat(isForwardIn("toll.bridge.crossings", SOURCE, 1_000)).isTrue();
+    }
+
+    @Test
+    void andABridgesCopiesAreNotTakenForThem() {
+        assertThat(isForwardIn("mirror-of-copies", BRIDGE, 1_000)).isFalse();
     }
 
     @Test
     @KnownBug(id = "times-3", failsWith = "known as a forward")
-    void whateverItsName() {
-        assertThat(isForwardIn("toll.bridge.crossings"))
+    void alsoThoseOfAnEarlierRelease() {
+        assertThat(isForwardIn("toll.bridge.crossings", SOURCE, 0))
                 .as("known as a forward")
                 .isTrue();
     }
 
     /// Of four lanes, lane 1 is the key's home.
-    private static boolean isForwardIn(String topic) {
+    private static boolean isForwardIn(String topic, int fromStage, long timeMs) {
         ByteWriter origin = new ByteWriter();
         Signer signer = new Signer(new JobSpec(4, 4, 1, 1, "other", Map.of()));
-        new Origin(new LaneId(1, 0), 0).write(origin, signer, new LaneId(1, 1), KEY, KEY);
+        new Origin(new LaneId(fromStage, 0), 0, timeMs).write(origin, signer, new LaneId(SOURCE, 1), KEY, KEY);
         var copy = new MemoryLog.Stored(
                 0, 1, KEY, KEY, Map.of(ByteBuffer.wrap(Origin.HEADER.getBytes(UTF_8)), new Slice().set(origin)));
         return Leftovers.isForward(copy, new Partition(topic, 1), 4);

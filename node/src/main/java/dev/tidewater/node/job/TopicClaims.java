@@ -109,7 +109,15 @@ final class TopicClaims {
         }
     }
 
-    private static void checkApart(Layout layout, JobRecord other) {
+    static void checkApart(Layout layout, JobRecord other) {
+        for (String bridged : other.spec().startOffsets().keySet()) {
+            String copies = Node.Source.copiesOf(other.name(), bridged);
+            if (layout.spec().startOffsets().containsKey(copies)) {
+                throw new UserError(
+                        "The topic %s holds the copies that the job '%s' makes, and some come twice. Bridge %s itself."
+                                .formatted(copies, other.name(), bridged));
+            }
+        }
         for (Topic topic : layout.topics()) {
             if (other.topics().containsKey(topic.name())
                     && !other.spec().startOffsets().containsKey(topic.name())) {

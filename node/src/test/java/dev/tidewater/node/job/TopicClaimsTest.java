@@ -10,6 +10,7 @@ import dev.tidewater.api.Params;
 import dev.tidewater.broker.LocalBrokers;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.Topics;
@@ -37,6 +38,13 @@ class TopicClaimsTest {
         }
     }
 
+    private record Bridging(String name, String topic) implements Job {
+        @Override
+        public void define(Flow flow, Params params) {
+            flow.bridge(topic, Codecs.strings(), Codecs.strings()).sink("audited", Codecs.strings());
+        }
+    }
+
     @Test
     void aNewJobKeepsOffWhatOthersHaveLeftOrAreTaking(@TempDir Path dir) throws Exception {
         try (var brokers = LocalBrokers.start(dir, 1);
@@ -52,6 +60,34 @@ class TopicClaimsTest {
                     .hasMessageContaining("out belongs to the job 'first'");
             assertThatCode(() -> check(kafka, "first", "filled", "out")).doesNotThrowAnyException();
         }
+    }
+
+    @Test
+    void aNewJobMayBridgeAnothersSourceButNotItsCopies() {
+        JobRecord other = new JobRecord(
+                JobRecord.VERSION,
+                "id",
+                "toll",
+                "",
+                Map.of(),
+                specBridging("feed"),
+                Durability.SYNCED,
+                Fencing.MARKER,
+                Map.of(),
+                "");
+
+        assertThatThrownBy(() -> TopicClaims.checkApart(bridging("toll.bridge.feed"), other))
+                .hasMessageContaining("Bridge feed itself");
+        assertThatCode(() -> TopicClaims.checkApart(bridging("toll.bridge.crossings"), other))
+                .doesNotThrowAnyException();
+    }
+
+    private static Layout bridging(String topic) {
+        return new Layout(Flow.graphOf(new Bridging("audit", topic), Map.of()), specBridging(topic));
+    }
+
+    private static JobSpec specBridging(String topic) {
+        return new JobSpec(2, 2, 1, 1, "secret", Map.of(topic, List.of(0L)));
     }
 
     private static void fill(Map<String, Object> settings) throws Exception {
@@ -81,9 +117,6 @@ class TopicClaimsTest {
 
     private static void check(Topics kafka, String job, String source, String sink) {
         TopicClaims.checkFree(
-                kafka,
-                new Layout(
-                        Flow.graphOf(new Copying(job, source, sink), Map.of()),
-                        new JobSpec(2, 2, 1, 1, "secret", Map.of("feed", List.of(0L)))));
+                kafka, new Layout(Flow.graphOf(new Copying(job, source, sink), Map.of()), specBridging("feed")));
     }
 }

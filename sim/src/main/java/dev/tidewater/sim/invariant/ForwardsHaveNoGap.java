@@ -26,7 +26,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /// Each record in a wrong lane or a bridged topic is copied to its home unchanged, and first copies keep their order.
-/// Only a record that its topic no longer holds may be left out.
+/// Only a record that its topic no longer holds may be left out, and a foreign copy, whose reject is checked with the
+/// output.
 public final class ForwardsHaveNoGap implements Invariant {
     private record Route(LaneId from, LaneId home) {}
 
@@ -144,7 +145,9 @@ public final class ForwardsHaveNoGap implements Invariant {
     private boolean isRemoved(Route route, Stored stored) {
         Stage stage = layout.stage(route.from().stage());
         SimPartition partition = brokers.partition(stage.partition(route.from().index()));
-        return stage.kind() == Stage.Kind.BRIDGE && Cleaner.hasRemoved(partition, stored);
+        return stage.kind() == Stage.Kind.BRIDGE
+                ? Cleaner.hasRemoved(partition, stored)
+                : stored.payload().isForeignCopy(layout, signer, route.from());
     }
 
     private Queue<Stored> waiting(Route route) {

@@ -1,8 +1,10 @@
 package dev.tidewater.sim.log;
 
+import dev.tidewater.core.bridge.Leftovers;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
@@ -37,6 +39,14 @@ public record Stored(long offset, long timestampMs, long producer, Payload paylo
         /// Where it was found, if it is a copy that Tidewater made for the lane.
         public @Nullable Origin origin(Signer signer, LaneId lane) {
             return Origin.read(Slice.of(headers.get(Origin.HEADER)), signer, lane, Slice.of(key), Slice.of(value));
+        }
+
+        /// Whether it is the copy of a misplaced record that was not made for this job and lane.
+        public boolean isForeignCopy(Layout layout, Signer signer, LaneId lane) {
+            Stage stage = layout.stage(lane.stage());
+            Slice header = Slice.of(headers.get(Origin.HEADER));
+            return Leftovers.isForward(header, Slice.of(key), stage.partition(lane.index()), stage.lanes())
+                    && origin(signer, lane) == null;
         }
 
         int bytes() {

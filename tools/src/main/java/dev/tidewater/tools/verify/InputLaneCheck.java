@@ -1,6 +1,7 @@
 package dev.tidewater.tools.verify;
 
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.bridge.Leftovers;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.BridgeShare;
 import dev.tidewater.core.model.JobVersion;
@@ -159,7 +160,7 @@ final class InputLaneCheck {
                                                     origin.lane().index()),
                                             origin.offset(),
                                             Homes.bin(scope.layout().stage(lane.stage()), lane.index(), key))),
-                    mayHaveStrays ? Marks.signalOf(control, origin) : Signal.NONE);
+                    signalOf(record, control, origin));
             timeMs = reference.timeMs();
             if (origin != null && reference.lateMs() > 0 && !hasLateCopy) {
                 hasLateCopy = true;
@@ -185,6 +186,14 @@ final class InputLaneCheck {
         } else if (control == null) {
             expectReject(record);
         }
+    }
+
+    private Signal signalOf(ConsumerRecord<byte[], byte[]> record, @Nullable Control control, @Nullable Origin origin) {
+        int lanes = scope.layout().stage(lane.stage()).lanes();
+        if (origin == null && Leftovers.isForward(new StockRecord(record), partition, lanes)) {
+            return new Signal.ForeignCopy();
+        }
+        return mayHaveStrays ? Marks.signalOf(control, origin) : Signal.NONE;
     }
 
     private int homeOf(ConsumerRecord<byte[], byte[]> record) {
