@@ -2,8 +2,10 @@
 
 **Found by** reading the manual. **Open in part.** A record that arrives over 250 ms after its timestamp, once time follows the clock, takes a later time.
 
-**Tried.** Such a record now stops the clock, so a source that stays up to 5 s behind gets its own time back ([connectors-2](connectors-2.md)). The first slow record cannot be helped:
-nothing in Kafka tells an idle topic from one whose record is on its way, and to wait for it means that an idle topic's windows never close.
+**Tried.** Such a record now stops the clock, so a source that stays up to 5 s behind gets its own time back ([connectors-2](connectors-2.md)). 
+
+**The first slow record cannot be helped.** Take a window that ends at T, and two runs that are the same in Kafka until the bridge closes it. In one the topic stays idle. In the other a record stamped before T
+arrives just afterwards. A bridge that closes the window is wrong in the second, and one that does not never gives the first its result. A longer wait only moves the bound, and every timer pays for it.
 
 Not tried: proving the number of partitions with each probe, and naming offsets that compaction has removed.
 

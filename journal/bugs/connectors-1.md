@@ -7,13 +7,18 @@
 **Fix.** `Leftovers` knows a copy by the form of its origin, by its naming another partition, and by its lying in its key's home. The other job's secret may be gone, so the
 signature is not checked. Bridges of every format and `verify` leave copies out.
 
-**Cost.** A producer that imitates such a header exactly hides that record from bridges. `verify` now fails a job that had counted copies. Bridging another job's own
-`JOB.bridge.TOPIC` still counts that topic's repeats.
+**Cost.** A producer that imitates such a header exactly hides that record from bridges. `verify` now fails a job that had counted copies.
 
 **Tests.** `FerryTest.anotherJobsForwardsAreNoEvents`, `BridgeLaneTest`, `BridgeCheckTest`.
 
+## Mirrors, and a bridge's own topic
+
+Such copies also counted if they were mirrored into a running job's source. Under the fourth rules a source rejects them, so each event counts once and nothing is lost unseen.
+`OddInputsTest.anotherJobsCopyThatIsMirroredIntoASourceIsNoEvent` shows it, and the test after it.
+
+A bridge of another job's `JOB.bridge.TOPIC` counts that topic's repeats, and gives its records the times of the copies. A new job that asks for one is refused, and told to bridge the topic itself (`TopicClaimsTest`).
+
 ## Still open
 
-Only bridges leave out another job's copies. If such copies are mirrored into a running job's source, they count as events. And a bridge of another job's `JOB.bridge.TOPIC` counts that topic's repeats. No fix was tried.
-
-`OddInputsTest.anotherJobsCopyThatIsMirroredIntoASourceIsNoEvent` and `OddInputsTest.aRepeatInAnotherJobsBridgeTopicCountsOnce` are expected to fail.
+A job that has such a bridge already goes on as before, and so does one whose other job has been deleted. To drop the repeats, a ferry would have to trust headers that it cannot check, and one that a producer
+had passed on would hide real events. `OddInputsTest.aRepeatInAnotherJobsBridgeTopicCountsOnce` is expected to fail.

@@ -11,8 +11,11 @@ decompressed piece, which no budget counts.
 
 **Tests.** `FerryTest`, on misdated records. For connectors-5, only the script that found it.
 
-## Still open
+## What cannot be fixed
 
-A run of 250 or more misdated records is believed, and the records after it take its time. No further fix was tried.
+A run of 250 or more misdated records is believed, and the records after it take its time.
 
-`FerryTest.aLongRunOfMisdatedRecordsIsOutvotedToo` is expected to fail.
+Take a partition with 300 records dated Tuesday, and then 600 dated Monday. Either the 300 are misdated, or they are right and the 600 are an old backlog that was written late. The bytes are the same, so a bridge gives both
+the same times, and is wrong for one. It cannot give each record its own stamp either, since the job would then see a key's records out of their order. A longer look only moves the bound, and delays every start.
+
+`FerryTest.aLongRunOfMisdatedRecordsIsOutvotedToo` asks for the first reading, and is expected to fail.

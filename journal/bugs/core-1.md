@@ -12,15 +12,21 @@ the home lane, with the other lane's worker down. In one the other partition hol
 Its own worker could read the other partitions, but then every worker reads the whole source, and every event waits for a tick in every lane.
 So a source cannot both be independent and be right about its very first misplaced records.
 
+That needs no fault. Let a key's record reach another partition at T, and its next one the home lane at T + 1 ms. On a sound cluster the copy takes two trips through the log. To get the order right, the home lane must hold
+the second record for that long, and it must hold every record so, since it has seen nothing that marks this one. It can end that wait only on another lane's word, which is the dependence again, or after a fixed time, which is a
+guess that any pause breaks and every event pays for. Nor can the copy count at its own time afterwards: the key's later output, or its window, has been sent.
+
+What can be done is to call no source independent without evidence, and to forget none against it. See [late-4](late-4.md).
+
 ## The fix
 
 A source's lane is in one of three modes (`SourceOrder`), which follow from its records and are kept in its checkpoints.
 
 | Mode | When | An event applies |
 |---|---|---|
-| Unproven | A new job, until its source has had 16 events and 3 s more with none misplaced, or one lane has had 100,000 | At a frontier |
-| Independent | After that, and a job of an earlier release | As it is read |
-| Waiting | For good, from a misplaced record, its copy, or the leader's word that another lane has met one | At a frontier |
+| Unproven | A new job, or an older one from the fourth rules on, until its source has had 16 events and 3 s more with none misplaced, or one lane has had 100,000 | At a frontier |
+| Independent | After that, and under earlier rules | As it is read |
+| Waiting | For good, from a misplaced record, its copy, or the leader's word that its source has met one, under any rules | At a frontier |
 
 A lane that waits forwards on reading, with the record's own time in the signed origin. Events and copies lie in their bins' agendas, by time and then by
 original partition and offset. Bin 0 reports up to which timestamp its forwards are acknowledged, and the leader appends the least to all lanes. A lane changes
