@@ -51,6 +51,9 @@ public final class OutputEqualsReference implements Invariant {
     private final List<Consumer<Reference>> inputs = new ArrayList<>();
     private final List<Consumer<Reference>> exchangeUpgrades = new ArrayList<>();
     private final Map<Stream, List<Output>> seen = new HashMap<>();
+    /// Each source lane has its own, since a misplaced record and its copy have one name. Later stages share the rest.
+    private final Map<Lane, Decisions> sourceDecisions = new HashMap<>();
+
     private final Decisions decisions = new Decisions();
     private final Map<Stream, Queue<Output>> due = new LinkedHashMap<>();
     private final Map<LaneId, BridgeRejectsEachOnce> bridges = new HashMap<>();
@@ -80,6 +83,9 @@ public final class OutputEqualsReference implements Invariant {
     private Reference newReference(Consumer<Output> onOutput) {
         Reference run = new Reference(layout.graph(), layout.spec().lanes(), OutputEqualsReference::home, onOutput);
         run.follow(decisions);
+        run.times()
+                .sourceLanes()
+                .forEach(lane -> run.source(lane).follow(sourceDecisions.computeIfAbsent(lane, _ -> new Decisions())));
         run.times().sourceLanes().stream()
                 .filter(lane -> layout.mayHaveStrays(layout.stage(lane.stage())))
                 .forEach(lane -> run.source(lane).awaitStrays(layout.spec().trialEvents()));
@@ -128,7 +134,9 @@ public final class OutputEqualsReference implements Invariant {
             if (rejection.reason().contains(Hangs.OF_MACHINE)) {
                 throw broken("an input is rejected for the fault of one machine: " + rejection);
             }
-            decisions.add(lane.stage(), rejection.input(), rejection.reason());
+            sourceDecisions
+                    .getOrDefault(laneOf(lane), decisions)
+                    .add(lane.stage(), rejection.input(), rejection.reason());
             if (!rejection.reason().contains(Poison.ALWAYS)) {
                 restart();
             }
