@@ -19,6 +19,8 @@ final class ExchangeControls {
     private final Marks marks;
     private final List<Placed> found = new ArrayList<>();
     private ExchangeTime time = ExchangeTime.START;
+    private long position;
+    private int version;
 
     ExchangeControls(Scope scope, LaneId lane) {
         this.scope = scope;
@@ -37,12 +39,30 @@ final class ExchangeControls {
                     patience.demand(cursor.position(), partition);
                 }
             }
+            position = cursor.position();
+        }
+    }
+
+    /// Reads on past the end for a version that the sources have. An exchange gets it after them, and the reference
+    /// would otherwise run the old one on input that the job has yet to give to the new.
+    void awaitNewestVersion() {
+        int wanted = scope.newestVersion().get();
+        if (version < wanted) {
+            Patience patience = new Patience(scope.patience());
+            try (Logs.Cursor cursor = scope.logs().open(partition, position)) {
+                while (version < wanted && !patience.isOver(version)) {
+                    cursor.poll(Patience.POLL).forEach(this::onRecord);
+                }
+            }
         }
     }
 
     private void onRecord(ConsumerRecord<byte[], byte[]> record) {
         Control control = marks.control(record);
         time = time.after(control);
+        if (control instanceof Control.Upgrade upgrade) {
+            version = Math.max(version, upgrade.version().number());
+        }
         if (control instanceof Control.Handoff || control instanceof Control.Upgrade) {
             found.add(new Placed(control, time.timeMs()));
         }

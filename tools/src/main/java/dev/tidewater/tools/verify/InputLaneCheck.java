@@ -176,6 +176,7 @@ final class InputLaneCheck {
             }
             if (control instanceof Control.Upgrade(JobVersion version)) {
                 reference.upgrade(version.number(), version.fromMs(), scope.graphOf(version));
+                scope.newestVersion().accumulateAndGet(version.number(), Math::max);
             }
             boolean rejectedHere = lastReject != null && Arrays.equals(lastReject.key(), key);
             if (keyed && !rejectedHere && homeOf(record) != lane.index()) {

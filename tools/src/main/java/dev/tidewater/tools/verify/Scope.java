@@ -8,6 +8,7 @@ import dev.tidewater.core.model.Layout;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /// What the parts of one check share.
@@ -15,6 +16,7 @@ import java.util.function.Function;
 /// @param versions gives the job's later versions' operators
 /// @param starts for the source lanes that do not start empty
 /// @param ends not yet known while the check follows a running job
+/// @param newestVersion the highest number that the first pass has met in a source
 record Scope(
         Layout layout,
         Function<JobVersion, Graph> versions,
@@ -24,6 +26,7 @@ record Scope(
         Duration patience,
         Map<LaneId, LaneStart> starts,
         CompletableFuture<Ends> ends,
+        AtomicInteger newestVersion,
         Verdict.Builder verdict) {
     Graph graphOf(JobVersion version) {
         return versions.apply(version).under(version.rulesIn(layout.spec()));

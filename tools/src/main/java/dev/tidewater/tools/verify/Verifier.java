@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -61,6 +62,7 @@ public final class Verifier {
                 patience,
                 new HashMap<>(),
                 new CompletableFuture<>(),
+                new AtomicInteger(),
                 new Verdict.Builder());
     }
 
@@ -119,6 +121,7 @@ public final class Verifier {
         }
         try (Tasks<Boolean> second = new Tasks<>("verify", Runtime.getRuntime().availableProcessors())) {
             groups.forEach((group, controls) -> second.start(() -> {
+                controls.values().forEach(ExchangeControls::awaitNewestVersion);
                 new LaterStagesCheck(scope, group, controls).run(shard.count() == 1);
                 return true;
             }));
