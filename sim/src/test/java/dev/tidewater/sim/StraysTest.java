@@ -277,9 +277,15 @@ class StraysTest {
         }
     }
 
-    @Test
-    void oneSizeLimitHoldsInEveryLane() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void oneSizeLimitHoldsInEveryLane(int provingRounds) {
         try (Run run = new Run(Formats.NEWEST)) {
+            run.send(provingRounds, (home, _) -> home);
+            long[] offsets = IntStream.range(0, 2)
+                    .mapToLong(lane ->
+                            run.world.input(new LaneId(0, lane)).records().size() + 1)
+                    .toArray();
             byte[] key = "k0".getBytes(UTF_8);
             for (int size : List.of(1_010_000, (4 << 20) + 1)) {
                 // Lane 1 is the key's home.
@@ -292,14 +298,28 @@ class StraysTest {
             }
             run.world.scheduler().runFor(10 * SECOND);
 
-            assertThat(run.read("seen", "k0")).extracting(String::length).containsExactly(1_009_998, 1_009_998);
+            assertThat(run.read("seen", "k0").stream().skip(provingRounds))
+                    .extracting(String::length)
+                    .containsExactly(1_009_998, 1_009_998);
             assertThat(run.world.brokers().partitions("timed.rejects").stream()
                             .flatMap(partition -> partition.records().stream())
                             .map(record -> new String(
                                     requireNonNull(record.payload().headers().get("tidewater.reason")), UTF_8)))
                     .hasSize(2)
-                    .allMatch(reason ->
-                            reason.matches("the record has more than 4194304 bytes .*see offset 1 of in-[01].*"));
+                    .allMatch(reason -> reason.matches(
+                            "the record has more than 4194304 bytes .*see offset (%d of in-0|%d of in-1).*"
+                                    .formatted(offsets[0], offsets[1])));
+        }
+    }
+
+    @Test
+    void onlyTheVeryFirstMisplacedRecordsOfAProvenSourceCanBeLate() {
+        try (Run run = new Run(Formats.NEWEST)) {
+            run.send(10, (home, _) -> home);
+            // In this round nothing in their home lane overtakes them.
+            run.send(1, (home, _) -> home == 0 ? 1 : home);
+            run.sendWithNoWorkers(20, (home, round) -> round % 2 == 0 ? home : 1);
+            run.assertAll();
         }
     }
 

@@ -35,26 +35,25 @@ public final class FirstStageWaitsForNobody implements Invariant {
 
     /// Pauses all processes of a settled cluster but one worker, sends more input, and expects that worker's part.
     public void probe(Workload workload) {
-        awaitSteadyState();
         WorkerNode survivor = world.dice().pick(cluster.workers());
         List<Node> others =
                 cluster.nodes().stream().filter(node -> !node.equals(survivor)).toList();
         world.scheduler().note(() -> "PROBE pauses all but " + survivor.machine());
         others.forEach(node -> node.machine().pause());
+        awaitLevel(survivor);
         expectItsPart(survivor, workload);
         world.scheduler().runFor(LONGER_THAN_ANY_TIMEOUT_NS);
         expectItsPart(survivor, workload);
         others.forEach(node -> node.machine().resume());
     }
 
-    /// A cluster that owes no output may still be replaying ticks, or input whose output has been sent.
-    private void awaitSteadyState() {
+    /// A worker that owes no output may still be replaying ticks, or input whose output has been sent. That too must
+    /// end without the others.
+    private void awaitLevel(WorkerNode survivor) {
         long deadlineNs = world.scheduler().nowNs() + Progress.LIMIT_NS;
-        while (!cluster.workers().stream()
-                .flatMap(worker -> worker.threads().stream())
-                .allMatch(WriterThread::isLevelWithSources)) {
+        while (!survivor.threads().stream().allMatch(WriterThread::isLevelWithSources)) {
             if (world.scheduler().nowNs() > deadlineNs) {
-                throw broken("a writer has not caught up with its sources");
+                throw broken(survivor.machine() + " does not catch up with its sources by itself");
             }
             world.scheduler().runFor(SECOND / 100);
         }

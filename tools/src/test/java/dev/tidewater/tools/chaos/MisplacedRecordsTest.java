@@ -5,16 +5,26 @@ import static dev.tidewater.fleet.FleetJob.SCORES;
 import static dev.tidewater.fleet.FleetJob.TELEMETRY;
 import static dev.tidewater.tools.chaos.Fleet.event;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.wire.Origin;
+import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.fleet.proto.Score;
 import dev.tidewater.tools.verify.Finding;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -49,29 +59,70 @@ class MisplacedRecordsTest {
     @Test
     @Order(1)
     void aVehicleThatTwoPartitionersDisagreeOnHasOneState() throws InterruptedException {
-        sendByBothRules(fleet);
+        sendByBothRules(fleet, 20);
         fleet.verify();
     }
 
-    /// Their times are the known issue core-1, which `StraysTest` shows.
+    /// Those that reach Kafka before the first copy may be late, which is the known issue core-1. No other may.
     @Test
     @Order(3)
     void soItHasIfTheyBeginToOnceTheSourceNoLongerWaits(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path other)
             throws InterruptedException {
-        try (Fleet proven = new Fleet(other)) {
+        try (Fleet proven = proven(other)) {
+            sendByBothRules(proven, 20);
+            String vehicle = sendByBothRules(proven, 40);
+
+            var records = proven.readNow(TELEMETRY, vehicle).stream()
+                    .collect(partitioningBy(
+                            record -> record.headers().lastHeader(Origin.HEADER) != null,
+                            mapping(ConsumerRecord::timestamp, toList())));
+            long firstCopyMs = Collections.min(requireNonNull(records.get(true)));
+            List<Long> later = requireNonNull(records.get(false)).stream()
+                    .filter(stampMs -> stampMs > firstCopyMs)
+                    .sorted()
+                    .toList();
+            assertThat(later).hasSizeGreaterThanOrEqualTo(19);
+            assertThat(proven.readNow(SCORES, vehicle))
+                    .map(score -> OutputPosition.read(Slice.of(score.headers()
+                                    .lastHeader(OutputPosition.HEADER)
+                                    .value()))
+                            .timeMs())
+                    .filteredOn(timeMs -> timeMs > firstCopyMs)
+                    .isEqualTo(later);
+            assertThat(proven.findings())
+                    .allMatch(finding -> finding.kind() == Finding.Kind.MISTIMED && finding.timeMs() <= firstCopyMs);
+        }
+    }
+
+    @Test
+    @Order(4)
+    void norIfALargeOneIsAProvenSourcesFirst(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path other)
+            throws InterruptedException {
+        try (Fleet proven = proven(other)) {
+            sendBadRecords(proven);
+            assertThat(proven.findings())
+                    .hasSizeLessThanOrEqualTo(1)
+                    .allMatch(finding -> finding.kind() == Finding.Kind.MISTIMED);
+        }
+    }
+
+    private static Fleet proven(Path where) throws InterruptedException {
+        Fleet proven = new Fleet(where);
+        try {
             for (int seq = 1; seq <= 60; seq++) {
                 proven.send("placed", event(seq));
                 Thread.sleep(100);
             }
             proven.await(SCORES, "placed", 60);
-
-            sendByBothRules(proven);
-
-            assertThat(proven.findings()).allMatch(finding -> finding.kind() == Finding.Kind.MISTIMED);
+            return proven;
+        } catch (InterruptedException | RuntimeException | AssertionError e) {
+            proven.close();
+            throw e;
         }
     }
 
-    private static void sendByBothRules(Fleet fleet) {
+    /// Sends 20 events of one vehicle, after which it has so many, and returns its name.
+    private static String sendByBothRules(Fleet fleet, int total) {
         String vehicle = IntStream.range(0, 100)
                 .mapToObj(n -> "mixed-" + n)
                 .filter(name -> librdkafkaLane(name) != fleet.laneOf(name))
@@ -82,9 +133,10 @@ class MisplacedRecordsTest {
             fleet.send(vehicle, event(seq));
         }
 
-        assertThat(fleet.await(SCORES, vehicle, 20, Score.parser()))
+        assertThat(fleet.await(SCORES, vehicle, total, Score.parser()))
                 .extracting(Score::getCount)
-                .isEqualTo(LongStream.rangeClosed(1, 20).boxed().toList());
+                .isEqualTo(LongStream.rangeClosed(1, total).boxed().toList());
+        return vehicle;
     }
 
     /// Its default, `consistent_random`, takes the key's CRC32.
@@ -97,6 +149,11 @@ class MisplacedRecordsTest {
     @Test
     @Order(2)
     void recordsThatThrowOrAreAsLargeAsKafkaAllowsAreRejectedOnceAndHarmNoOwner() throws InterruptedException {
+        sendBadRecords(fleet);
+        fleet.verify();
+    }
+
+    private static void sendBadRecords(Fleet fleet) {
         int tenures = fleet.operator.owners(true).size();
         byte[] rubbish = new byte[LARGEST_VALUE];
         Arrays.fill(rubbish, (byte) 0xff);
@@ -114,7 +171,6 @@ class MisplacedRecordsTest {
                 .extracting(Score::getSeq, Score::getCount)
                 .containsExactly(tuple(1L, 1L), tuple(3L, 2L));
         assertThat(fleet.operator.owners(true)).hasSize(tenures);
-        fleet.verify();
     }
 
     private static void sendTo(Fleet fleet, int lane, String vehicle, byte[] value) {
