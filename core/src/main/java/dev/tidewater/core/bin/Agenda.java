@@ -424,7 +424,7 @@ final class Agenda {
                 case COLD -> isBehindCold = true;
                 case ABSENT -> throw new AssertionError(page + " is missing");
                 case FOUND -> {
-                    if (!isBehindCold) {
+                    if (!isBehindCold || page.least().length == 0) {
                         readEntries(new ByteReader().reset(bytes.array(), 0, bytes.length()), this::keep);
                         cells.remove(page.cell());
                         pages.remove(page);
