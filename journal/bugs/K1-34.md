@@ -1,9 +1,8 @@
-# K1-34: `verify` can report a false difference around an upgrade
-
-**Open.**
+# K1-34: `verify` could report a false difference around an upgrade
 
 - **Found by** reasoning, in the work on [live upgrades](../live-upgrades.md).
-- **How it shows.** `verify` can fail a job that is right, if a record reaches an exchange late while it runs.
-- **Cause.** It works out versions' times from the lanes, and can miss that record.
-- **What was tried.** No fix was tried.
-- **Test.** None yet.
+- **How it showed.** `verify` failed a right job, and would have passed a wrong one, if a version had reached the sources but not yet an exchange when the check fixed its ends.
+- **Cause.** It read the exchange only up to its end, so the reference ran the old version on input that the job went on to give to the new one.
+- **Fix.** It reads an exchange on until that has the newest version of the sources.
+- **Cost.** On a job that was stopped between the two, `verify` waits out its patience once for each exchange lane.
+- **Test.** `LateUpgradeTest`.

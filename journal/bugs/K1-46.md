@@ -2,6 +2,6 @@
 
 **Found by** reading the journal. **Open.** In a job that 0.1.0 created, `verify` takes a bridge's reject as it finds it if Kafka has removed the original.
 
-**Why.** The reject is then the only record of those bytes and that time, so there is nothing to compare it with. No fix was tried.
+**Why.** The reject is then the only record of those bytes and that time, so there is nothing to compare it with. No fix is possible: for any bytes and any later time, an original with just those would have left the same logs, and that job would be right.
 
 **Test.** `BridgeRejectsTest.aLaterTimeFailsAfterTheOriginalHasGone`, expected to fail.

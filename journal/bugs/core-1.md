@@ -59,4 +59,4 @@ replay check needs a lost frontier reports nothing, and could keep its source wa
 **Tests.** `StraysTest` works out windows, sessions, joins, `dropRepeats` and each key's order from the brokers' timestamps. `MistimedTest` covers `verify`, and the simulator has `StraysKeepTheirTime`.
 
 Two tests of `UserFaultsTest` had their first misplaced records on a proven source, and failed once `verify` knew of `mistimed`. They were moved to a job that has such records from its start, and a review
-found that weaker. So `MisplacedRecordsTest` runs the first in its old order too, where it allows `mistimed` and nothing else, and `StraysTest.andTheirOrderOnASoundCluster` is expected to fail.
+found that weaker. So `MisplacedRecordsTest` runs the first in its old order too, where only records from before the first copy may be late, and every later one must have its own timestamp. It also has the large record meet a proven source. And `StraysTest.andTheirOrderOnASoundCluster` is expected to fail.

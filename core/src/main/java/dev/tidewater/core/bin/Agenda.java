@@ -409,8 +409,8 @@ final class Agenda {
                 pages.isEmpty() ? Turn.NEVER : pages.first().firstTurn());
     }
 
-    /// Brings back some of the pages that start by `timeMs`, and returns how many. Those behind a cold one are only
-    /// asked for.
+    /// Brings back some of the pages that start by `timeMs`, and returns how many. Events behind a cold page are only
+    /// asked for, since a portion would move them back.
     private int loadPages(long timeMs) {
         int loaded = 0;
         boolean isBehindCold = false;

@@ -64,10 +64,20 @@ public final class FirstStageWaitsForNobody implements Invariant {
         world.scheduler().runFor(SECOND / 2);
         List<Output> due = outputs.due();
         world.scheduler().runFor(3 * SECOND);
+        awaitPause();
         for (Output output : outputs.due()) {
             if (due.contains(output) && isSteadyOn(survivor, output)) {
                 throw broken(survivor.machine() + " has not sent " + output);
             }
+        }
+    }
+
+    /// With the smallest budgets a worker sends one output in each trip to the log. While it does, it waits for nobody.
+    private void awaitPause() {
+        long deadlineNs = world.scheduler().nowNs() + Progress.LIMIT_NS;
+        for (long sent = -1; sent != outputs.matched() && world.scheduler().nowNs() < deadlineNs; ) {
+            sent = outputs.matched();
+            world.scheduler().runFor(SECOND / 5);
         }
     }
 
