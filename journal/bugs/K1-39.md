@@ -25,9 +25,7 @@ These tests were changed together with a fix. A review by someone who did not ma
 | `HungCallsTest` | The cases for the method's name and for the window of time. |
 | `ManualTest.totals`, `MergesTest` | Their cases for combined totals and for a bad value check less. |
 | `FinishedRun` | It is pinned to format 3, and needs a fixture under the fourth rules as well. |
-| `MisplacedRecordsTest`, `StraysTest` | On a proven source, any number of `mistimed` findings pass, and the large misplaced record no longer meets such a source. |
 | `RejecterTest` | The takeover without a mark. |
 | `BackendTest` | Its notices of checkpoints are not those of a real worker. The earlier form is the failing test of [store-1](store-1.md). |
-| `FirstStageWaitsForNobody` | It was eased, and the seeds of K1-15 were not run again. |
 
 `experiments/outside-check/own-jobs/totals.py` and `experiments/old-codecs/run` still expect the behaviour of 0.3.0.
