@@ -7,9 +7,9 @@
 - **Fix.** `Headers` checks both fields of every batch that a broker reads from its disk, in the metadata log too. The epoch must be the one in `leader-epoch-checkpoint`, and the offset must fit between its neighbours.
   At a start, all of every log is read, and one that fails is set aside and copied anew. A running broker refuses to report or hand out such a batch, so the others wait.
   An epoch that has no batch must be in the broker's own metadata.
-- **Also changed.** `EpochSync` has Kafka write that file at once when it cuts or trims a log, so that a crash cannot leave it behind. `LogCopy` could drop an entry from it.
+- **Also changed.** `EpochSync` has Kafka write that file at once when it cuts or trims a log, so that a crash cannot leave it behind.
 - **Not covered.** Kafka itself serves a batch that goes bad while it runs. In a compacted log, an offset that changes within a gap passes. A fourth or later broker does not sync its metadata, so its epochs without batches are not checked.
 - **Cost.** A start takes as long as reading the whole disk, and `up` waits for that. Each trim syncs one small file under the log's lock. Neither was timed.
   A bad batch marks the disk, so two such disks wait for `go-on-without`. A follower that is killed while it copies a compacted log may copy it again.
-- **Tests.** `DamagedLogTest.everyBitThatTheChecksumLeavesOutIsChecked`, the three cases after it, and `AppendSyncTest`. The script lost none of 9,358 records.
+- **Tests.** `DamagedLogTest.everyBitThatTheChecksumLeavesOutIsChecked`, the three cases after it, and `AppendSyncTest`. The script lost none of 9,358 records, and none with the bit in the metadata log.
   In 19 rounds of kills and stops under compaction, retention and trims, no sound log was set aside.

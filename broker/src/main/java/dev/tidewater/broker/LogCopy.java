@@ -102,8 +102,6 @@ final class LogCopy {
                     }
                     log.truncateTo(batch.baseOffset());
                 }
-                // Otherwise an epoch that this copy led without being written to would take the one before it along.
-                log.leaderEpochCache().truncateFromEndAsyncFlush(log.logEndOffset());
                 endsAfterGap = batch.baseOffset() > log.logEndOffset();
                 log.appendAsFollower(one, batch.partitionLeaderEpoch());
                 copied = true;

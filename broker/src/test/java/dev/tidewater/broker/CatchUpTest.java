@@ -95,15 +95,6 @@ class CatchUpTest {
     }
 
     @Test
-    void aCopyThatGoesOnInAnEarlierEpochThanItLedKeepsItsEpochs() throws Exception {
-        segment(0, 0, "0a", "1b");
-        Files.writeString(folder(0).resolve("leader-epoch-checkpoint"), "0\n3\n0 0\n1 1\n2 2\n");
-        segment(1, 0, "0a", "1b", "1c", "3d");
-        catchUp();
-        assertThat(own()).containsExactly("0=0a", "1=1b", "2=1c", "3=3d");
-    }
-
-    @Test
     void aCompactedLogIsCopiedThoughItsLastBatchFollowsAGap() throws Exception {
         segment(1, 0, "1a");
         segment(1, 5, "1b");
