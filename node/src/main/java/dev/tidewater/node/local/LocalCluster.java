@@ -67,12 +67,18 @@ public final class LocalCluster {
     }
 
     /// Stops every node without moving any bin.
+    ///
+    /// @throws UserError afterwards, if a worker could not record where its output ends
     public synchronized void down() {
         if (nodes().isEmpty()) {
             directory.readConfig();
         }
         directory.locked(
                 () -> processes.stop(nodes().stream().map(Directory.Node::name).toList()));
+        if (nodes().stream().map(Directory.Node::name).anyMatch(processes::isUnrecorded)) {
+            throw new UserError(
+                    "Every node has stopped, but not cleanly. Start the job again before its sinks' records expire.");
+        }
     }
 
     /// Kills every node, and starts none again. The files stay. Any thread may call it at any time.

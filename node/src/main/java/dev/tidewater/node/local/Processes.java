@@ -157,11 +157,12 @@ final class Processes {
             }
         }
         nodes.stream()
-                .filter(node -> Files.exists(directory.data(node).resolve(WorkerNode.UNRECORDED_FILE)))
-                .forEach(
-                        node -> progress.accept(
-                                node
-                                        + " could not record where its output ends. Start the job again before its sinks' records expire."));
+                .filter(this::isUnrecorded)
+                .forEach(node -> progress.accept(node + " could not record where its output ends."));
+    }
+
+    boolean isUnrecorded(String node) {
+        return Files.exists(directory.data(node).resolve(WorkerNode.UNRECORDED_FILE));
     }
 
     /// Asks, and after `patience` insists. Every node survives being killed.

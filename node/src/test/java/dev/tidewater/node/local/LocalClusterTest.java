@@ -8,7 +8,6 @@ import dev.tidewater.node.Role;
 import dev.tidewater.node.config.ConfigFile;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.worker.WorkerNode;
-import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -40,7 +39,6 @@ class LocalClusterTest {
     }
 
     @Test
-    @KnownBug(id = "core-2", failsWith = "the failure of down")
     void downFailsIfAWorkerCouldNotRecordWhereItsOutputEnds() throws IOException {
         Directory directory = new Directory(dir);
         directory.write(new Directory.Listing(
