@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
@@ -63,6 +64,11 @@ final class BrokerLimits {
     }
 
     private void ask(int id, Broker broker) {
+        ask(id, broker, stated, memory -> told.put(id, memory), () -> unreachable.add(id));
+    }
+
+    /// Asks one broker, once.
+    static void ask(int id, Broker broker, FenceMemory stated, Consumer<FenceMemory> onAnswer, Runnable onLost) {
         var resource = new DescribeConfigsResource()
                 .setResourceType(ConfigResource.Type.BROKER.id())
                 .setResourceName(Integer.toString(id))
@@ -70,10 +76,9 @@ final class BrokerLimits {
         broker.settings.submit(new Call<>(
                 Api.SETTINGS,
                 new DescribeConfigsRequestData().setResources(List.of(resource)),
-                answer -> told.put(
-                        id,
+                answer -> onAnswer.accept(
                         new FenceMemory(limit(answer, EXPIRY, stated.keptMs()), limit(answer, IDLE, stated.idleMs()))),
-                () -> unreachable.add(id)));
+                onLost));
     }
 
     /// A refusal lists no settings. A negative limit is none.

@@ -1,5 +1,6 @@
 package dev.tidewater.kafka;
 
+import dev.tidewater.core.log.FenceMemory;
 import dev.tidewater.core.log.Lease;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /// have. See `journal/forgotten-fences.md`.
 ///
 /// A batch whose answer was lost is sent again only if the partition does not hold it, so that nothing rests on the
-/// broker knowing a repeat. To a sink, a batch is sent only under a [Lease].
+/// broker knowing a repeat. To a sink, a batch is sent only under a [Lease], and again only if the broker will remember
+/// it for as long as the first request can be under way.
 final class SendGuard {
     /// Its dealings with the brokers.
     record Sources(Routes routes, OffsetQueries offsets, Fetcher fetcher, LoopTime time) {}
@@ -132,6 +134,8 @@ final class SendGuard {
         private @Nullable CompletableFuture<Void> standing;
         private @Nullable CompletableFuture<Long> end;
         private @Nullable BatchSearch search;
+        private @Nullable FenceMemory memory;
+        private boolean isAskingMemory;
 
         /// Returns whether it is over.
         boolean step() {
@@ -150,14 +154,42 @@ final class SendGuard {
                 appender.stop(String.valueOf(end.exceptionNow().getMessage()));
                 return true;
             }
-            if (!end.isDone() || !hasSearchedTo(end.resultNow()) || !standing.isDone()) {
+            boolean knowsMemory = confirm == null || !isInDoubt || learnsMemory();
+            if (!end.isDone() || !hasSearchedTo(end.resultNow()) || !standing.isDone() || !knowsMemory) {
                 return false;
+            }
+            if (isInDoubt && memory != null && memory.keptMs() != FenceMemory.UNTOLD && memory.fault() != null) {
+                // The writer retires. Its fence is renewed, while its batches would be forgotten.
+                appender.stop("a batch whose answer was lost is not sent again, since " + memory.fault());
+                return true;
             }
             if (!searches) {
                 reached = Math.max(reached, end.resultNow());
             }
             answer.complete(null);
             return true;
+        }
+
+        /// Brokers that forget too soon are refused at the start, but the setting can be lowered afterwards.
+        private boolean learnsMemory() {
+            if (memory == null && !isAskingMemory) {
+                sources.routes().brokersById().forEach((id, broker) -> {
+                    if (broker.equals(route.leader)) {
+                        askMemory(id, broker);
+                    }
+                });
+            }
+            return memory != null;
+        }
+
+        private void askMemory(int id, Broker broker) {
+            isAskingMemory = true;
+            BrokerLimits.ask(
+                    id,
+                    broker,
+                    sources.routes().config.statedMemory(),
+                    told -> memory = told,
+                    () -> isAskingMemory = false);
         }
 
         /// Whether a batch in doubt is known to be before `offset`, and then acknowledged, or known not to be.

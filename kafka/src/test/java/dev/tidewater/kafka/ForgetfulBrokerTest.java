@@ -10,6 +10,7 @@ import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -109,29 +110,38 @@ class ForgetfulBrokerTest {
     }
 
     @Test
-    @KnownBug(id = "history-4", failsWith = "the sink after the late request")
     void aLateRequestLandsOnceThoughTheExpiryWasLoweredUnderItsWriter() throws IOException {
+        assertThat(sinkAfterALateRequest(Duration.ofMinutes(5))).containsExactly("first", "held up");
+    }
+
+    @Test
+    @KnownBug(id = "history-4", failsWith = "the sink after the late request")
+    void aLateRequestLandsOnceThoughTheExpiryIsLoweredWhileItIsUnderWay() throws IOException {
+        assertThat(sinkAfterALateRequest(Duration.ofDays(1)))
+                .as("the sink after the late request")
+                .containsExactly("first", "held up");
+    }
+
+    /// @param expiry the brokers' while the writer decides whether to send the batch again
+    private List<String> sinkAfterALateRequest(Duration expiry) throws IOException {
         Partition partition = rig.partition();
         try (LossyLink link = new LossyLink(brokers.config)) {
             KafkaLog writer = rig.open(link.config);
             var _ = new Standing(writer.appender(partition));
             rig.write(writer, partition, "first");
-            rig.setProducerExpiry(Duration.ofMinutes(5));
+            rig.setProducerExpiry(expiry);
             link.lose(LossyLink.Direction.REQUESTS);
             Rig.append(writer.appender(partition), "held up");
             rig.await(() -> link.hasLost("held up"));
             link.mend();
-            rig.write(writer, partition);
+            var _ = rig.tryWrite(writer, partition);
             rig.freeze(writer);
             KafkaLog reader = rig.open();
-            assertThat(rig.readAll(reader, partition, 0)).containsExactly("first", "held up");
 
             rig.forgetProducers(partition, Duration.ofMillis(100));
             link.deliverLate("held up");
 
-            assertThat(rig.readAll(reader, partition, 0))
-                    .as("the sink after the late request")
-                    .containsExactly("first", "held up");
+            return rig.readAll(reader, partition, 0);
         }
     }
 
