@@ -85,6 +85,9 @@ final class Candidate {
         if (leader != null && leader.losses().forgottenTerm() > leader.term()) {
             election.claimAfter(leader.losses().forgottenTerm());
         }
+        if (leader != null && context.board().reporters.spentTerm() == leader.term()) {
+            election.claimAfter(leader.term());
+        }
         try {
             boolean worked = readClusterLedger();
             worked |= election.doWork();

@@ -47,7 +47,7 @@ public final class Rig {
     /// Whether the planner's thread makes no progress.
     public boolean plannerHangs;
 
-    final Aggregator aggregator;
+    Aggregator aggregator;
     boolean aggregatorHangs;
 
     private final Deque<Runnable> planning = new ArrayDeque<>();

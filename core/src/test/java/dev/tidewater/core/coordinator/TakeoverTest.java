@@ -22,11 +22,15 @@ import dev.tidewater.core.ledger.LedgerRecord.Published;
 import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.ExchangeTime;
+import dev.tidewater.core.wire.Signer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -204,6 +208,23 @@ class TakeoverTest {
 
         rig.aggregatorHangs = false;
         rig.run(500);
+        assertThat(rig.leader().status().running()).isTrue();
+    }
+
+    @Test
+    void anAppendOfAnAggregatorThatHasBeenReplacedDoesNotCount() {
+        Rig rig = Rig.running(2, 0);
+        LaneId exchange = new LaneId(1, 0);
+        Control late = new Control.TermFrontier(Long.MAX_VALUE, rig.board.reporters.term());
+
+        rig.aggregator = new Aggregator(rig.layout, rig.board, new MemoryLog(rig.topics, 998, rig.clock), rig.clock);
+        rig.run(2_000);
+
+        ExchangeTime time = ExchangeTime.START;
+        for (LogRecord record : rig.topics.of(rig.layout.stage(1).partition(0))) {
+            time = time.after(Control.read(record.value(), new Signer(rig.layout.spec()), exchange));
+        }
+        assertThat(time.after(late)).isEqualTo(time);
         assertThat(rig.leader().status().running()).isTrue();
     }
 

@@ -102,6 +102,7 @@ public final class Aggregator {
         long latest = board.reporters.term();
         if (latest != term) {
             term = latest;
+            board.reporters.onTaken(latest);
             exchanges.values().forEach(exchange -> exchange.beginTerm(latest));
         }
     }
@@ -164,7 +165,7 @@ public final class Aggregator {
         }
         followTerm();
         forgetEvicted();
-        if (board.reporters.isTermUntold() && exchanges.values().stream().allMatch(ExchangeFrontier::hasForgotten)) {
+        if (board.reporters.isToBeTold() && exchanges.values().stream().allMatch(ExchangeFrontier::hasForgotten)) {
             board.reporters.onTold(term);
         }
         sources.values().forEach(source -> source.review(nowMs));
@@ -183,7 +184,7 @@ public final class Aggregator {
 
     /// How long the driver may wait for I/O or a report after [#doWork] returned false.
     public long idleNs() {
-        long idleMs = board.reporters.outdated().isEmpty() && !board.reporters.isTermUntold() ? NOTICE_MS : 1;
+        long idleMs = board.reporters.outdated().isEmpty() && !board.reporters.isToBeTold() ? NOTICE_MS : 1;
         for (ExchangeFrontier exchange : awaited()) {
             idleMs = Math.min(idleMs, exchange.idleMs(board.intervalMs(), clock.nowMs(), presentMs()));
         }

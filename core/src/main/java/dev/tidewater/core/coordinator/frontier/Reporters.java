@@ -25,6 +25,9 @@ public final class Reporters {
     /// The latest that every lane of the exchanges has been told of.
     private volatile long toldTerm;
 
+    private volatile long takenTerm;
+    private volatile long spentTerm = -1;
+
     /// Has frontiers name a term. A lane's reports count again once its evictions have been set.
     public synchronized void beginTerm(long newTerm) {
         evicted.clear();
@@ -37,9 +40,25 @@ public final class Reporters {
         return term;
     }
 
-    /// Whether an earlier leader's frontier would still count in an exchange.
+    /// Whether an earlier leader's frontier, or an earlier aggregator's, would still count in an exchange.
     public boolean isTermUntold() {
+        return isToBeTold() || spentTerm == term;
+    }
+
+    boolean isToBeTold() {
         return toldTerm != term;
+    }
+
+    /// The latest term in which an aggregator has been replaced. What that one appended may land at any time, so the
+    /// leader needs a new term.
+    public long spentTerm() {
+        return spentTerm;
+    }
+
+    /// An aggregator begins to append under a term.
+    void onTaken(long taken) {
+        spentTerm = taken == takenTerm ? taken : spentTerm;
+        takenTerm = taken;
     }
 
     void onTold(long told) {
