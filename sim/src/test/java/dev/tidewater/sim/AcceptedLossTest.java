@@ -11,6 +11,7 @@ import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.testing.KnownBug;
@@ -21,6 +22,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A job counts events, with standbys and so with rare checkpoints. Its logs go back, or seem to.
 class AcceptedLossTest {
@@ -159,8 +162,17 @@ class AcceptedLossTest {
     }
 
     @Test
-    @KnownBug(id = "K2-49", failsWith = "the outputs of an event that is copied again")
     void anEventThatIsCopiedAgainHasOneOutput() {
+        demandOneOutputOfALostCopy(false);
+    }
+
+    @Test
+    @KnownBug(id = "K2-49", failsWith = "the outputs of an event that is copied again")
+    void anEventThatIsCopiedAgainHasOneOutputThoughItsOwnerHasEnded() {
+        demandOneOutputOfALostCopy(true);
+    }
+
+    private static void demandOneOutputOfALostCopy(boolean doWorkersEnd) {
         try (Scene bridged = Scene.bridged(Setup.standard(2, 1).withStandbys(1))) {
             SimPartition home = bridged.world.input(new LaneId(0, 0));
             bridged.pass(15);
@@ -169,8 +181,7 @@ class AcceptedLossTest {
             bridged.send("key", "ahead");
             bridged.source.setClock(ms -> ms);
             bridged.pass(20);
-            bridged.world.brokers().goBack(home, end);
-            bridged.pass(10);
+            goBack(bridged, home, end, doWorkersEnd);
 
             bridged.acceptLosses();
 
@@ -231,9 +242,9 @@ class AcceptedLossTest {
         }
     }
 
-    @Test
-    @KnownBug(id = "losses-2", failsWith = "the later stage's count")
-    void aLaterStageCountsOnceWhatIsCopiedAgain() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLaterStageCountsOnceWhatIsCopiedAgain(boolean doWorkersEnd) {
         try (Scene bridged = Scene.bridgedAndRekeyed(Setup.standard(2, 1).withStandbys(1))) {
             SimPartition home = bridged.world.input(new LaneId(0, 0));
             SimPartition exchange = bridged.world.input(new LaneId(1, 0));
@@ -248,8 +259,7 @@ class AcceptedLossTest {
                             .filter(record -> record.payload().key() != null)
                             .count()
                     == 2);
-            bridged.world.brokers().goBack(home, end);
-            bridged.pass(10);
+            goBack(bridged, home, end, doWorkersEnd);
 
             bridged.acceptLosses();
             bridged.send(key, "last");
@@ -257,6 +267,40 @@ class AcceptedLossTest {
 
             assertThat(bridged.output()).as("the later stage's count").endsWith("last 3");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLaterStageCountsLateInputThatFollowsLostCopies(boolean doWorkersEnd) {
+        try (Scene bridged = Scene.bridgedAndRekeyed(Setup.standard(2, 1).withStandbys(1))) {
+            SimPartition home = bridged.world.input(new LaneId(0, 0));
+            String key = keyOfFirstLane(bridged);
+            bridged.pass(15);
+            bridged.send(key, "first");
+            bridged.pass(10);
+            long end = home.end();
+            bridged.send(key, "copied twice");
+            bridged.pass(20);
+            goBack(bridged, home, end, doWorkersEnd);
+            bridged.source.setClock(ms -> ms - 15_000);
+            bridged.send(key, "late");
+            bridged.source.setClock(ms -> ms);
+
+            bridged.acceptLosses();
+            bridged.send(key, "last");
+            bridged.pass(10);
+
+            assertThat(bridged.output()).containsExactly("first 1", "copied twice 2", "late 3", "last 4");
+        }
+    }
+
+    private static void goBack(Scene scene, SimPartition partition, long end, boolean doWorkersEnd) {
+        List<WorkerNode> ended = doWorkersEnd ? scene.cluster.workers() : List.of();
+        ended.forEach(Node::kill);
+        scene.world.brokers().goBack(partition, end);
+        scene.pass(5);
+        ended.forEach(Node::start);
+        scene.pass(5);
     }
 
     private static String keyOfFirstLane(Scene scene) {
@@ -346,16 +390,28 @@ class AcceptedLossTest {
     }
 
     @Test
-    @KnownBug(id = "record-3", failsWith = "a misplaced event that survives")
     void aMisplacedEventWhoseCopyIsLostCountsOnce() {
+        demandOneCountOfAMisplacedEvent(false);
+    }
+
+    @Test
+    @KnownBug(id = "record-3", failsWith = "a misplaced event that survives")
+    void aMisplacedEventWhoseCopyIsLostCountsOnceThoughItsOwnerHasEnded() {
+        demandOneCountOfAMisplacedEvent(true);
+    }
+
+    private static void demandOneCountOfAMisplacedEvent(boolean doWorkersEnd) {
         try (Scene wide = new Scene(Setup.standard(2, 1), 2)) {
             wide.pass(15);
             byte[] key = keyOfFirstLane(wide).getBytes(UTF_8);
             long end = wide.source.end();
             wide.world.input(new LaneId(0, 1)).produce(new Stored.Payload(key, "stray".getBytes(UTF_8), Map.of()));
             wide.await(() -> !wide.output().isEmpty());
+            List<WorkerNode> ended = doWorkersEnd ? wide.cluster.workers() : List.of();
+            ended.forEach(Node::kill);
             wide.world.brokers().goBack(wide.source, end);
             wide.send(new String(key, UTF_8), "new");
+            ended.forEach(Node::start);
             wide.pass(20);
 
             wide.acceptLosses();

@@ -22,7 +22,6 @@ import dev.tidewater.sim.log.Stored.Payload;
 import dev.tidewater.sim.world.Actor;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
-import dev.tidewater.testing.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -74,7 +73,6 @@ class DeposedFrontierTest {
 
     /// The frontier stands for those of leaders whose elections every ledger has lost.
     @Test
-    @KnownBug(id = "K1-1", failsWith = "outputs under the earlier term")
     void laterStagesGoOnIfAnExchangeKnowsALaterTermThanTheLedgers() {
         sendAndPass(10);
         assertThat(world.brokers().partition(new Partition("out", 0)).records()).hasSize(1);

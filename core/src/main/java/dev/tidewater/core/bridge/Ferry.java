@@ -77,6 +77,9 @@ public final class Ferry implements AutoCloseable {
         this.merge = isUndated(start)
                 ? new Merge(Dating.EARLIEST_MS, Dating.EARLIEST_MS + HISTORY_MS, sources > 1)
                 : new Merge(start.timeMs(), Math.max(start.heardMs(), Dating.EARLIEST_MS), sources > 1);
+        if (start.recopy() != null) {
+            merge.beginWith(start.recopy());
+        }
         this.homes = new Appender[share.home().lanes()];
         Arrays.setAll(homes, home -> log.appender(share.home().partition(home)));
         this.toldMs = new long[homes.length];
@@ -153,7 +156,7 @@ public final class Ferry implements AutoCloseable {
 
     /// What will be true once all that it has appended is acknowledged.
     public Progress progress() {
-        return new Progress(merge.positions(), merge.timeMs(), merge.heardMs());
+        return new Progress(merge.positions(), merge.timeMs(), merge.heardMs(), null, 0, null, start.recopy());
     }
 
     /// How far behind the present it is, while there is a backlog. The usual wait for idle partitions is none.

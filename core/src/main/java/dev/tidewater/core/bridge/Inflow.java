@@ -75,6 +75,11 @@ final class Inflow implements AutoCloseable {
         return records.atEnd();
     }
 
+    /// Whether it may have a record before this offset left.
+    boolean isBefore(long offset) {
+        return (head == null ? records.position() : head.offset()) < offset;
+    }
+
     long position() {
         return records.position();
     }

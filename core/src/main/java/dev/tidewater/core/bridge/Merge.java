@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /// Takes the records of a topic's partitions in order of time, and keeps the topic's time. It holds no record itself:
 /// a partition that is ahead is simply not read.
@@ -34,7 +35,15 @@ final class Merge implements AutoCloseable {
     private final List<Inflow> headless = new ArrayList<>();
     private final Queue<Inflow> heads = new PriorityQueue<>(
             Comparator.comparingLong(Inflow::headMs).thenComparingInt(inflow -> inflow.partition.index()));
+    /// Those that have no more to copy again, while others have.
+    private final List<Inflow> recopied = new ArrayList<>();
+
     private final boolean isAwaited;
+    /// Null once all that it names has been handed on.
+    private @Nullable Recopy recopy;
+    /// See [Recopy#passedMs].
+    private long passedMs;
+
     private long timeMs;
     private long heardMs;
     /// The latest of the records' own times.
@@ -51,6 +60,11 @@ final class Merge implements AutoCloseable {
         this.heardMs = heardMs;
         this.datedMs = timeMs;
         this.isAwaited = isAwaited;
+    }
+
+    /// Has it begin with the records that were copied before.
+    void beginWith(Recopy earlier) {
+        recopy = earlier;
     }
 
     void add(Inflow inflow) {
@@ -75,8 +89,8 @@ final class Merge implements AutoCloseable {
         datedMs = Math.min(datedMs, latestMs);
         long quietMs = Long.MAX_VALUE;
         for (int i = headless.size() - 1; i >= 0; i--) {
-            if (headless.get(i).findHead(presentMs)) {
-                heads.add(headless.remove(i));
+            if (findPlace(headless.get(i), presentMs)) {
+                headless.remove(i);
             } else {
                 quietMs = Math.min(quietMs, quietMs(headless.get(i)));
             }
@@ -87,14 +101,32 @@ final class Merge implements AutoCloseable {
             followRecord(first, presentMs);
             receiver.accept(first.partition.index(), first.head(), timeMs);
             first.passHead();
-            if (first.findHead(presentMs)) {
-                heads.add(first);
-            } else {
+            if (!findPlace(first, presentMs)) {
                 headless.add(first);
                 quietMs = Math.min(quietMs, quietMs(first));
             }
         }
+        if (recopy != null && !all.isEmpty() && recopied.size() == all.size()) {
+            endRecopy(recopy);
+        }
         return taken;
+    }
+
+    /// Returns false if it has to stay among the headless.
+    private boolean findPlace(Inflow inflow, long presentMs) {
+        boolean hasHead = inflow.findHead(presentMs);
+        if (recopy != null && !inflow.isBefore(recopy.offset(inflow.partition.index()))) {
+            return recopied.add(inflow);
+        }
+        return hasHead && heads.add(inflow);
+    }
+
+    private void endRecopy(Recopy ended) {
+        timeMs = Math.max(timeMs, ended.timeMs());
+        passedMs = ended.passedMs();
+        headless.addAll(recopied);
+        recopied.clear();
+        recopy = null;
     }
 
     /// A record that the clock has only just overtaken stops it too, so that those which follow keep their times.
@@ -108,6 +140,9 @@ final class Merge implements AutoCloseable {
         }
         datedMs = Math.max(datedMs, headMs);
         timeMs = Math.max(timeMs, headMs);
+        if (timeMs < passedMs && Math.abs(first.head().timestampMs() - timeMs) > Inflow.TRANSIT_MS) {
+            timeMs = passedMs;
+        }
     }
 
     /// A late record gains nothing by waiting, and a stream of them would keep the other partitions' records back.
@@ -121,7 +156,7 @@ final class Merge implements AutoCloseable {
 
     /// Moves time on as far as no record is to be expected.
     void followClock() {
-        if (all.isEmpty() || (timeMs == Dating.NONE && !isAwaited)) {
+        if (all.isEmpty() || recopy != null || (timeMs == Dating.NONE && !isAwaited)) {
             return;
         }
         long settledMs = Long.MAX_VALUE;

@@ -44,10 +44,9 @@ public record Footing(
         return new Footing(last, starts, writers, rewinds.plus(rewind), bridged, rejections);
     }
 
-    /// The same for a bridge that is to copy its topic from the start. Home bins drop the copies that they have
-    /// had.
-    public Footing uncopied() {
-        return new Footing(generation, starts, writers, rewinds, Progress.NONE, rejections);
+    /// The same for a bridge that is to go back in its topic. Home bins drop the copies that they have had.
+    public Footing withBridged(Progress earlier) {
+        return new Footing(generation, starts, writers, rewinds, earlier, rejections);
     }
 
     /// The same, with all that some bins have sent since their checkpoints to be sent anew.

@@ -206,11 +206,11 @@ public final class Worker implements AutoCloseable {
     }
 
     private boolean giveTurn(LaneWorker lane) {
-        if (witness.stops(lane.id)) {
-            return false;
-        }
         boolean worked;
         try {
+            if (witness.stops(lane.id)) {
+                return witness.salvages(lane.id) && lane.salvage(() -> witness.onSalvaged(lane.id));
+            }
             worked = lane.doWork();
         } catch (TrimmedException e) {
             retirement.resign("it fell too far behind in a ledger: " + e.getMessage(), lanes);

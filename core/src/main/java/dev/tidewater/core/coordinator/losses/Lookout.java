@@ -185,7 +185,7 @@ final class Lookout {
         return look(allPartitions(), patienceMs);
     }
 
-    private BooleanSupplier look(List<Partition> partitions, long patienceMs) {
+    BooleanSupplier look(List<Partition> partitions, long patienceMs) {
         BooleanSupplier hasEnded = watches.ask(partitions);
         long giveUpMs = context.clock().nowMs() + patienceMs;
         return () -> hasEnded.getAsBoolean() || context.clock().nowMs() >= giveUpMs;
@@ -200,6 +200,10 @@ final class Lookout {
                         Stream.of(layout.clusterLedger()), lanes.stream().flatMap(lane -> partitionsOf(lane).stream()))
                 .distinct()
                 .toList();
+    }
+
+    List<Lane> lanes() {
+        return lanes;
     }
 
     List<Lane> halted() {

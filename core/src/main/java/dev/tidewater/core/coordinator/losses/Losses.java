@@ -6,6 +6,7 @@ import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.membership.Member;
+import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Loss;
@@ -14,6 +15,7 @@ import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -37,8 +39,11 @@ public final class Losses {
     private final Runnable onAccepted;
     private final CompletableFuture<List<Logbook.Entry>> entries;
     private final long startMs;
+    private final Every termLooks = new Every(1_000);
+    private long exchangesTerm;
     private @Nullable AcceptanceCopies copies;
     private @Nullable Lookout lookout;
+    private @Nullable Salvages salvages;
     private @Nullable Command command;
 
     /// @param onHoldChanged told of each lane that is halted, or in which decisions may be made from now on
@@ -57,9 +62,13 @@ public final class Losses {
         if (lookout == null && entries.isDone()) {
             copies = new AcceptanceCopies(context, entries.join());
             lookout = new Lookout(context, lanes, copies.logbook(), onHoldChanged);
+            salvages = new Salvages(context, lookout);
         }
         if (command != null && isOver(command)) {
             command = null;
+        }
+        if (termLooks.isDue(context.clock().nowMs())) {
+            lookAtExchanges();
         }
         if (copies != null) {
             copies.advance();
@@ -75,6 +84,7 @@ public final class Losses {
             onAccepted.run();
             running.answer().complete(ready().logbook().losses());
         } catch (CompletionException e) {
+            running.acceptance().close();
             running.answer()
                     .completeExceptionally(new RefusedException(
                             RefusedException.Kind.INVALID, "the job cannot go on yet: " + e.getMessage()));
@@ -109,21 +119,35 @@ public final class Losses {
 
     /// For a writer that reads these lanes, or null until the logbook has been read.
     public @Nullable LossNotice notice(Set<LaneId> read) {
-        return lookout == null
+        return lookout == null || salvages == null
                 ? null
                 : new LossNotice(
                         lookout.logbook().acceptances(),
                         lookout.halted().stream()
                                 .map(Lane::id)
                                 .filter(read::contains)
-                                .toList());
+                                .toList(),
+                        salvages.due(read));
     }
 
-    /// If the cluster's ledger has gone back, the highest term of any lane, and otherwise 0. Lanes ignore lower ones.
+    /// The highest term that an exchange's checkpoint names, or any lane if the cluster's ledger has gone back. They
+    /// ignore lower ones.
     public long forgottenTerm() {
-        return lookout == null || lookout.logbook().lossIn(context.layout().clusterLedger()) == null
-                ? 0
-                : lanes.stream().mapToLong(lane -> lane.ledger().term()).max().orElse(0);
+        if (lookout == null || lookout.logbook().lossIn(context.layout().clusterLedger()) == null) {
+            return exchangesTerm;
+        }
+        return lanes.stream().mapToLong(lane -> lane.ledger().term()).reduce(exchangesTerm, Math::max);
+    }
+
+    /// A lane that is quiet has this leader's term, so a later one there is not that of a successor.
+    private void lookAtExchanges() {
+        exchangesTerm = lanes.stream()
+                .filter(lane -> lane.isQuiet()
+                        && context.layout().stage(lane.id().stage()).kind() == Stage.Kind.EXCHANGE)
+                .flatMap(lane -> lane.ledger().groups().stream())
+                .mapToLong(group -> group.status().current().term())
+                .max()
+                .orElse(0);
     }
 
     public List<Loss> list() {
@@ -179,7 +203,9 @@ public final class Losses {
                     RefusedException.Kind.INVALID, "first upgrade every node, since older ones could not go on");
         }
         if (command == null) {
-            command = new Command(new Acceptance(context, ready(), requireNonNull(copies)), new CompletableFuture<>());
+            command = new Command(
+                    new Acceptance(context, ready(), requireNonNull(copies), requireNonNull(salvages)),
+                    new CompletableFuture<>());
         }
         return command.answer();
     }

@@ -2,6 +2,7 @@ package dev.tidewater.core.coordinator.losses;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.coordinator.lanes.Fencer;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.ledger.Checkpoint;
@@ -11,6 +12,7 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.model.BridgeShare;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneLogs;
 import dev.tidewater.core.model.Layout;
@@ -51,16 +53,17 @@ final class Resumption {
     private final List<Partition> sinks;
     private final List<Sighting> losses;
     private final Logbook.@Nullable LanePage page;
-    private final boolean hasLostCopies;
+    /// Null unless the lane is a bridge's, and its copies have been lost.
+    private final @Nullable PassedTime passed;
     /// The landmarks of the lane's page, unless an acceptance has come since.
     private final List<Sighting> sightings;
 
     private final Map<Partition, Recheck> rechecks = new LinkedHashMap<>();
     private final Map<Partition, RewindSearch> regrowths = new LinkedHashMap<>();
-    private @Nullable LaterCopies laterCopies;
     private Phase phase = new Emptying();
 
-    Resumption(Log log, Layout layout, Lane lane, Logbook logbook) {
+    /// @param lanes all of the job's
+    Resumption(Log log, Layout layout, Lane lane, List<Lane> lanes, Logbook logbook) {
         Stage stage = layout.stage(lane.id().stage());
         this.log = log;
         this.lane = lane;
@@ -71,13 +74,26 @@ final class Resumption {
                 .map(Logbook.Found::lost)
                 .filter(lost -> logs.contains(lost.partition()))
                 .toList();
-        this.hasLostCopies = logbook.open().stream()
-                .map(Logbook.Found::lost)
-                .anyMatch(lost -> lost.hasGoneBack() && logs.copiesTo(lost.partition()));
+        this.passed = hasLostCopies(logs, logbook)
+                ? new PassedTime(log, layout, BridgeShare.of(layout, lane.id()).home(), lanes)
+                : null;
         Logbook.LanePage stored = logbook.page(lane.id());
         this.page = logbook.lossIn(ledger) == null ? null : stored;
         this.sightings =
                 stored != null && stored.acceptances() == logbook.acceptances() ? stored.sightings() : List.of();
+    }
+
+    static boolean hasLostCopies(LaneLogs bridge, Logbook logbook) {
+        return logbook.open().stream()
+                .map(Logbook.Found::lost)
+                .anyMatch(lost -> lost.hasGoneBack() && bridge.copiesTo(lost.partition()));
+    }
+
+    /// Whether all of a lane's writers have been evicted and fenced.
+    static boolean isEmpty(Lane lane) {
+        return lane.isQuiet()
+                && lane.holders().isEmpty()
+                && lane.ledger().unfenced().isEmpty();
     }
 
     /// Returns whether its record has been read back.
@@ -88,10 +104,7 @@ final class Resumption {
         switch (phase) {
             case Emptying _ -> {
                 boolean isEvicting = lane.evictHolders(_ -> true);
-                if (!isEvicting
-                        && lane.isQuiet()
-                        && lane.holders().isEmpty()
-                        && lane.ledger().unfenced().isEmpty()) {
+                if (!isEvicting && isEmpty(lane)) {
                     phase = choose();
                 }
             }
@@ -108,6 +121,12 @@ final class Resumption {
             case Choosing _, Rechecking _, Locating _, Recorded _ -> {}
         }
         return phase instanceof Recorded && lane.isQuiet();
+    }
+
+    void close() {
+        if (passed != null) {
+            passed.close();
+        }
     }
 
     private Phase choose() {
@@ -165,20 +184,7 @@ final class Resumption {
     private boolean isComplete(Locating found) {
         return regrowths.values().stream().allMatch(RewindSearch::isDone)
                 && found.sinkEnds().stream().allMatch(Fencer::isDone)
-                && hasLookedForCopies();
-    }
-
-    private boolean hasLookedForCopies() {
-        Partition input = lostInput();
-        RewindSearch search = regrowths.get(input);
-        if (input == null
-                || search == null
-                || hasFourthFormat()
-                || !logs.layout().hasSourceTime(logs.stage())) {
-            return true;
-        }
-        laterCopies = laterCopies == null ? new LaterCopies(log, input, search.offset(), search.end()) : laterCopies;
-        return laterCopies.advance();
+                && (passed == null || passed.advance());
     }
 
     private void record(Locating found) {
@@ -193,7 +199,7 @@ final class Resumption {
             if (logs.isInput(lost.getKey())) {
                 RewindSearch input = lost.getValue();
                 // A later copy would make lost ones look like repeats, and a later frontier would change their times.
-                long passedTo = logs.layout().hasSourceTime(logs.stage()) && hasFourthFormat() ? input.end() : 0;
+                long passedTo = logs.layout().hasSourceTime(logs.stage()) ? input.end() : 0;
                 footing = footing.rewound(lost.getKey().index(), input.offset(), survivedMs(input), passedTo);
             }
         }
@@ -204,8 +210,11 @@ final class Resumption {
             RewindSearch search = regrowths.get(sinks.get(sink));
             footing = search == null ? footing : footing.withGap(sink, search.offset());
         }
-        if (hasLostCopies) {
-            footing = footing.uncopied();
+        if (passed != null) {
+            footing = footing.withBridged(
+                    logs.layout().spec().hasSourceTime()
+                            ? footing.bridged().startedOver(passed.timeMs())
+                            : Progress.NONE);
         }
         boolean holdsCounts = losses.stream().noneMatch(Sighting::hasGoneBack) && hasFourthFormat();
         lane.resume(
@@ -240,10 +249,6 @@ final class Resumption {
     /// A checkpoint that holds its landmark was taken before the loss began, or after the input had grown again.
     private Checkpoint fit(Checkpoint old, List<Long> sinkEnds) {
         RewindSearch input = regrowths.get(lostInput());
-        if (input != null && laterCopies != null && laterCopies.areThere()) {
-            // Older workers cannot pass over a part of the lane, so they get anew all since the checkpoint.
-            return old.with(input.end(), scanStarts(old, sinkEnds), null);
-        }
         return input != null
                         && (old.landmark() == null
                                 || requireNonNull(rechecks.get(lostInput())).hasLost(old.landmark()))

@@ -84,6 +84,7 @@ public final class Checkpointer {
     private final Marker marker;
     private Phase phase;
     private long sequence;
+    private boolean isLast;
 
     /// The bins that have not been captured since `refreshedMs`, or since word of damage.
     private final BitSet stale = new BitSet();
@@ -151,6 +152,29 @@ public final class Checkpointer {
         return null;
     }
 
+    /// In place of [#advance], for a lane that reads no more. It takes the bins of these cursors alone, and at once.
+    LedgerRecord.@Nullable Published advanceLast(List<Cursor> chosen, long nowMs) {
+        isLast = true;
+        if (phase instanceof Locating(Cursor cursor, var _) && !(chosen.contains(cursor) && cursor.isSettled())) {
+            phase = rest();
+        }
+        if (isIdle()) {
+            chosen.stream()
+                    .filter(cursor -> cursor.isSettled() && hasUnsaved(cursor))
+                    .findFirst()
+                    .ifPresent(cursor -> phase = locate(cursor));
+        }
+        return isIdle() ? null : advance(nowMs);
+    }
+
+    boolean hasUnsaved(Cursor cursor) {
+        return neediest(cursor, holding -> cursor.position() > holding.checkpointOffset()) != null;
+    }
+
+    boolean awaitsStore() {
+        return phase instanceof Storing storing && !storing.stored().isDone();
+    }
+
     /// Takes in the ledger's verdict on a publication. Returns the holdings whose copies now build on files that
     /// nothing keeps, and so have to be loaded again.
     public List<Holding> onPublished(CheckpointId id, BinSet valid) {
@@ -185,15 +209,19 @@ public final class Checkpointer {
     /// only marks let that take over without reading all since the checkpoint.
     private IntToDoubleFunction ripeness(Cursor cursor) {
         Stage stage = context.layout().stage(lane.stage());
-        if (!Marker.isMarked(stage, ledger) || ledger.rejections().kept().size() > MOST_REJECTIONS) {
+        if (isLast
+                || !Marker.isMarked(stage, ledger)
+                || ledger.rejections().kept().size() > MOST_REJECTIONS) {
             return _ -> 1;
         }
         List<JobVersion> versions = cursor.versions();
         double share = cursor.members().size() / (double) stage.binsPerLane();
+        // The leader learns from a checkpoint of a term that the ledgers have lost.
+        boolean isTermUnknown = cursor.term() > ledger.term();
         long presentMs = context.presentMs();
         return bin -> {
             Checkpoint current = ledger.status(bin).current();
-            if (!covered.contains(bin) || !current.versions().equals(versions)) {
+            if (!covered.contains(bin) || !current.versions().equals(versions) || isTermUnknown) {
                 return 1;
             }
             double events = (cursor.position() - current.offset()) * share;
@@ -320,7 +348,7 @@ public final class Checkpointer {
                 new LedgerRecord.Published(checkpoint, parts),
                 copies,
                 context.state().checkpoint(lane, id, captures),
-                outlet.barrier());
+                outlet.binsBarrier());
     }
 
     public boolean isIdle() {

@@ -5,6 +5,7 @@ import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.core.worker.output.HeldOutput;
@@ -65,6 +66,9 @@ public final class Holding implements Consumer<Output> {
     /// By sink.
     private Map<Integer, OutputInDoubt> inDoubt = Map.of();
 
+    /// By channel.
+    private Map<Integer, WaitingRecords> inExchanges = Map.of();
+
     private long checkpointOffset;
     private long reachedMs;
     private boolean isApart;
@@ -114,7 +118,7 @@ public final class Holding implements Consumer<Output> {
         }
         held.pass(output);
         if (own.claim(output)) {
-            if (inDoubt.isEmpty() || !isInSink(output)) {
+            if ((inDoubt.isEmpty() || !isInSink(output)) && (inExchanges.isEmpty() || !isInExchange(output))) {
                 outlet.send(number, own.generation, output);
             }
         } else if (own.isStopped()) {
@@ -128,6 +132,20 @@ public final class Holding implements Consumer<Output> {
             inDoubt = inDoubt.isEmpty() ? new HashMap<>() : inDoubt;
             inDoubt.computeIfAbsent(sink, _ -> new OutputInDoubt()).add(position);
         }
+    }
+
+    /// Notes a record that an exchange has yet to apply, and that may come from a copy which has been lost.
+    public void doubtWaiting(int channel, long ordinal, LogRecord record) {
+        inExchanges = inExchanges.isEmpty() ? new HashMap<>() : inExchanges;
+        inExchanges.computeIfAbsent(channel, _ -> new WaitingRecords()).add(ordinal, record.key(), record.value());
+    }
+
+    private boolean isInExchange(Output output) {
+        WaitingRecords there = inExchanges.get(output.channel);
+        if (there != null && there.endsBefore(output)) {
+            inExchanges.remove(output.channel);
+        }
+        return there != null && there.take(output);
     }
 
     private boolean isInSink(Output output) {

@@ -99,7 +99,7 @@ final class Bridge implements AutoCloseable {
         }
         holding.countEvents(taken);
         holding.countItems(taken);
-        if (saving == null && nowMs - savedMs >= context.settings().checkpointMs()) {
+        if (saving == null && nowMs - savedMs >= context.settings().markMs()) {
             savedMs = nowMs;
             saving = new Saving(ferry.progress(), outlet.barrier());
         }

@@ -19,6 +19,7 @@ import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.worker.checkpoint.BinLoader;
 import dev.tidewater.core.worker.checkpoint.Checkpointer;
 import dev.tidewater.core.worker.checkpoint.Marker;
+import dev.tidewater.core.worker.checkpoint.Salvage;
 import dev.tidewater.core.worker.combine.Combiner;
 import dev.tidewater.core.worker.context.ControlAppender;
 import dev.tidewater.core.worker.context.WriterContext;
@@ -70,6 +71,7 @@ public final class LaneWorker implements AutoCloseable {
     private final boolean isTicked;
 
     private @Nullable Parking parking;
+    private @Nullable Salvage salvage;
     private boolean isInformed;
     private boolean hasRehearsed;
     private long lastTickMs = Long.MIN_VALUE / 2;
@@ -134,6 +136,22 @@ public final class LaneWorker implements AutoCloseable {
         if (nowMs - lastTickMs >= TICK_INTERVAL_MS && untilTickMs() <= 0) {
             lastTickMs = nowMs;
             controls.appendToLane(new Control.Tick());
+        }
+        return worked;
+    }
+
+    /// Takes a step of its [Salvage], in place of [#doWork] and [#finishTurn]. Returns whether it got anywhere.
+    public boolean salvage(Runnable onOver) {
+        boolean worked = readLedger();
+        if (isEvicted()) {
+            return true;
+        }
+        confirmation.onRead(ledgerReader.position());
+        salvage = salvage != null ? salvage : new Salvage(context, id, cursors.all(), checkpointer, controls);
+        worked |= salvage.advance(!context.state().isFull() && !outlet.isFull());
+        worked |= combiner.doWork();
+        if (salvage.isOver()) {
+            onOver.run();
         }
         return worked;
     }

@@ -17,7 +17,9 @@ import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.OutputPosition;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +36,8 @@ public final class Outlet {
     private final Channel[] channels;
     private final Appender[][] appenders;
     private final Appender[] all;
+    /// All but those of the lanes to which no bin has forwarded.
+    private final Set<Appender> used = new LinkedHashSet<>();
     /// Those that do not gather.
     private final Appender[] prompt;
     /// For each channel, the time of the latest record sent.
@@ -55,6 +59,9 @@ public final class Outlet {
                 appenders,
                 i -> partitionsOf(channels[i]).stream().map(log::appender).toArray(Appender[]::new));
         this.all = Arrays.stream(appenders).flatMap(Arrays::stream).toArray(Appender[]::new);
+        IntStream.range(0, channels.length)
+                .filter(i -> !(channels[i] instanceof Channel.Forward))
+                .forEach(i -> used.addAll(List.of(appenders[i])));
         this.prompt = favourEvents(isTimed);
         this.latestMs = new long[channels.length];
     }
@@ -111,9 +118,11 @@ public final class Outlet {
                 setPosition(bin, generation, output);
                 appenders[channel][laneIn(to, output.key)].append(output.key, output.value, positionHeader);
             }
-            case Channel.Forward(int to) ->
-                appenders[channel][laneIn(to, output.key)].append(
-                        output.key, output.value, new Header(Origin.HEADER, output.note));
+            case Channel.Forward(int to) -> {
+                Appender home = appenders[channel][laneIn(to, output.key)];
+                used.add(home);
+                home.append(output.key, output.value, new Header(Origin.HEADER, output.note));
+            }
         }
     }
 
@@ -171,6 +180,11 @@ public final class Outlet {
     /// Stands behind all that has been sent.
     public AckBarrier barrier() {
         return barrier(all, _ -> true);
+    }
+
+    /// Stands behind all that bins have sent. A ferry's copies and ticks may stay unacknowledged after a loss.
+    public AckBarrier binsBarrier() {
+        return barrier(used.toArray(Appender[]::new), _ -> true);
     }
 
     /// Stands behind all that some bins have sent, and hurries it. They must have stopped.

@@ -17,6 +17,7 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.log.TailReader;
 import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
@@ -24,6 +25,9 @@ import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.ByteReader;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.ExchangeTime;
+import dev.tidewater.core.wire.ExchangeValue;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.holding.Holding;
@@ -53,6 +57,8 @@ final class SinkScan implements AutoCloseable {
     private static final byte[] POSITION_HEADER = OutputPosition.HEADER.getBytes(UTF_8);
     private static final byte[] OFFSET_HEADER = OutputPosition.OFFSET_HEADER.getBytes(UTF_8);
     private static final int RECORDS_PER_ITEM = 8;
+    /// Each takes about 200 bytes of heap. Any more are sent again.
+    private static final int MOST_WAITING_RECORDS = 100_000;
     /// A step ends only once its bins' tenures have begun, and only then can a stuck bin be moved again.
     static final long LONGEST_WAIT_MS = 30_000;
 
@@ -179,6 +185,9 @@ final class SinkScan implements AutoCloseable {
     private final BinSet bins;
     private final int firstBinNumber;
     private final long giveUpMs;
+    /// Whether a bridge has had to copy records to the lane again.
+    private final boolean mayCopyAgain;
+
     private final @Nullable Found[] found;
     /// The bins that no result has named yet, in ascending order.
     private final List<Found> unreported = new ArrayList<>();
@@ -192,7 +201,8 @@ final class SinkScan implements AutoCloseable {
     private final Map<Partition, Sighting> expired = new LinkedHashMap<>();
 
     private final List<LogReader> readers = new ArrayList<>();
-    private final List<ExchangeTail> tails = new ArrayList<>();
+    private final List<TailReader> tails = new ArrayList<>();
+    private long waitingRecords;
     private @Nullable String problem;
 
     /// @param holdings in ascending order
@@ -203,6 +213,8 @@ final class SinkScan implements AutoCloseable {
         this.bins = BinSet.of(holdings.stream().mapToInt(holding -> holding.number));
         Stage stage = context.layout().stage(lane.stage());
         this.firstBinNumber = stage.binNumber(lane.index(), 0);
+        this.mayCopyAgain =
+                context.layout().hasSourceTime(stage) && !ledger.rewinds().all().isEmpty();
         this.giveUpMs = context.clock().nowMs() + LONGEST_WAIT_MS;
         this.found = new Found[stage.binsPerLane()];
         for (Holding holding : holdings) {
@@ -228,18 +240,29 @@ final class SinkScan implements AutoCloseable {
     private void openTails(List<Channel> channels) {
         long sinceMs = unreported.stream().mapToLong(bin -> bin.sinceMs).min().orElseThrow() - Log.SKEW_MS;
         for (int channel = 0; channel < channels.size(); channel++) {
-            int own = channel;
             if (channels.get(channel) instanceof Channel.Exchange(int to)) {
                 Stage exchange = context.layout().stage(to);
                 for (int index = 0; index < exchange.lanes(); index++) {
-                    tails.add(new ExchangeTail(
-                            context.log(), exchange.partition(index), sinceMs, record -> witness(own, record)));
+                    tails.add(openTail(channel, new LaneId(to, index), sinceMs));
                 }
             }
         }
     }
 
-    private void witness(int channel, LogRecord record) {
+    private TailReader openTail(int channel, LaneId receiver, long sinceMs) {
+        ExchangeTime[] reached = {ExchangeTime.START};
+        return new TailReader(
+                context.log(), context.layout().stage(receiver.stage()).partition(receiver.index()), record -> {
+                    if (mayCopyAgain && Control.isIn(record)) {
+                        reached[0] = reached[0].after(Control.read(record.value(), context.signer(), receiver));
+                    }
+                    witness(channel, record, reached[0].timeMs());
+                    return record.timestampMs() < sinceMs;
+                });
+    }
+
+    /// @param passedMs the exchange's lane has come at least so far
+    private void witness(int channel, LogRecord record, long passedMs) {
         Slice header = record.header(POSITION_HEADER);
         try {
             if (header != null) {
@@ -248,12 +271,22 @@ final class SinkScan implements AutoCloseable {
                         at -> ifOurs(at, bin -> {
                             if (!isOutdated(bin, at)) {
                                 bin.witness(channel, at);
+                            } else if (mayCopyAgain
+                                    && at.timeMs() >= passedMs
+                                    && isOfEvent(record)
+                                    && waitingRecords++ < MOST_WAITING_RECORDS) {
+                                bin.holding.doubtWaiting(channel, at.ordinal(), record);
                             }
                         }));
             }
         } catch (IllegalStateException | IndexOutOfBoundsException _) {
             // A stranger's record, which its receiver rejects.
         }
+    }
+
+    /// Timers' records have the same causes on any replay.
+    private static boolean isOfEvent(LogRecord record) {
+        return new ExchangeValue().read(record.value()).isOfEvent();
     }
 
     private void ifOurs(OutputPosition position, Consumer<Found> action) {
@@ -289,7 +322,7 @@ final class SinkScan implements AutoCloseable {
     /// Reads on in the sinks and the exchanges, and returns whether there was anything to read.
     boolean read(int items) {
         boolean worked = false;
-        for (ExchangeTail tail : tails) {
+        for (TailReader tail : tails) {
             worked |= tail.advance(Math.ceilDiv(items * RECORDS_PER_ITEM, tails.size()));
         }
         try {
@@ -345,7 +378,7 @@ final class SinkScan implements AutoCloseable {
     LedgerRecord.@Nullable Scanned result() {
         if (problem != null
                 || !sinkEnds.isDone()
-                || !tails.stream().allMatch(ExchangeTail::isDone)
+                || !tails.stream().allMatch(TailReader::isDone)
                 || IntStream.range(0, readers.size())
                         .anyMatch(sink -> readers.get(sink).position() < fences.get(sink))) {
             return null;
@@ -397,6 +430,6 @@ final class SinkScan implements AutoCloseable {
     @Override
     public void close() {
         readers.forEach(LogReader::close);
-        tails.forEach(ExchangeTail::close);
+        tails.forEach(TailReader::close);
     }
 }

@@ -1,19 +1,13 @@
-package dev.tidewater.core.worker.tenure;
+package dev.tidewater.core.log;
 
-import dev.tidewater.core.log.Log;
-import dev.tidewater.core.log.LogGapException;
-import dev.tidewater.core.log.LogReader;
-import dev.tidewater.core.log.LogRecord;
-import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.log.TrimmedException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/// Reads the end of an exchange's lane, in ever longer stretches backwards, until it has come to an earlier time.
+/// Reads the end of a lane, in ever longer stretches backwards, until its visitor has seen enough.
 ///
 /// It keeps no record, so its length costs only time.
-final class ExchangeTail implements AutoCloseable {
+public final class TailReader implements AutoCloseable {
     private static final int FIRST_STRETCH = 1024;
     private static final int GROWTH = 4;
     /// It may read this many more than it has to.
@@ -21,8 +15,7 @@ final class ExchangeTail implements AutoCloseable {
 
     private final Log log;
     private final Partition partition;
-    private final long sinceMs;
-    private final Consumer<LogRecord> visitor;
+    private final Predicate<LogRecord> visitor;
     private final CompletableFuture<Long> end;
     private @Nullable LogReader reader;
     /// The lowest offset that is worth reading, or -1 until the end is known.
@@ -32,18 +25,17 @@ final class ExchangeTail implements AutoCloseable {
     private long to;
     private boolean isDone;
 
-    /// @param sinceMs by the log's clock
-    ExchangeTail(Log log, Partition partition, long sinceMs, Consumer<LogRecord> visitor) {
+    /// @param visitor says whether no earlier stretch than this record's is needed
+    public TailReader(Log log, Partition partition, Predicate<LogRecord> visitor) {
         this.log = log;
         this.partition = partition;
-        this.sinceMs = sinceMs;
         this.visitor = visitor;
         this.end = log.endOffset(partition);
     }
 
     /// Reads up to `limit` records, and returns whether it got anywhere. A lane that cannot be read has nothing to
     /// tell, and its own readers report why.
-    boolean advance(int limit) {
+    public boolean advance(int limit) {
         if (isDone || !end.isDone()) {
             return false;
         }
@@ -67,10 +59,9 @@ final class ExchangeTail implements AutoCloseable {
         reader = reader == null ? log.read(partition, from, Log.Isolation.REPLICATED) : reader;
         int count = 0;
         for (LogRecord record; count < limit && reader.position() < to && (record = reader.peek()) != null; count++) {
-            if (record.timestampMs() < sinceMs) {
+            if (visitor.test(record)) {
                 lowest = from;
             }
-            visitor.accept(record);
             reader.advance();
         }
         if (reader.position() < to) {
@@ -87,7 +78,7 @@ final class ExchangeTail implements AutoCloseable {
         isDone = from >= to;
     }
 
-    boolean isDone() {
+    public boolean isDone() {
         return isDone;
     }
 
