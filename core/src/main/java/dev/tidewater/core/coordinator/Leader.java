@@ -37,6 +37,8 @@ import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.coordinator.view.LatencySample;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.ledger.LedgerReader;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Reserve;
 import dev.tidewater.core.message.CoordinatorMessage.Directions;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.message.WorkerMessage.Frontiers;
@@ -315,6 +317,16 @@ public final class Leader {
         if (context.settings().standbys() > 0) {
             followers.reviewRoom();
             toFollow.addAll(lanes.keySet());
+        }
+        context.store().reserves().forEach((id, reserves) -> recall(lane(id), reserves));
+    }
+
+    private void recall(Lane lane, List<Reserve> reserves) {
+        if (lane.isSettled() && lane.ledger().format() >= LedgerRecord.Recalled.FORMAT) {
+            reserves.stream()
+                    .filter(reserve -> reserve.acceptedMs() == Needs.acceptedMs(context))
+                    .forEach(reserve ->
+                            lane.recall(reserve, id -> context.store().isDamaged(lane.id(), id)));
         }
     }
 

@@ -6,12 +6,17 @@ import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.retention.NeededInput;
 import dev.tidewater.core.coordinator.retention.RecoveryNeeds;
 import dev.tidewater.core.coordinator.retention.StoreHealth;
+import dev.tidewater.core.coordinator.retention.Swept;
+import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerReader;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Reserve;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.state.StoreFindings;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,14 +42,32 @@ public final class Needs {
         NeededInput needed = input.computeIfAbsent(lane, _ -> new NeededInput());
         long inputFrom = needed.firstOffset(reader.ledger(), context.clock().nowMs());
         return context.logbookCheckpoints()
-                .widen(lane, new RecoveryNeeds(reader.ledger().retained(), inputFrom));
+                .widen(lane, new RecoveryNeeds(reader.ledger().retained(), inputFrom, nextReserve(reader.ledger())));
+    }
+
+    /// Reserves stay as they are while a bin may be building on one.
+    private Reserve nextReserve(LaneLedger ledger) {
+        boolean isInUse = ledger.groups().stream()
+                .anyMatch(group -> !group.status().recalled().isEmpty());
+        return isInUse || ledger.format() < LedgerRecord.Recalled.FORMAT
+                ? Reserve.NONE
+                : Reserve.of(ledger, acceptedMs(context));
+    }
+
+    /// See [Reserve#acceptedMs].
+    static long acceptedMs(CoordinatorContext context) {
+        return context.ledger().state().acceptances().stream()
+                .max(Comparator.comparingInt(Logbook.Accepted::number))
+                .map(Logbook.Accepted::wallMs)
+                .orElse(0L);
     }
 
     /// Takes in what the store holds of those checkpoints, and returns the offset before which the lane may be trimmed.
     /// Unless they are whole that is 0, since the input may be all that is left to rebuild the state from.
-    public long onSwept(LaneId lane, RecoveryNeeds checked, StoreFindings findings) {
-        context.store().onSwept(lane, findings);
-        return findings.isWhole() ? checked.inputFrom() : 0;
+    public long onSwept(LaneId lane, RecoveryNeeds checked, Swept swept) {
+        context.store().onSwept(lane, swept.findings());
+        context.store().onReserves(lane, swept.reserves());
+        return swept.findings().isWhole() ? checked.inputFrom() : 0;
     }
 
     /// Records with this timestamp or a later one have to stay in a lane, whatever its checkpoints hold.

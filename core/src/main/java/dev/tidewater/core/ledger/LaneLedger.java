@@ -125,7 +125,7 @@ public final class LaneLedger {
         fenceOffsets = stage.sinks(lane.index()).stream().map(spec::startOffset).toList();
         origin = new Checkpoint(
                 CheckpointId.ORIGIN, spec.startOffset(stage.partition(lane.index())), 0, fenceOffsets, List.of());
-        statuses = new Statuses(stage.binsPerLane(), new BinStatus(List.of(), 0, Map.of(), origin, origin));
+        statuses = new Statuses(stage.binsPerLane(), new BinStatus(0, origin, origin));
         int channels = stage.channels().size();
         firstCut = new Cut(0, Collections.nCopies(channels, 0L), Collections.nCopies(channels, 0));
         cuts = new Cuts(statuses.size(), firstCut);
@@ -174,6 +174,13 @@ public final class LaneLedger {
             case Evicted eviction -> onEvicted(eviction);
             case Fenced fenced -> onFenced(fenced);
             case Published publication -> onPublished(publication);
+            case LedgerRecord.Recalled(long by, BinSet which, Checkpoint older) -> {
+                if (by != term) {
+                    yield Verdict.IGNORED;
+                }
+                statuses.update(which, status -> status.gainsByRecalling(older) ? status.recalling(older) : null);
+                yield Verdict.NOTED;
+            }
             case LedgerRecord.Bridged(Progress progress) -> {
                 bridged = bridged.plus(progress);
                 yield Verdict.NOTED;
@@ -347,9 +354,8 @@ public final class LaneLedger {
         Footing footing = resumed.footing();
         generation = Math.max(generation, footing.generation());
         footing.starts()
-                .forEach(start -> statuses.set(new Group(
-                        start.bins(),
-                        new BinStatus(List.of(), generation, Map.of(), start.current(), start.previous()))));
+                .forEach(start -> statuses.set(
+                        new Group(start.bins(), new BinStatus(generation, start.current(), start.previous()))));
         unscanned = all();
         List<Long> unexpiredFrom = resumed.unexpiredFrom();
         if (unexpiredFrom == null) {

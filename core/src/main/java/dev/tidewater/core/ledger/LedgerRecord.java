@@ -99,6 +99,16 @@ public sealed interface LedgerRecord {
     /// Makes a checkpoint current for the bins of its parts.
     record Published(Checkpoint checkpoint, List<Part> parts) implements LedgerRecord {}
 
+    /// Lets bins whose current checkpoint is damaged go back to one of a [Reserve].
+    record Recalled(long term, BinSet bins, Checkpoint checkpoint) implements LedgerRecord, Versioned {
+        public static final int FORMAT = Formats.FOURTH;
+
+        @Override
+        public int format() {
+            return FORMAT;
+        }
+    }
+
     /// Decides that an input is rejected. It counts if it comes from the bin's owner, once that tenure has started.
     record Rejected(int generation, Rejection rejection) implements LedgerRecord, Versioned {
         public static final int FORMAT = 2;

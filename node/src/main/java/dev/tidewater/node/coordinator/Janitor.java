@@ -1,6 +1,7 @@
 package dev.tidewater.node.coordinator;
 
 import dev.tidewater.core.coordinator.retention.RecoveryNeeds;
+import dev.tidewater.core.coordinator.retention.Swept;
 import dev.tidewater.core.ledger.LedgerCursor;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Clock;
@@ -93,7 +94,9 @@ final class Janitor implements Runnable {
             if (needed.isEmpty()) {
                 return 0;
             }
-            StoreFindings findings = sweeper.sweep(lane, needed.get().checkpoints(), suspects);
+            Swept swept =
+                    sweeper.sweep(lane, needed.get().checkpoints(), needed.get().nextReserve(), suspects);
+            StoreFindings findings = swept.findings();
             if (findings.found() > 0 || findings.repaired() > 0) {
                 LOG.warn(
                         "Of lane {}'s files in the store, {} have been repaired, and these are corrupt or gone: {}",
@@ -101,7 +104,7 @@ final class Janitor implements Runnable {
                         findings.repaired(),
                         findings.damaged().stream().map(DamagedFile::name).toList());
             }
-            return loop.view(leader -> leader.needs().onSwept(lane, needed.get(), findings));
+            return loop.view(leader -> leader.needs().onSwept(lane, needed.get(), swept));
         } catch (RuntimeException e) {
             LOG.warn("Lane {}'s old checkpoints and input stay until the next round: {}", lane, e.toString());
             return 0;

@@ -5,10 +5,10 @@ import static dev.tidewater.sim.world.Scheduler.SECOND;
 
 import dev.tidewater.core.coordinator.Needs;
 import dev.tidewater.core.coordinator.retention.RecoveryNeeds;
+import dev.tidewater.core.coordinator.retention.Swept;
 import dev.tidewater.core.ledger.LedgerCursor;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.state.StoreFindings;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import java.util.Map;
@@ -20,16 +20,23 @@ import java.util.function.Consumer;
 public final class Janitor {
     private final World world;
     private final Consumer<LaneId> onDeletion;
+    private final long mostTrimmed;
 
-    private Janitor(World world, Consumer<LaneId> onDeletion) {
+    private Janitor(World world, Consumer<LaneId> onDeletion, long mostTrimmed) {
+        this.mostTrimmed = mostTrimmed;
         this.world = world;
         this.onDeletion = onDeletion;
     }
 
     /// Has one sweep now and then, for the rest of the run.
     public static void employ(Cluster cluster, Consumer<LaneId> onDeletion) {
+        employ(cluster, onDeletion, Long.MAX_VALUE);
+    }
+
+    /// The same, with each lane's input retained from an offset on.
+    public static void employ(Cluster cluster, Consumer<LaneId> onDeletion, long mostTrimmed) {
         World world = cluster.world();
-        Janitor janitor = new Janitor(world, onDeletion);
+        Janitor janitor = new Janitor(world, onDeletion, mostTrimmed);
         world.scheduler()
                 .every(
                         world.dice().scale(100 * MS, SECOND),
@@ -42,10 +49,9 @@ public final class Janitor {
             RecoveryNeeds needed = needs.recovery(lane);
             if (needed != null) {
                 world.scheduler().after(world.network().delayNs(), () -> {
-                    StoreFindings findings =
-                            world.store().sweep(lane, needed.checkpoints(), suspects.getOrDefault(lane, Set.of()));
-                    long spareBefore = needs.onSwept(lane, needed, findings);
-                    trimInput(lane, spareBefore, needs.keptFromMs(lane));
+                    Swept swept = world.store().sweep(lane, needed, suspects.getOrDefault(lane, Set.of()));
+                    long spareBefore = needs.onSwept(lane, needed, swept);
+                    trimInput(lane, Math.min(spareBefore, mostTrimmed), needs.keptFromMs(lane));
                     onDeletion.accept(lane);
                 });
             }

@@ -1,5 +1,7 @@
 package dev.tidewater.sim.state;
 
+import dev.tidewater.core.coordinator.retention.RecoveryNeeds;
+import dev.tidewater.core.coordinator.retention.Swept;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
@@ -59,6 +61,11 @@ public final class RealStore implements Store {
         return sweeper.sweep(lane, retained, suspects);
     }
 
+    @Override
+    public Swept sweep(LaneId lane, RecoveryNeeds needed, Set<String> suspects) {
+        return sweeper.sweep(lane, needed.checkpoints(), needed.nextReserve(), suspects);
+    }
+
     /// Deletes, shortens or corrupts about half of a lane's files, whatever needs them.
     public void damage(LaneId lane, Dice dice) {
         Folder folder = folder(lane);
@@ -80,6 +87,16 @@ public final class RealStore implements Store {
             List.copyOf(folder.files.keySet()).forEach(file -> lose(folder, file));
             folder.files.putAll(backup.getOrDefault(name, Map.of()));
         });
+    }
+
+    /// Returns what empties each file that is written from now on, as a power cut does to those that were not synced.
+    /// What has been deleted meanwhile stays deleted.
+    public Runnable stopSyncing() {
+        Set<File> synced = new HashSet<>();
+        folders.values().forEach(folder -> folder.files.keySet().forEach(name -> synced.add(new File(folder, name))));
+        return () -> folders.values()
+                .forEach(folder -> folder.files.replaceAll(
+                        (name, bytes) -> synced.contains(new File(folder, name)) ? bytes : new byte[0]));
     }
 
     private void lose(Folder folder, String name) {

@@ -1,10 +1,13 @@
 package dev.tidewater.sim.state;
 
+import dev.tidewater.core.coordinator.retention.RecoveryNeeds;
+import dev.tidewater.core.coordinator.retention.Swept;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.Retained;
 import dev.tidewater.core.state.StoreFindings;
 import dev.tidewater.sim.world.Machine;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 
@@ -22,6 +25,11 @@ public interface Store {
 
     /// Deletes all that [Retained] allows to be deleted, and checks the rest.
     StoreFindings sweep(LaneId lane, Retained retained, Set<String> suspects);
+
+    /// The same, with reserves if the store has any.
+    default Swept sweep(LaneId lane, RecoveryNeeds needed, Set<String> suspects) {
+        return new Swept(sweep(lane, needed.checkpoints(), suspects), List.of());
+    }
 
     void corruptManifest(LaneId lane, CheckpointId id);
 

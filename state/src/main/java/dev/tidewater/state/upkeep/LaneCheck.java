@@ -9,6 +9,7 @@ import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.store.CheckpointStore;
 import dev.tidewater.state.store.StoreClient;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -75,6 +76,20 @@ final class LaneCheck {
         readInTurn(live, settled);
     }
 
+    /// Reads as many of the packs that are not in `sound` as the rate allows, and adds them to it. Returns false
+    /// instead if one is damaged.
+    boolean readOnce(LiveFiles live, Set<String> sound) throws IOException {
+        List<String> read = readInTurn(live, sound);
+        if (damaged.isEmpty()) {
+            sound.addAll(read);
+        }
+        return damaged.isEmpty();
+    }
+
+    boolean isWhole() {
+        return damaged.isEmpty();
+    }
+
     /// What is damaged now, and what has changed since this was last called.
     StoreFindings findings(@Nullable String unchecked, @Nullable String uncollected) {
         StoreFindings findings =
@@ -112,8 +127,9 @@ final class LaneCheck {
         }
     }
 
-    /// The turn goes by a hash of the name, so that a stream of new packs cannot keep it from the old ones.
-    private void readInTurn(LiveFiles live, Set<String> settled) throws IOException {
+    /// The turn goes by a hash of the name, so that a stream of new packs cannot keep it from the old ones. Returns
+    /// the names of those that it has read.
+    private List<String> readInTurn(LiveFiles live, Set<String> settled) throws IOException {
         long liveBytes = live.packs.values().stream().mapToLong(this::cost).sum();
         double bytesPerMs = Math.max(leastBytesPerMs, (double) liveBytes / PASS_MS);
         long nowMs = clock.nowMs();
@@ -127,11 +143,14 @@ final class LaneCheck {
                 .map(Map.Entry::getValue)
                 .sorted(Comparator.comparingLong(pack -> rank(pack.file) - first + Long.MIN_VALUE))
                 .toList();
+        List<String> names = new ArrayList<>();
         for (int i = 0; i < packs.size() && creditBytes > 0; i++) {
             cursor = rank(packs.get(i).file);
             creditBytes -= cost(packs.get(i));
             read(live, packs.get(i));
+            names.add(packs.get(i).file.name());
         }
+        return names;
     }
 
     private static long rank(StoreFile file) {

@@ -24,6 +24,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /// What a lane's folder holds, beside what its live checkpoints need of it. It costs one listing, and one read of
 /// each live manifest.
@@ -76,9 +77,13 @@ final class LiveFiles {
 
     /// `retained` must be older than this call, or files that were written meanwhile would seem lost.
     LiveFiles(CheckpointStore store, LaneId lane, Retained retained) throws IOException {
+        this(store, lane, retained, new LinkedHashSet<>(store.list(StoreFile.folder(lane))));
+    }
+
+    LiveFiles(CheckpointStore store, LaneId lane, Retained retained, Set<String> listed) throws IOException {
         this.lane = lane;
         this.retained = retained;
-        listed = new LinkedHashSet<>(store.list(StoreFile.folder(lane)));
+        this.listed = listed;
         for (Map.Entry<CheckpointId, BinSet> live : retained.live().entrySet()) {
             try {
                 if (!live.getKey().equals(CheckpointId.ORIGIN)) {
@@ -93,6 +98,10 @@ final class LiveFiles {
     /// About how much it has taken to find them.
     long bytesRead() {
         return (long) listed.size() * NAME_BYTES + pieces * PIECE_BYTES;
+    }
+
+    List<String> needed() {
+        return Stream.concat(soundManifests.stream(), packs.keySet().stream()).toList();
     }
 
     boolean isNeeded(String name) {

@@ -1,5 +1,7 @@
 package dev.tidewater.state.upkeep;
 
+import dev.tidewater.core.coordinator.retention.Swept;
+import dev.tidewater.core.ledger.Reserve;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.Retained;
@@ -29,6 +31,10 @@ public final class Sweeper {
     /// As long as the rarest checkpoints are apart, at the default interval.
     public static final long LONGEST_REST_MS = 300_000;
 
+    /// How long a reserve is in the store before it replaces the older ones. A store that acknowledges from memory has
+    /// written it out by then: Linux waits for half a minute.
+    public static final long RESERVE_MS = 300_000;
+
     /// More would take the leader's network in bursts.
     private static final int LANES_AT_ONCE = 4;
 
@@ -37,6 +43,7 @@ public final class Sweeper {
     private final double laneBytesPerMs;
     private final SplittableRandom random;
     private final Map<LaneId, LaneCheck> checks = new HashMap<>();
+    private final Map<LaneId, Reserves> reserves = new ConcurrentHashMap<>();
     private final Map<LaneId, Long> dueMs = new ConcurrentHashMap<>();
 
     public Sweeper(CheckpointStore store, int lanes, Clock clock, long seed) {
@@ -55,9 +62,15 @@ public final class Sweeper {
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
-    /// Sweeps one lane. The files that `suspects` names are read whatever the rate allows.
+    /// The same as the other, but it leaves the lane's reserves as they are.
     public StoreFindings sweep(LaneId lane, Retained retained, Collection<String> suspects) {
+        return sweep(lane, retained, Reserve.NONE, suspects).findings();
+    }
+
+    /// Sweeps one lane. The files that `suspects` names are read whatever the rate allows.
+    public Swept sweep(LaneId lane, Retained retained, Reserve nextReserve, Collection<String> suspects) {
         LaneCheck check = checkOf(lane);
+        Reserves reserved = reserves.computeIfAbsent(lane, _ -> new Reserves(store, lane, clock, this::newCheck));
         long startMs = clock.nowMs();
         long restMs = 0;
         check.doubt(suspects);
@@ -65,8 +78,16 @@ public final class Sweeper {
         String unchecked = null;
         try {
             LiveFiles live = new LiveFiles(store, lane, retained);
-            uncollected = collect(live);
+            reserved.read(live.listed);
+            uncollected = refusal(() -> {
+                if (live.damagedManifests.isEmpty()) {
+                    Collector.collect(store, live, reserved.files());
+                }
+            });
             check.check(live);
+            if (uncollected == null && check.isWhole()) {
+                uncollected = refusal(() -> reserved.renew(live, nextReserve));
+            }
             restMs = Math.min((long) (live.bytesRead() / laneBytesPerMs), LONGEST_REST_MS);
         } catch (IOException e) {
             unchecked = e.toString();
@@ -77,19 +98,25 @@ public final class Sweeper {
         } else if (suspects.isEmpty()) {
             dueMs.put(lane, startMs + restMs);
         }
-        return findings;
+        return new Swept(findings, findings.damaged().isEmpty() ? List.of() : reserved.all());
     }
 
     private synchronized LaneCheck checkOf(LaneId lane) {
-        return checks.computeIfAbsent(lane, _ -> new LaneCheck(store, clock, laneBytesPerMs, random.nextLong()));
+        return checks.computeIfAbsent(lane, _ -> newCheck());
+    }
+
+    private synchronized LaneCheck newCheck() {
+        return new LaneCheck(store, clock, laneBytesPerMs, random.nextLong());
+    }
+
+    private interface Change {
+        void make() throws IOException;
     }
 
     /// Returns why the store refused, if it did.
-    private @Nullable String collect(LiveFiles live) {
+    private static @Nullable String refusal(Change change) {
         try {
-            if (live.damagedManifests.isEmpty()) {
-                Collector.collect(store, live);
-            }
+            change.make();
             return null;
         } catch (IOException e) {
             return e.toString();

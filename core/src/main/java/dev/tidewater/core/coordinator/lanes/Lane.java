@@ -15,6 +15,7 @@ import dev.tidewater.core.ledger.LedgerRecord.Fenced;
 import dev.tidewater.core.ledger.LedgerRecord.Follow;
 import dev.tidewater.core.ledger.LedgerRecord.Published;
 import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
+import dev.tidewater.core.ledger.Reserve;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.ledger.Transfer;
 import dev.tidewater.core.log.Appender;
@@ -22,6 +23,7 @@ import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.state.CheckpointId;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -242,6 +244,20 @@ public final class Lane {
             }
         }
         return !isQuiet();
+    }
+
+    /// Offers a reserve's checkpoints to the bins whose current one is damaged.
+    public void recall(Reserve reserve, Predicate<CheckpointId> isDamaged) {
+        for (LaneLedger.Group group : ledger().groups()) {
+            if (isDamaged.test(group.status().current().id())) {
+                for (Reserve.Part part : reserve.parts()) {
+                    BinSet bins = part.bins().intersect(group.bins());
+                    if (!bins.isEmpty() && group.status().gainsByRecalling(part.checkpoint())) {
+                        decide(new LedgerRecord.Recalled(term, bins, part.checkpoint()));
+                    }
+                }
+            }
+        }
     }
 
     void fenced(long writer, List<Long> offsets) {

@@ -52,7 +52,8 @@ public final class LogbookCheckpoints {
             }
         }
         live.remove(CheckpointId.ORIGIN);
-        return new RecoveryNeeds(new Retained(live, retained.published(), retained.evicted()), inputFrom);
+        return new RecoveryNeeds(
+                new Retained(live, retained.published(), retained.evicted()), inputFrom, needed.nextReserve());
     }
 
     private List<Footing.Start> starts(LaneId lane) {

@@ -1,6 +1,7 @@
 package dev.tidewater.core.coordinator.retention;
 
 import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.ledger.Reserve;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
@@ -8,6 +9,7 @@ import dev.tidewater.core.state.DamagedFile;
 import dev.tidewater.core.state.StoreFindings;
 import dev.tidewater.core.state.StoreNotice;
 import dev.tidewater.core.state.SuspectFile;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,7 @@ public final class StoreHealth {
     private final Clock clock;
     private final SortedMap<LaneId, Sweep> sweeps = new TreeMap<>();
     private final SortedMap<LaneId, Set<String>> suspects = new TreeMap<>();
+    private final SortedMap<LaneId, List<Reserve>> reserves = new TreeMap<>();
     private long found;
     private long repaired;
     private long lastFoundMs;
@@ -80,6 +83,19 @@ public final class StoreHealth {
         notice = null;
     }
 
+    public void onReserves(LaneId lane, List<Reserve> stored) {
+        if (stored.isEmpty()) {
+            reserves.remove(lane);
+        } else {
+            reserves.put(lane, stored);
+        }
+    }
+
+    /// Those of the lanes that were damaged at their last sweep.
+    public SortedMap<LaneId, List<Reserve>> reserves() {
+        return Collections.unmodifiableSortedMap(reserves);
+    }
+
     public void suspect(List<SuspectFile> files) {
         files.forEach(file ->
                 suspects.computeIfAbsent(file.lane(), _ -> new TreeSet<>()).add(file.name()));
@@ -88,6 +104,11 @@ public final class StoreHealth {
     public boolean isDamaged(LaneId lane) {
         Sweep last = sweeps.get(lane);
         return last != null && !last.findings().damaged().isEmpty();
+    }
+
+    public boolean isDamaged(LaneId lane, CheckpointId checkpoint) {
+        Sweep last = sweeps.get(lane);
+        return last != null && last.damagedSinceMs().containsKey(checkpoint);
     }
 
     public boolean isBeyondRepair(LaneId lane, CheckpointId checkpoint) {
@@ -143,6 +164,7 @@ public final class StoreHealth {
         repaired = 0;
         lastFoundMs = 0;
         sweeps.clear();
+        reserves.clear();
         suspects.clear();
         notice = null;
     }

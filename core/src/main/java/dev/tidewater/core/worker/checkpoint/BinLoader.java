@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -216,10 +217,11 @@ public final class BinLoader implements AutoCloseable {
                 ? status.current()
                 : requireNonNull(status.pins().get(me));
         boolean isInLedger = status.current().rejects() != null;
-        List<Checkpoint> candidates =
-                isInLedger ? List.of(first, status.current()) : List.of(first, status.current(), status.previous());
+        Stream<Checkpoint> candidates = isInLedger
+                ? Stream.of(first, status.current())
+                : Stream.concat(Stream.of(first, status.current(), status.previous()), status.recalled().stream());
         Failures failed = failures.get(holding);
-        Optional<Checkpoint> usable = candidates.stream()
+        Optional<Checkpoint> usable = candidates
                 .filter(candidate -> ledger.rejections().suffice(holding.number, candidate))
                 .filter(candidate -> failed == null || failed.counts.getOrDefault(candidate.id(), 0) < 2)
                 .filter(candidate -> gainsFrom(holding, candidate))
