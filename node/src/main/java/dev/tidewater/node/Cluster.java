@@ -9,6 +9,7 @@ import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.Token;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.http.ApiClient;
+import dev.tidewater.node.job.ClaimedStore;
 import dev.tidewater.node.job.JobCode;
 import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.Trial;
@@ -81,7 +82,7 @@ public final class Cluster {
     }
 
     public CheckpointStore openStore() throws IOException {
-        return CheckpointStore.attach(job().store(config));
+        return new ClaimedStore(CheckpointStore.attach(job().store(config)), job().id());
     }
 
     /// The job's later versions.

@@ -4,11 +4,14 @@ import dev.tidewater.node.config.UserError;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.UUID;
 
 /// An empty file in the store, named by the job's id. Two jobs in one store would collect each other's checkpoints.
 final class StoreClaim {
     private static final String FOLDER = "job";
     private static final String PROBE = "probe";
+    /// Like any temporary file, a bid is no claim.
+    private static final String BID = ".bid.tmp";
 
     private StoreClaim() {}
 
@@ -25,11 +28,28 @@ final class StoreClaim {
 
     static void claim(String url, String job) {
         try (CheckpointStore store = CheckpointStore.open(url)) {
-            if (!demandOnly(store, url, job).contains(job)) {
-                store.put(FOLDER, job, _ -> {});
-            }
+            claim(store, url, job);
         } catch (IOException e) {
             throw unusable(url, e);
+        }
+    }
+
+    /// A store has no atomic step, so each claimant first leaves a bid, and then looks for others. Of two jobs, at
+    /// least one sees the other's bid, or the claim that is written before a bid is taken back.
+    static void claim(CheckpointStore store, String url, String job) throws IOException {
+        if (demandOnly(store, url, job).contains(job)) {
+            return;
+        }
+        String bid = job + "." + UUID.randomUUID() + BID;
+        store.put(FOLDER, bid, _ -> {});
+        try {
+            if (store.list(FOLDER).stream().anyMatch(name -> name.endsWith(BID) && !name.startsWith(job + "."))) {
+                throw taken(url);
+            }
+            demandOnly(store, url, job);
+            store.put(FOLDER, job, _ -> {});
+        } finally {
+            store.delete(FOLDER, bid);
         }
     }
 
@@ -51,10 +71,14 @@ final class StoreClaim {
                 .filter(name -> !name.isEmpty() && !name.endsWith(".tmp"))
                 .toList();
         if (!List.of(job, PROBE).containsAll(claims)) {
-            throw new UserError(
-                    "The store " + url + " belongs to another job. Give each job a directory or prefix of its own.");
+            throw taken(url);
         }
         return claims;
+    }
+
+    private static UserError taken(String url) {
+        return new UserError(
+                "The store " + url + " belongs to another job. Give each job a directory or prefix of its own.");
     }
 
     private static UserError unusable(String url, Exception cause) {

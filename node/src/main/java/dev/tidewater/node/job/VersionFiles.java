@@ -14,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +29,7 @@ final class VersionFiles {
     private static final int LISTS_PER_READ = 40;
 
     private final String url;
-    /// Open files with no path, which outlast an emptied folder.
+    /// They stay open, and so outlast an emptied folder.
     private final Map<String, FileChannel> copies = new ConcurrentHashMap<>();
 
     private volatile @Nullable Path copyFolder;
@@ -57,7 +58,10 @@ final class VersionFiles {
         if (!name.matches("[0-9a-f]{64}")) {
             throw new UserError("A version's id is 64 hexadecimal digits.");
         }
-        byte[] content;
+        byte[] content = copyOf(name);
+        if (content != null) {
+            return content;
+        }
         try (CheckpointStore store = CheckpointStore.attach(url)) {
             content = store.get(FOLDER, name);
         } catch (IOException e) {
@@ -71,8 +75,36 @@ final class VersionFiles {
         return content;
     }
 
+    /// Takes over those that an earlier process left there.
     void keepCopiesIn(Path folder) {
         copyFolder = folder;
+        try (Stream<Path> left = Files.list(Files.createDirectories(folder))) {
+            for (Path path : left.toList()) {
+                copies.put(path.getFileName().toString(), FileChannel.open(path));
+            }
+        } catch (IOException e) {
+            LOG.warn("This node cannot read its copies of {}: {}", FOLDER, e.toString());
+        }
+    }
+
+    /// Null unless it has a sound one. Any other is forgotten, so that it is made again.
+    private synchronized byte @Nullable [] copyOf(String name) {
+        FileChannel copy = copies.get(name);
+        if (copy == null) {
+            return null;
+        }
+        try {
+            byte[] content = new byte[Math.toIntExact(copy.size())];
+            DirectoryDisk.readFully(copy, 0, content, content.length);
+            if (nameOf(content).equals(name)) {
+                return content;
+            }
+            copy.close();
+        } catch (IOException e) {
+            LOG.warn("This node cannot read its copy of {}/{}: {}", FOLDER, name, e.toString());
+        }
+        copies.remove(name);
+        return null;
     }
 
     private synchronized void keep(String name, byte[] content) {
@@ -80,11 +112,14 @@ final class VersionFiles {
         if (folder != null && !copies.containsKey(name)) {
             try {
                 Path path = Files.createDirectories(folder).resolve(name);
-                try (var out = DirectoryDisk.outputTo(
-                        FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE))) {
+                try (var out = DirectoryDisk.outputTo(FileChannel.open(
+                        path,
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.WRITE,
+                        StandardOpenOption.TRUNCATE_EXISTING))) {
                     out.write(content);
                 }
-                copies.put(name, FileChannel.open(path, StandardOpenOption.DELETE_ON_CLOSE));
+                copies.put(name, FileChannel.open(path));
             } catch (IOException e) {
                 LOG.warn("This node keeps no copy of {}/{}: {}", FOLDER, name, e.toString());
             }
@@ -92,13 +127,13 @@ final class VersionFiles {
     }
 
     void mendForEver() {
-        for (long round = 1; ; round++) {
-            Waits.sleep(LIST_EVERY);
+        for (long round = 0; ; round++) {
             try {
                 mend(round % LISTS_PER_READ == 0);
             } catch (IOException e) {
                 LOG.debug("The versions in the store are checked later", e);
             }
+            Waits.sleep(LIST_EVERY);
         }
     }
 
@@ -109,13 +144,11 @@ final class VersionFiles {
         }
         try (CheckpointStore store = CheckpointStore.attach(url)) {
             List<String> listed = store.list(FOLDER);
-            for (Map.Entry<String, FileChannel> copy : copies.entrySet()) {
-                String name = copy.getKey();
+            for (String name : copies.keySet()) {
                 if (!listed.contains(name)
                         || (reads && !nameOf(store.get(FOLDER, name)).equals(name))) {
-                    byte[] content = new byte[Math.toIntExact(copy.getValue().size())];
-                    DirectoryDisk.readFully(copy.getValue(), 0, content, content.length);
-                    if (nameOf(content).equals(name)) {
+                    byte[] content = copyOf(name);
+                    if (content != null) {
                         store.put(FOLDER, name, out -> out.write(content));
                         LOG.warn("{}/{} was corrupt or gone in the store, and has been put back", FOLDER, name);
                     }

@@ -52,9 +52,10 @@ public final class VersionStore {
         this.scratch = scratch;
     }
 
-    /// For a node: from now on, it puts back what the store loses of the versions that it has used.
+    /// For a node: from now on, it puts back what the store loses of the versions that it has used. Their copies
+    /// lie beside the scratch folder, which does not outlast a restart.
     public VersionStore guarded() {
-        files.keepCopiesIn(scratch);
+        files.keepCopiesIn(scratch.resolveSibling("versions").resolve(job.id()));
         Thread.ofPlatform().daemon().name("version-mender").start(files::mendForEver);
         return this;
     }

@@ -21,10 +21,12 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param inode of the folder's lock file, which a move within a file system keeps and a copy does not
 /// @param path where the folder was when it was last started
-record StoreHome(long inode, String path) {
+/// @param host the name of its machine, which tells it from a clone of the whole disk that runs elsewhere
+record StoreHome(long inode, String path, @Nullable String host) {
     private static final String FOLDER = "home";
     private static final String NAME = "folder";
     private static final String RECEIPT = ".home";
+    private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
 
     /// As [#claim], unless this very folder has made one. A node must be able to start while the store is away.
     static void claimOnce(Directory directory, ConfigFile file) {
@@ -50,12 +52,12 @@ record StoreHome(long inode, String path) {
             Path root = directory.root();
             StoreHome own = of(directory);
             StoreHome noted = read(store);
-            if (noted != null && noted.inode != own.inode && !isInside(url, root)) {
+            if (noted != null && own.isCopyOf(noted) && !isInside(url, root)) {
                 throw new UserError(
-                        ("%s is a copy of the cluster that last ran in %s, and would overwrite its state in the store %s."
+                        ("%s is a copy of the cluster that last ran in %s on %s, and would overwrite its state in the store %s."
                                         + " To try the copy out, copy the store too, and add --set store-route=THAT_COPY."
                                         + " Then, or if the other will never run again, delete %s/%s from the store that this one is to use.")
-                                .formatted(root, noted.path, store, FOLDER, NAME));
+                                .formatted(root, noted.path, noted.host, store, FOLDER, NAME));
             }
             if (!own.equals(noted)) {
                 store.put(FOLDER, NAME, out -> out.write(Json.write(own)));
@@ -66,14 +68,26 @@ record StoreHome(long inode, String path) {
         }
     }
 
+    /// A clone of a disk keeps the inodes. But unlike a move, it leaves the folder where it was.
+    private boolean isCopyOf(StoreHome noted) throws IOException {
+        if (inode != noted.inode || (noted.host != null && !noted.host.equals(host))) {
+            return true;
+        }
+        Directory before = new Directory(Path.of(noted.path));
+        return Files.exists(before.lockFile())
+                && !before.root().toRealPath().equals(Path.of(path).toRealPath())
+                && of(before).inode == inode;
+    }
+
     private static StoreHome of(Directory directory) throws IOException {
         return new StoreHome(
                 (Long) Files.getAttribute(directory.lockFile(), "unix:ino"),
-                directory.root().toString());
+                directory.root().toString(),
+                Files.readString(HOST_NAME).strip());
     }
 
     private String text() {
-        return inode + " " + path + System.lineSeparator();
+        return inode + " " + host + " " + path + System.lineSeparator();
     }
 
     private static @Nullable StoreHome read(CheckpointStore store) throws IOException {

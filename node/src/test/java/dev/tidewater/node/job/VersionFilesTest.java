@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.node.local.Directory;
 import dev.tidewater.state.store.CheckpointStore;
-import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +34,6 @@ class VersionFilesTest {
     }
 
     @Test
-    @KnownBug(id = "K2-17", failsWith = "the jar after the restart")
     void soDoesOneThatWasDownWhenTheFileWasLost(@TempDir Path dir) throws IOException {
         String url = dir.resolve("store").toString();
         CheckpointStore.open(url).close();
@@ -46,6 +44,7 @@ class VersionFilesTest {
         Files.delete(stored);
         VersionFiles restarted = new VersionFiles(url);
         restarted.keepCopiesIn(dir.resolve("copies"));
+        assertThat(restarted.get(VersionFiles.nameOf(JAR))).isEqualTo(JAR);
         restarted.mend(true);
 
         assertThat(stored).as("the jar after the restart").exists().hasBinaryContent(JAR);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidewater.node.config.ConfigFile;
 import dev.tidewater.state.store.CheckpointStore;
-import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,7 +55,6 @@ class StoreHomeTest {
 
     /// A hard link gives the copy's lock file the original's inode, as a clone of the disk does.
     @Test
-    @KnownBug(id = "tools-2", failsWith = "the refusal of the clone")
     void aCloneOfTheWholeDiskIsRefusedToo() throws IOException {
         found(dir.resolve("live"), dir.resolve("store").toString());
         copy(dir.resolve("live"), dir.resolve("clone"));
@@ -68,6 +66,15 @@ class StoreHomeTest {
                 .as("the refusal of the clone")
                 .isNotNull()
                 .hasMessageContaining("is a copy of");
+    }
+
+    @Test
+    void soIsOneAtTheSamePathOnAnotherMachine() throws IOException {
+        found(dir.resolve("live"), dir.resolve("store").toString());
+        Path note = dir.resolve("store/home/folder");
+        Files.writeString(note, Files.readString(note).replace("\"host\":\"", "\"host\":\"other-"));
+
+        assertThatThrownBy(() -> claim(dir.resolve("live"))).hasMessageContaining("is a copy of");
     }
 
     private static void found(Path root, String store) throws IOException {
