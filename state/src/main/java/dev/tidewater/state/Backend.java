@@ -41,6 +41,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// One writer's state. Its futures complete only inside [#doWork].
@@ -164,7 +165,10 @@ public final class Backend implements StateBackend, AutoCloseable {
 
     @Override
     public List<SuspectFile> suspects() {
-        return store.suspects();
+        return disk.wantsStoreChecked()
+                ? Stream.concat(store.suspects().stream(), Stream.of(SuspectFile.ALL))
+                        .toList()
+                : store.suspects();
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.coordinator.retention.StoreHealth;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.BinState.Lookup;
@@ -14,11 +15,10 @@ import dev.tidewater.core.state.Retained;
 import dev.tidewater.core.state.StateBackend.Capture;
 import dev.tidewater.core.state.StateBackend.Restored;
 import dev.tidewater.core.state.StateBackend.Urgency;
-import dev.tidewater.core.state.StoreNotice;
+import dev.tidewater.core.state.StoreFindings;
 import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.memory.Cell;
 import dev.tidewater.state.upkeep.Collector;
-import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -215,16 +215,17 @@ class BackendTest extends OnFakeTime {
 
     @Test
     void diskMemoryAndStoreLevelOffAsABinMovesBackAndForth() throws IOException {
-        moveBackAndForth(true);
+        moveBackAndForth(15_000);
     }
 
     @Test
-    @KnownBug(id = "store-1", failsWith = "the bytes on each disk")
     void soTheyDoBetweenRareSweepsOfTheStore() throws IOException {
-        moveBackAndForth(false);
+        moveBackAndForth(3_600_000);
     }
 
-    private void moveBackAndForth(boolean isSwept) throws IOException {
+    /// The notices are those of a leader with this `cleanup-interval`.
+    private void moveBackAndForth(long cleanupMs) throws IOException {
+        StoreHealth leader = new StoreHealth(1, time);
         List<Driver> both = List.of(boot(disk, 64 * MIB), boot(otherDisk, 64 * MIB));
         Map<Long, Long> published = new HashMap<>();
         Random random = new Random(1);
@@ -240,9 +241,11 @@ class BackendTest extends OnFakeTime {
             Collector.collect(store, Driver.LANE, new Retained(Map.of(id, BinSet.of(0)), published, Set.of()));
             bin.close();
             from.pass(1_000);
-            if (isSwept) {
-                from.backend.heed(new StoreNotice(true, 0, List.of()));
+            both.forEach(worker -> leader.suspect(worker.backend.suspects()));
+            if (leader.takeRound(cleanupMs)) {
+                leader.onSwept(Driver.LANE, new StoreFindings(List.of(), 0, 0, null, null));
             }
+            both.forEach(worker -> worker.backend.heed(leader.notice()));
             bin = to.restore(id, 0, Urgency.PACED);
             to.await(bin::isWarm);
             to.pass(1_000);

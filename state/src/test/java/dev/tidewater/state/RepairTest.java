@@ -153,6 +153,7 @@ class RepairTest extends OnFakeTime {
         disk.full = true;
         var _ = a.start(a.nextId(), List.of(a.filled(0, 20, 1_000)));
         a.pass(2_000);
+        assertThat(a.backend.suspects()).as("a full disk asks for that check").contains(SuspectFile.ALL);
         assertThat(repair(id, 1, a).isWhole()).isTrue();
 
         a.pass(2_000);

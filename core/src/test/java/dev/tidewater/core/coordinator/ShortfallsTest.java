@@ -27,7 +27,6 @@ class ShortfallsTest {
 
     /// Each bin has a mebibyte.
     @Test
-    @KnownBug(id = "K2-30", failsWith = "bins on a disk that has room for 90")
     void aTakeoverOverfillsNoDiskWhileAnotherHasRoom() {
         Rig rig = Rig.running(3, 0);
         rig.writers.values().forEach(writer -> writer.diskBytes = 1L << 40);

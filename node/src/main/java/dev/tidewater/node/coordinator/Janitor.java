@@ -57,12 +57,22 @@ final class Janitor implements Runnable {
     @Override
     public void run() {
         Thread.ofPlatform().daemon().name("janitor-urgent").start(this::sweepUrgent);
+        long intervalMs = cluster.config().get(Setting.CLEANUP_INTERVAL).toMillis();
         while (true) {
-            Waits.sleep(cluster.config().get(Setting.CLEANUP_INTERVAL));
-            if (loop.leads()) {
+            Waits.sleep(Duration.ofMillis(Math.min(intervalMs, URGENT_MS)));
+            if (isRoundDue(intervalMs)) {
                 trimInput(sweeper.forEachDue(cluster.layout().lanes(), lane -> sweep(lane, Set.of())));
                 trimLedgers();
             }
+        }
+    }
+
+    private boolean isRoundDue(long intervalMs) {
+        try {
+            return loop.leads() && loop.view(leader -> leader.needs().store().takeRound(intervalMs));
+        } catch (RuntimeException e) {
+            LOG.debug("The next round has to wait", e);
+            return false;
         }
     }
 

@@ -40,6 +40,9 @@ public final class DiskCache {
     /// Shared files younger than this are not compacted, since merges soon empty most of them anyway.
     static final long COMPACT_AFTER_MS = 30_000;
 
+    /// Longer than the time between two tidyings, or two tries of a write.
+    private static final long CROWDED_MS = 3_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
     private static final Pattern NAME = Pattern.compile("[0-9a-f]{16}\\.runs");
 
@@ -108,6 +111,8 @@ public final class DiskCache {
     private long peakBytes;
     private long storeWholeMs = Long.MIN_VALUE / 2;
     private volatile long capacityBytes;
+    /// When it last lacked room, and kept spare files all the same.
+    private volatile long crowdedMs = Long.MIN_VALUE / 2;
 
     /// Takes stock of the files that an earlier process left. Files with other names are never touched.
     public DiskCache(Disk disk, Scheduler scheduler, Clock clock, RandomGenerator random) throws IOException {
@@ -164,6 +169,11 @@ public final class DiskCache {
     /// Takes word that checks which began within the last `ageMs` have found the store whole.
     public synchronized void onStoreWhole(long ageMs) {
         storeWholeMs = Math.max(storeWholeMs, clock.nowMs() - ageMs);
+    }
+
+    /// Whether it needs the room of spare files that wait for such word.
+    public boolean wantsStoreChecked() {
+        return clock.nowMs() - crowdedMs < CROWDED_MS;
     }
 
     synchronized boolean has(long id) {
@@ -241,6 +251,9 @@ public final class DiskCache {
     /// Makes what room it can, and returns the exception to throw.
     synchronized IOException onWriteFailed(IOException cause) {
         spare.stream().filter(this::isBackedByStore).toList().forEach(this::dropSpare);
+        if (!spare.isEmpty()) {
+            crowdedMs = clock.nowMs();
+        }
         return new IOException(this + " cannot be written: " + cause, cause);
     }
 
@@ -410,6 +423,9 @@ public final class DiskCache {
                 excessBytes -= pack.isInherited ? 0 : pack.length;
                 dropSpare(pack);
             }
+        }
+        if (excessBytes > 0) {
+            crowdedMs = clock.nowMs();
         }
     }
 

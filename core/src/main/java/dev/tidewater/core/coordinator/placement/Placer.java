@@ -10,16 +10,20 @@ import dev.tidewater.core.ledger.HungCall;
 import dev.tidewater.core.ledger.HungCalls;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.plan.Slot;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /// Records evictions, and finds owners for the bins that have none. Both go into the ledger together, so that the
 /// new owners load while the old one is being fenced.
@@ -86,8 +90,36 @@ public final class Placer {
                 }
             }
         }
-        List<Member> unhurried = withTimeToSpare(takers);
-        left.forEach(orphans -> spread(orphans.lane(), orphans.bins(), share ? takers : unhurried, share));
+        left.removeIf(orphans -> orphans.bins().isEmpty());
+        if (left.isEmpty()) {
+            return;
+        }
+        Map<String, Long> heldBytes = new HashMap<>();
+        takers.forEach(taker -> taker.holdings().keySet().forEach(lane -> addHeld(heldBytes, taker, lane, 1)));
+        for (Orphans orphans : left) {
+            LaneId lane = orphans.lane().id();
+            List<Member> roomy = withDiskToSpare(takers, heldBytes, loads.bytes(lane, orphans.bins()));
+            roomy.forEach(taker -> addHeld(heldBytes, taker, lane, -1));
+            spread(orphans.lane(), orphans.bins(), share ? roomy : withTimeToSpare(roomy), share);
+            roomy.forEach(taker -> addHeld(heldBytes, taker, lane, 1));
+        }
+    }
+
+    private void addHeld(Map<String, Long> bytesByWorker, Member member, LaneId lane, int sign) {
+        bytesByWorker.merge(
+                member.worker(), sign * loads.bytes(lane, member.holding(lane).pinned()), Long::sum);
+    }
+
+    /// Those whose disks have room for so much more, or failing that for a part of it. A full disk is better than none.
+    private List<Member> withDiskToSpare(List<Member> takers, Map<String, Long> heldBytes, long bytes) {
+        return LongStream.of(bytes, bytes / SPREAD)
+                .mapToObj(needed -> takers.stream()
+                        .filter(taker -> heldBytes.getOrDefault(taker.worker(), 0L) + needed
+                                <= loads.diskBytes(taker) * StandbyRoom.DISK_TO_BEAR)
+                        .toList())
+                .filter(roomy -> !roomy.isEmpty())
+                .findFirst()
+                .orElse(takers);
     }
 
     /// Bins that no follower has must be loaded and replayed, which on a busy thread would take long and delay its own.

@@ -31,7 +31,7 @@ final class StandbyRoom {
     /// Merges and the kept checkpoints need the rest of the disk.
     private static final double DISK_TO_FILL = 0.6;
 
-    private static final double DISK_TO_BEAR = 0.75;
+    static final double DISK_TO_BEAR = 0.75;
 
     private static final class Room {
         int strain;

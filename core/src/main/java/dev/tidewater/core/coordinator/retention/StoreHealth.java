@@ -32,6 +32,7 @@ public final class StoreHealth {
     static final long BEYOND_REPAIR_MS = 20_000;
 
     private static final long RETRY_MS = 3_000;
+    private static final long WANTED_ROUND_MS = 5_000;
     private static final int NAMES_SHOWN = 3;
 
     /// @param afterMs it began no sooner, since a lane's sweeps take turns
@@ -47,6 +48,8 @@ public final class StoreHealth {
     private long repaired;
     private long lastFoundMs;
     private long termMs;
+    private long roundMs;
+    private boolean isRoundWanted;
 
     private @Nullable StoreNotice notice;
     private long noticeSecond;
@@ -55,6 +58,7 @@ public final class StoreHealth {
         this.laneCount = laneCount;
         this.clock = clock;
         termMs = clock.nowMs();
+        roundMs = termMs;
     }
 
     /// The lanes that should not wait for the next round, each with the files to read.
@@ -97,8 +101,23 @@ public final class StoreHealth {
     }
 
     public void suspect(List<SuspectFile> files) {
-        files.forEach(file ->
-                suspects.computeIfAbsent(file.lane(), _ -> new TreeSet<>()).add(file.name()));
+        for (SuspectFile file : files) {
+            if (file.equals(SuspectFile.ALL)) {
+                isRoundWanted = true;
+            } else {
+                suspects.computeIfAbsent(file.lane(), _ -> new TreeSet<>()).add(file.name());
+            }
+        }
+    }
+
+    /// Whether the janitor should sweep all lanes now. A worker that is short of disk brings that forward.
+    public boolean takeRound(long intervalMs) {
+        boolean isDue = clock.nowMs() - roundMs >= (isRoundWanted ? Math.min(intervalMs, WANTED_ROUND_MS) : intervalMs);
+        if (isDue) {
+            roundMs = clock.nowMs();
+            isRoundWanted = false;
+        }
+        return isDue;
     }
 
     public boolean isDamaged(LaneId lane) {
