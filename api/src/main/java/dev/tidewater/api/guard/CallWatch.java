@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 ///
 /// Only the call's own doing counts as time: its thread's processor time in user mode, and half of what it spends
 /// asleep. A paused process, a starved thread and a slow disk add nothing. A call that outlasts its stops, or
-/// waits for as long where none would reach it, is a [Hang].
+/// waits for as long where none would reach it, or would leave work behind in the common pool, is a [Hang].
 final class CallWatch {
     /// The most that one look adds, in case a virtual machine was frozen and its clocks have jumped.
     private static final long MOST_NS_PER_LOOK = 10 * Watchdog.TICK.toNanos();
@@ -42,6 +42,9 @@ final class CallWatch {
     private long stoppedAtNs;
 
     private boolean isGivenUp;
+    /// Whether the process is going to be replaced for this call.
+    private boolean isReplaced;
+
     private long allocatedBefore;
     private boolean isHungry;
 
@@ -92,6 +95,7 @@ final class CallWatch {
             blockedNs = 0;
             stoppedAtNs = Long.MAX_VALUE;
             isGivenUp = false;
+            isReplaced = false;
             allocatedBefore = allocated;
             isHungry = true; // It has been running for a while, and may have taken much already.
         }
@@ -127,7 +131,7 @@ final class CallWatch {
     private void giveUp(String why, StackTraceElement[] stack, boolean isOwnDoing) {
         isGivenUp = true;
         if (guard.call() == call) {
-            guard.giveUp(new Hang(why, methodOf(stack), Failure.textOf(stack), isOwnDoing));
+            isReplaced = guard.giveUp(new Hang(why, methodOf(stack), Failure.textOf(stack), isOwnDoing));
         }
     }
 
@@ -165,8 +169,17 @@ final class CallWatch {
     }
 
     private void checkTime(Thread thread, Limits limits) {
-        if (spentNs >= limitNs(thread.getStackTrace(), limits)) {
-            stop(thread, new LimitExceeded("it had run for " + spentNs / 1_000_000 + " ms"), () -> true);
+        StackTraceElement[] stack = thread.getStackTrace();
+        if (spentNs < limitNs(stack, limits) || isReplaced) {
+            return;
+        }
+        String why = "it had run for " + spentNs / 1_000_000 + " ms";
+        if (!isGivenUp && Helpers.areBusyFor(stack)) {
+            // No stop reaches them, and the task that holds them may be another input's.
+            giveUp(why + ", with the threads of Java's common pool still busy", stack, false);
+        }
+        if (!isReplaced) {
+            stop(thread, new LimitExceeded(why), () -> true);
         }
     }
 

@@ -30,6 +30,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class GuardTest {
     private static final Limits SHORT = new Limits(Duration.ofMillis(60), 1 << 20, 1, Limits.LEAST_EFFECT_BYTES);
 
+    private static final Limits TWO_SECONDS = new Limits(Duration.ofSeconds(2), 1 << 20, 1, 0);
+
     private final Guard guard = Guard.ofThisThread();
 
     static Stream<Runnable> endlessCalls() {
@@ -81,6 +83,19 @@ class GuardTest {
         AtomicBoolean isOver = new AtomicBoolean();
         try {
             assertThat(outcomeOf(() -> loopOnHelper(isOver))).isInstanceOf(LimitExceeded.class);
+        } finally {
+            isOver.set(true);
+        }
+    }
+
+    @Test
+    void aCallThatLeavesALoopInTheCommonPoolCostsTheProcessAndProvesNothingAgainstItsInput() throws Exception {
+        AtomicBoolean isOver = new AtomicBoolean();
+        try {
+            Hang hang = hangOf(() -> loopOnHelper(isOver), SHORT).get();
+
+            assertThat(hang.why()).contains("common pool");
+            assertThat(hang.isOwnDoing()).isFalse();
         } finally {
             isOver.set(true);
         }
@@ -138,7 +153,7 @@ class GuardTest {
                 }
             }
         };
-        CompletableFuture<Hang> first = hangOf(read, new Limits(Duration.ofSeconds(2), 1 << 20, 1, 0));
+        CompletableFuture<Hang> first = hangOf(read, TWO_SECONDS);
         isLocked.await();
         CompletableFuture<Hang> second = hangOf(read, SHORT);
 
@@ -230,7 +245,30 @@ class GuardTest {
         for (int i = 0; i < 6; i++) {
             assertThat(guard.runWithin(SHORT, () -> sleep(Long.MAX_VALUE))).isInstanceOf(LimitExceeded.class);
         }
-        assertThat(guard.runWithin(Limits.USUAL, () -> sleep(1_000))).isNull();
+        assertThat(spentMs(guard.runWithin(TWO_SECONDS, () -> sleep(Long.MAX_VALUE))
+                        .getMessage()))
+                .isGreaterThanOrEqualTo(2_000);
+    }
+
+    @Test
+    void aWaitInNativeCodeHasItsWholeLimitWhereOthersHaveHung() throws Exception {
+        for (int i = 0; i < 6; i++) {
+            hangInPipe(SHORT);
+        }
+        assertThat(spentMs(hangInPipe(TWO_SECONDS).why())).isGreaterThanOrEqualTo(2_000);
+    }
+
+    private static Hang hangInPipe(Limits limits) throws Exception {
+        Pipe pipe = Pipe.open();
+        try (var _ = pipe.sink()) {
+            return hangOf(new FutureTask<>(() -> pipe.source().read(ByteBuffer.allocate(1))), limits)
+                    .get();
+        }
+    }
+
+    /// What the watchdog had charged a call when it ended it.
+    private static long spentMs(String reason) {
+        return Long.parseLong(reason.replaceAll("\\D", ""));
     }
 
     private static void sleep(long ms) {

@@ -50,6 +50,18 @@ class HungCallsTest {
     }
 
     @Test
+    void onlyHangsInOneMethodAtAboutOneTimeCountAgainstAMachine() {
+        HungCall first = hang(1, "a", 0, "read");
+        hang(2, "a", 1, "read", 6);
+        hang(3, "a", 2, "write", 7);
+        hang(4, "a", HungCalls.RELATED_MS + 1, "read", 8);
+        assertThat(calls.blame(first, "a", rejections)).isNull();
+
+        hang(5, "a", HungCalls.RELATED_MS, "read", 9);
+        assertThat(calls.blame(first, "a", rejections)).isEqualTo(Failure.Blame.MACHINE);
+    }
+
+    @Test
     void anInputRunsAgainIfAnotherOfItsKeyHasBeenRejectedSince() {
         HungCall first = hang(1, "a", 0, "read");
         hang(2, "b", 0, "read");
