@@ -27,6 +27,16 @@ final class StatusCommand extends ClusterAction {
                 .formatted(status.binsWithoutStandby(), status.bins()));
         lines.add("Moves: %d pending, %d completed, of which %d missed their agreed time."
                 .formatted(status.movesPending(), status.handoffs(), status.handoffsFellBack()));
+        for (WorkerView worker : status.workers()) {
+            StatusView.EvictionView evicted = worker.evicted();
+            if (evicted != null) {
+                lines.add("Evicted: %s at %s: %s."
+                        .formatted(
+                                worker.name(),
+                                Instant.ofEpochSecond(evicted.timeMs() / 1000),
+                                UsersText.line(evicted.reason())));
+            }
+        }
         if (!status.upgrades().versions().isEmpty()) {
             lines.add(UpgradeCommand.inWords(status.upgrades()));
         }

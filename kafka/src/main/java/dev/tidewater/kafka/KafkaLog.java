@@ -11,6 +11,7 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.Partition;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -227,6 +228,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     public long stalledMs() {
         long sinceNs = Math.min(producer.waitingSinceNs(), fetcher.answerDueNs());
         return network.throttles.unexplainedNs(sinceNs, time.exactNs()) / MS;
+    }
+
+    @Override
+    public List<Integer> absentBrokers() {
+        return routes.outOfSync();
     }
 
     @Override

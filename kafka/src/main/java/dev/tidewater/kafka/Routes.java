@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -109,6 +110,18 @@ final class Routes {
     /// The brokers that the latest answer listed.
     Collection<Broker> liveBrokers() {
         return live.values();
+    }
+
+    /// The brokers that are out of sync for a partition of a watched topic, in order.
+    List<Integer> outOfSync() {
+        return topics.values().stream()
+                .flatMap(topic -> Stream.ofNullable(topic.described))
+                .flatMap(topic -> topic.partitions().stream())
+                .flatMap(partition -> partition.replicaNodes().stream()
+                        .filter(id -> !partition.isrNodes().contains(id)))
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     Map<Integer, Broker> brokersById() {

@@ -152,7 +152,9 @@ class BrokerFailureTest {
                         .size()
                 == 2);
         Partition partition = rig.partition();
-        rig.write(rig.open(), partition, "value");
+        KafkaLog log = rig.open();
+        rig.write(log, partition, "value");
+        assertThat(log.absentBrokers()).containsExactly(2);
         var described = brokers.admin
                 .describeTopics(List.of(partition.topic()))
                 .allTopicNames()

@@ -366,7 +366,6 @@ class StraysTest {
     }
 
     @Test
-    @KnownBug(id = "views-5", failsWith = "the lag of held events")
     void eventsThatALaneHoldsBackCountAsLag() {
         try (Run run = heldBack()) {
             assertThat(run.cluster.leader().status().workers())
@@ -376,7 +375,6 @@ class StraysTest {
     }
 
     @Test
-    @KnownBug(id = "views-1", failsWith = "the values of a stage that lacks saved input")
     void aLaterStageThatIsFarBehindShowsNoValues() {
         try (Run run = heldBack()) {
             var answer = run.cluster.leader().lookup(1, "k0".getBytes(UTF_8));

@@ -222,6 +222,11 @@ public final class BinRunner {
         return committer.items();
     }
 
+    /// How many inputs have been rejected since one last succeeded.
+    public long rejectsInARow() {
+        return committer.rejectsInARow;
+    }
+
     /// Whether timers can produce for a channel. Only the other channels can run ahead of them.
     public boolean isTimed(int channel) {
         return programs.isTimed(channel);

@@ -23,6 +23,8 @@ final class Committer {
     long offset;
     /// Whether the job's format lets a checkpoint hold [WindowTables].
     boolean mayAddRows;
+    /// How many inputs have been rejected since one was last committed.
+    long rejectsInARow;
 
     private final LaneId lane;
     private final Stage stage;
@@ -68,6 +70,7 @@ final class Committer {
     }
 
     private void commit(Bin bin, @Nullable ByteWriter kept) {
+        rejectsInARow = 0;
         step.cells.commit();
         step.windows.commit(bin, step.timeMs, mayAddRows);
         List<Effects.Timer> timers = step.effects.timers;
@@ -107,6 +110,7 @@ final class Committer {
 
     /// An input that is too large for the rejects is cut short, and the reason says where it is.
     private void setReject(Slice key, Slice value, String reason) {
+        rejectsInARow++;
         int keyLength = Math.min(key.length(), Graph.MAX_RECORD_BYTES);
         int valueLength = Math.min(value.length(), Graph.MAX_RECORD_BYTES - Math.max(keyLength, 0));
         boolean whole = keyLength == key.length() && valueLength == value.length();

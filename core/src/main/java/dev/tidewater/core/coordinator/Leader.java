@@ -472,6 +472,8 @@ public final class Leader {
         Stream<String> problems = Stream.of(
                         losses.problems(),
                         Stream.ofNullable(startupGate.waitingFor()).map(what -> "the leader waits for " + what),
+                        context.log().absentBrokers().stream()
+                                .map("broker %d is down or behind, so Kafka has fewer copies to spare"::formatted),
                         fencer.problems(),
                         context.store().problems(),
                         repeater.problems(),

@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.core.coordinator.cluster.ClusterState;
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
 import dev.tidewater.core.coordinator.lanes.Lane;
@@ -68,6 +70,7 @@ final class StatusViews {
             problems.add("%d of %d bins have no owner that is running".formatted(waiting, bins));
         }
         known.forEach(problems::add);
+        unreachedByAll().forEach(address -> problems.add("no worker reaches the coordinator at " + address));
         lanes.forEach(lane -> addProblems(lane, problems));
         writers.forEach((worker, own) -> addProblems(worker, own, problems));
         if (problems.size() > MAX_PROBLEMS) {
@@ -97,6 +100,13 @@ final class StatusViews {
                         lanes.stream().map(lane -> lane.ledger().rejections()).toList()),
                 store,
                 problems);
+    }
+
+    private List<String> unreachedByAll() {
+        return roster.responsive().stream()
+                .map(member -> member.heartbeat().unreached())
+                .reduce((some, others) -> some.stream().filter(others::contains).toList())
+                .orElse(List.of());
     }
 
     private int runningBins(Lane lane) {
@@ -149,6 +159,11 @@ final class StatusViews {
                 last.stream()
                         .max(Comparator.comparingLong(WorkerMessage.Load::p99Us))
                         .map(WorkerMessage.Load::account)
+                        .orElse(null),
+                writers.stream()
+                        .filter(Member::isDoomed)
+                        .max(Comparator.comparingLong(Member::doomedMs))
+                        .map(member -> new StatusView.EvictionView(member.doomedMs(), requireNonNull(member.doom())))
                         .orElse(null));
     }
 

@@ -1,6 +1,7 @@
 package dev.tidewater.core.message;
 
 import dev.tidewater.core.model.Formats;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// A writer's connections to the coordinators. No call blocks, and messages to a coordinator that is away are dropped.
@@ -16,5 +17,10 @@ public interface Link {
     /// The newest of the [Formats] that all connected coordinators read.
     default int coordinatorsFormat() {
         return Formats.NEWEST;
+    }
+
+    /// The addresses of the coordinators that are not connected.
+    default List<String> unreached() {
+        return List.of();
     }
 }

@@ -27,6 +27,7 @@ public sealed interface WorkerMessage {
     /// @param format the newest of the [dev.tidewater.core.model.Formats] that it reads
     /// @param coordinatorsFormat see [Link#coordinatorsFormat]
     /// @param suspects null from a writer that does not repair the store
+    /// @param unreached see [Link#unreached]
     record Heartbeat(
             Writer writer,
             int format,
@@ -38,10 +39,12 @@ public sealed interface WorkerMessage {
             List<Followed> followed,
             List<Problem> problems,
             @Nullable List<SuspectFile> suspects,
-            Site site)
+            Site site,
+            List<String> unreached)
             implements WorkerMessage {
         public Heartbeat {
             site = Objects.requireNonNullElse(site, Site.UNKNOWN);
+            unreached = Objects.requireNonNullElse(unreached, List.of());
         }
     }
 

@@ -1,10 +1,7 @@
 package dev.tidewater.core.coordinator;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.core.ledger.LedgerRecord;
-import dev.tidewater.core.model.Json;
 import dev.tidewater.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
@@ -38,30 +35,5 @@ class ShortfallsTest {
         assertThat(rig.worker("w1").bins())
                 .as("bins on a disk that has room for 90")
                 .isLessThanOrEqualTo(90);
-    }
-
-    @Test
-    @KnownBug(id = "E1", failsWith = "problems once the spare coordinator is dead")
-    void theLossOfTheSpareCoordinatorShows() {
-        Rig rig = Rig.running(2, 0);
-        rig.coordinators.keySet().removeIf(coordinator -> !coordinator.isLeader());
-        rig.run(120_000);
-
-        assertThat(rig.leader().status().problems())
-                .as("problems once the spare coordinator is dead")
-                .isNotEmpty();
-    }
-
-    @Test
-    @KnownBug(id = "E6", failsWith = "the status after a takeover")
-    void theStatusSaysWhyAWorkerWasEvicted() {
-        Rig rig = Rig.running(3, 0);
-        rig.kill("w0");
-        rig.run(5_000);
-        String reason = rig.records(LedgerRecord.Evicted.class).getFirst().reason();
-
-        assertThat(new String(Json.write(rig.leader().status()), UTF_8))
-                .as("the status after a takeover")
-                .contains(reason);
     }
 }

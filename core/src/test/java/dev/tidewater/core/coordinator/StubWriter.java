@@ -34,6 +34,7 @@ public final class StubWriter {
     public final Writer writer;
     public boolean running = true;
     Site site = Site.UNKNOWN;
+    List<String> unreached = List.of();
     long standbyBehindMs;
     double busy;
     double eventsPerSecond;
@@ -107,7 +108,8 @@ public final class StubWriter {
                 followed,
                 problems,
                 List.of(),
-                site);
+                site,
+                unreached);
     }
 
     /// Records that its bins have come to an offset.

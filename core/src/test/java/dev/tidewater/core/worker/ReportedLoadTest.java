@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class ReportedLoadTest {
@@ -36,7 +35,6 @@ class ReportedLoadTest {
     }
 
     @Test
-    @KnownBug(id = "dashboard-7", failsWith = "problems while every input is rejected")
     void aJobThatRejectsEveryInputIsNotHealthy() {
         rig.assign(1, SELF, Tenure.AT_ONCE);
         for (int second = 1; second <= 60; second++) {
@@ -46,6 +44,10 @@ class ReportedLoadTest {
         }
 
         assertThat(rig.values(rig.layout.graph().rejectsTopic())).hasSize(60);
-        assertThat(rig.problems()).as("problems while every input is rejected").isNotEmpty();
+        assertThat(rig.problems().toString()).contains("its last 60 inputs were all rejected");
+
+        rig.append(61_000, 1);
+        rig.pass(1_000);
+        assertThat(rig.problems()).isEmpty();
     }
 }

@@ -10,6 +10,7 @@ import dev.tidewater.core.model.Json;
 import dev.tidewater.node.config.Tls;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -102,6 +103,14 @@ public final class WriterLink implements Link, AutoCloseable {
                 .mapToInt(peer -> peer.format)
                 .min()
                 .orElse(Formats.FIRST);
+    }
+
+    @Override
+    public List<String> unreached() {
+        return peers.stream()
+                .filter(peer -> peer.open == null)
+                .map(peer -> NetUtil.toSocketAddressString(peer.address))
+                .toList();
     }
 
     /// Whether a leader is connected, and has sent directions within `period`.

@@ -123,7 +123,8 @@ final class ScriptedLeader {
                 name.equals(drained),
                 false,
                 64 << 20,
-                null);
+                null,
+                alive ? null : new StatusView.EvictionView(0, "its link closed"));
     }
 
     /// Two runs of moves and one takeover in ten minutes.

@@ -97,7 +97,18 @@ class LinkTest {
         WriterLink link = link(Config.empty(), server(Config.empty(), 0, inbox).port());
         eventually(() -> greets(link, inbox));
         WorkerMessage beat = new WorkerMessage.Heartbeat(
-                new Writer(WRITER, "w", 0), 2, 2, true, false, 0, 0, List.of(), List.of(), List.of(), Site.UNKNOWN);
+                new Writer(WRITER, "w", 0),
+                2,
+                2,
+                true,
+                false,
+                0,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                Site.UNKNOWN,
+                List.of());
 
         link.sendToAll(beat);
 
@@ -113,6 +124,19 @@ class LinkTest {
         eventually(() -> greets(link, inbox));
 
         assertThat(link.coordinatorsFormat()).isEqualTo(Formats.NEWEST);
+    }
+
+    @Test
+    void aWriterKnowsWhichCoordinatorsItDoesNotReach() {
+        LinkServer server = server(Config.empty(), 0, inbox);
+        int port = server.port();
+        WriterLink link = link(Config.empty(), port);
+        eventually(() -> link.unreached().isEmpty());
+
+        server.close();
+
+        eventually(() -> !link.unreached().isEmpty());
+        assertThat(link.unreached()).singleElement().asString().endsWith(":" + port);
     }
 
     @Test

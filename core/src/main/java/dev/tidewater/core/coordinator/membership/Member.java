@@ -45,12 +45,17 @@ public final class Member {
     private final SortedMap<LaneId, LaneShare> holdings = new TreeMap<>();
 
     private @Nullable String doom;
+    private long doomedMs;
     private boolean evicted;
     private long shunnedUntilMs;
     private long burdenedUntilMs = Long.MIN_VALUE;
 
     Member(Writer writer) {
-        heartbeat = new Heartbeat(
+        heartbeat = unheard(writer);
+    }
+
+    private static Heartbeat unheard(Writer writer) {
+        return new Heartbeat(
                 writer,
                 Formats.FIRST,
                 Formats.FIRST,
@@ -61,7 +66,8 @@ public final class Member {
                 List.of(),
                 List.of(),
                 List.of(),
-                Site.UNKNOWN);
+                Site.UNKNOWN,
+                List.of());
     }
 
     /// A pin names only the writer's id.
@@ -86,18 +92,7 @@ public final class Member {
     }
 
     void name(Writer writer) {
-        heartbeat = new Heartbeat(
-                writer,
-                Formats.FIRST,
-                Formats.FIRST,
-                false,
-                false,
-                0,
-                0,
-                List.of(),
-                List.of(),
-                List.of(),
-                Site.UNKNOWN);
+        heartbeat = unheard(writer);
     }
 
     public Heartbeat heartbeat() {
@@ -209,7 +204,13 @@ public final class Member {
         return doom != null;
     }
 
-    void setDoom(String reason) {
+    /// By the wall clock. It means nothing unless the writer [#isDoomed].
+    public long doomedMs() {
+        return doomedMs;
+    }
+
+    void setDoom(String reason, long wallMs) {
+        doomedMs = wallMs;
         doom = reason;
     }
 

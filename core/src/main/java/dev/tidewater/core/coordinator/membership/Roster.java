@@ -194,7 +194,7 @@ public final class Roster {
     public void doom(Member member, String reason) {
         if (!member.isDoomed()) {
             LOG.info("Evicting {}: {}", member, reason);
-            member.setDoom(reason);
+            member.setDoom(reason, clock.wallMs());
             newlyDoomed.add(member);
         }
     }

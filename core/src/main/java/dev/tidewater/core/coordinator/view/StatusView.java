@@ -66,6 +66,7 @@ public record StatusView(
     /// @param p50Us of its slowest thread, as are `p99Us` and `lagMs`
     /// @param copyBytesPerSecond how fast pacing lets it copy
     /// @param account of its slowest thread's last second, or null if it has not reported one
+    /// @param evicted the last eviction of one of its writers by this leader, for about an hour
     public record WorkerView(
             String name,
             boolean alive,
@@ -81,7 +82,10 @@ public record StatusView(
             boolean draining,
             boolean leaving,
             long copyBytesPerSecond,
-            @Nullable Account account) {}
+            @Nullable Account account,
+            @Nullable EvictionView evicted) {}
+
+    public record EvictionView(long timeMs, String reason) {}
 
     /// The job's later versions.
     ///

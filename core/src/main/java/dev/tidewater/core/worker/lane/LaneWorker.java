@@ -10,6 +10,7 @@ import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
@@ -47,6 +48,8 @@ public final class LaneWorker implements AutoCloseable {
     private static final long TICK_DELAY_MS = 2;
 
     private static final long TICK_INTERVAL_MS = 5;
+    /// So many rejects with no success between them are a problem.
+    private static final int ALARMING_REJECTS = 20;
 
     public final LaneId id;
     public final Stage stage;
@@ -75,6 +78,7 @@ public final class LaneWorker implements AutoCloseable {
     private boolean isInformed;
     private boolean hasRehearsed;
     private long lastTickMs = Long.MIN_VALUE / 2;
+    private long askedMs = Long.MAX_VALUE;
 
     public LaneWorker(WriterContext context, LaneId id) {
         this.context = context;
@@ -190,7 +194,7 @@ public final class LaneWorker implements AutoCloseable {
 
     /// The first time that this writer's own bins wait for in an idle lane, or [Long#MAX_VALUE].
     public long awaitedMs() {
-        long awaitedMs = tenures.awaitedMs();
+        long awaitedMs = Math.min(tenures.awaitedMs(), askedMs);
         for (Cursor cursor : cursors.all()) {
             if (!cursor.sending().isEmpty()
                     && !cursor.isDeferring()
@@ -201,6 +205,11 @@ public final class LaneWorker implements AutoCloseable {
             }
         }
         return awaitedMs;
+    }
+
+    /// Names the first time that a question about a key waits for, or [Long#MAX_VALUE].
+    public void setAskedMs(long timeMs) {
+        askedMs = timeMs;
     }
 
     /// See [dev.tidewater.core.model.Layout#mayHaveStrays].
@@ -292,9 +301,19 @@ public final class LaneWorker implements AutoCloseable {
                         holdings.problems(),
                         rejecter.problems(),
                         combiner.problems(),
+                        rejectsProblem(),
                         Stream.ofNullable(bridge).flatMap(Bridge::problems))
                 .flatMap(Function.identity())
                 .toList();
+    }
+
+    private Stream<WorkerMessage.Problem> rejectsProblem() {
+        if (runner.rejectsInARow() < ALARMING_REJECTS || cursors.sendingCount() == 0) {
+            return Stream.empty();
+        }
+        String text = "its last %d inputs were all rejected; the topic %s says why"
+                .formatted(runner.rejectsInARow(), context.layout().graph().rejectsTopic());
+        return Stream.of(new WorkerMessage.Problem(id, BinSet.EMPTY, text));
     }
 
     public Collection<Holding> holdings() {

@@ -60,7 +60,8 @@ public final class Heartbeats {
                     followed,
                     problems(lanes),
                     context.state().suspects(),
-                    site));
+                    site,
+                    link.unreached()));
         }
     }
 

@@ -21,8 +21,8 @@ import java.util.concurrent.Future;
 
 /// Answers the leader's questions about a key's state. An answer waits until the bin has applied all that its lane held
 /// when the question came, so it is never older than an output or an answer that anyone has seen. Where the lane waits
-/// for
-/// frontiers, later input may be saved already, so the answer has its time.
+/// for frontiers, saved input may still be on its way to it, so its time has to pass that of the question too. That
+/// cannot be asked of a time that follows a bridge.
 public final class KeyInspector {
     /// The leader has given up by then.
     private static final long PATIENCE_MS = 5_000;
@@ -38,6 +38,12 @@ public final class KeyInspector {
         final long askedMs;
         /// The lane's time when the bin was first seen at that end. Timers before it may still be due.
         long endMs = Long.MAX_VALUE;
+        /// When the question came, unless the stage's time need not follow the clock.
+        final long presentMs;
+
+        final boolean isOfExchange;
+        /// The time that the lane has yet to pass, or [Long#MAX_VALUE].
+        long awaitedMs = Long.MAX_VALUE;
         /// In a source that waits, the events read by then lie in the agenda, at times up to this one.
         long stampMs = Long.MAX_VALUE;
 
@@ -50,6 +56,10 @@ public final class KeyInspector {
             bin = stage.binOf(hash);
             end = context.log().endOffset(stage.partition(lane.index()));
             askedMs = context.clock().nowMs();
+            isOfExchange = stage.kind() == Stage.Kind.EXCHANGE;
+            boolean mayFollowBridge =
+                    isOfExchange && context.layout().stages().stream().anyMatch(context.layout()::hasSourceTime);
+            presentMs = mayFollowBridge ? Long.MIN_VALUE : context.presentMs();
         }
 
         boolean isMetBy(Holding holding, Holding.Copy copy) {
@@ -59,7 +69,9 @@ public final class KeyInspector {
             endMs = Math.min(endMs, copy.timeMs());
             SourceOrder order = copy.cursor.order();
             stampMs = Math.min(stampMs, order.waits() ? order.stampMs() : Long.MIN_VALUE);
-            return holding.frontierMs() >= endMs && copy.bin.nextDueMs() > stampMs;
+            boolean lacksInput = (isOfExchange || order.waits()) && holding.frontierMs() <= presentMs;
+            awaitedMs = lacksInput ? presentMs : Long.MAX_VALUE;
+            return !lacksInput && holding.frontierMs() >= endMs && copy.bin.nextDueMs() > stampMs;
         }
     }
 
@@ -80,8 +92,16 @@ public final class KeyInspector {
     }
 
     public void doWork() {
+        if (unanswered.isEmpty()) {
+            return;
+        }
         unanswered.removeIf(
                 question -> tryAnswer(question) || context.clock().nowMs() - question.askedMs > PATIENCE_MS);
+        lanes.forEach((id, lane) -> lane.setAskedMs(unanswered.stream()
+                .filter(question -> question.lane.equals(id))
+                .mapToLong(question -> question.awaitedMs)
+                .min()
+                .orElse(Long.MAX_VALUE)));
     }
 
     /// Returns false while the bin is behind, or the key's cells are being read.

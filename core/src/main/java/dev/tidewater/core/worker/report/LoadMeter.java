@@ -184,6 +184,10 @@ public final class LoadMeter {
 
     private long lagMs(LaneWorker lane) {
         Cursor slowest = lane.stage.kind() == Stage.Kind.EXCHANGE ? null : slowest(lane);
+        if (slowest != null && slowest.isAtEnd() && slowest.order().waits()) {
+            // The events that it holds back lie among its timers.
+            return context.presentMs() - Math.min(context.presentMs(), slowest.nextDueMs());
+        }
         return slowest == null || slowest.isAtEnd() || slowest.timeMs() <= SourceOrder.FIRST_MS
                 ? lane.bridgeLagMs()
                 : Math.max(0, context.presentMs() - slowest.timeMs());

@@ -3,7 +3,7 @@
 import {post} from './api.js';
 import {onCommand} from './commands.js';
 import {$, facts, html, pill, show} from './dom.js';
-import {count, micros, millis, percent, plural, rate, size} from './format.js';
+import {count, micros, millis, moment, percent, plural, rate, size} from './format.js';
 import {preview} from './plans.js';
 
 // A measure without a `top` is scaled to the highest worker. One that is `reported` comes only from a worker that is up.
@@ -69,6 +69,7 @@ function drawChosen(worker) {
     'Follows': plural(worker.followedBins, 'bin'),
     'Threads': count(worker.threads),
     'Copy limit': `${size(worker.copyBytesPerSecond)}/s`,
+    ...worker.evicted && {'Last evicted': `${moment(worker.evicted.timeMs)}: ${worker.evicted.reason}`},
   }));
 }
 
