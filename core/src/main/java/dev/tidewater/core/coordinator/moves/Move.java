@@ -216,6 +216,8 @@ public final class Move {
         BinSet remaining = progress.cause() == null ? remaining(awaited.union(progress.arrived())) : BinSet.EMPTY;
         if (!remaining.isEmpty()) {
             prepare(remaining, mayAssign, rivals);
+        } else if (progress.cause() == null && isOrderedForLater()) {
+            enter(Phase.READY, "its time, in case its bins leave " + step.to().worker() + " before then");
         } else if (!awaited.isEmpty()) {
             await(awaited, mayEvict);
         } else if (!progress.arrived().isEmpty()) {
@@ -223,6 +225,13 @@ public final class Move {
         } else {
             rollBack(whyLeft(step, progress.lost()));
         }
+    }
+
+    /// Whether an operator has said where the bins are to be at a time that has yet to come.
+    private boolean isOrderedForLater() {
+        return plan.kind() == Plan.Kind.MOVE
+                && cluster.plan(planId).state() != Plan.State.CANCELLED
+                && (!mayCommit || clock.wallMs() < plan.plannedMs());
     }
 
     public static String whyLeft(Step step, boolean destinationLost) {

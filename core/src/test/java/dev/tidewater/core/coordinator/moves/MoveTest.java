@@ -206,6 +206,22 @@ class MoveTest {
     }
 
     @Test
+    void aTimedMoveIsMadeThoughAnEarlierOneHadBroughtItsBinsToTheSameWorker() {
+        Rig rig = Rig.running(3, 0);
+        long timeMs = rig.clock.wallMs();
+        for (String worker : List.of("w1", "w2", "w1")) {
+            timeMs += 4_000;
+            rig.await(rig.leader().move(0, BinSet.of(0), worker, timeMs, Start.NOW));
+        }
+        rig.run(15_000);
+
+        assertThat(rig.records(Assign.class))
+                .filteredOn(assign -> assign.cause() != null)
+                .extracting(assign -> assign.tenure().writer().worker())
+                .containsExactly("w1", "w2", "w1");
+    }
+
+    @Test
     void cancelRollsBackAndDropsTheFollowers() {
         Rig rig = Rig.running(3, 0);
         rig.writers.values().forEach(writer -> writer.copies = false);
