@@ -131,7 +131,8 @@ final class CallWatch {
     private void giveUp(String why, StackTraceElement[] stack, boolean isOwnDoing) {
         isGivenUp = true;
         if (guard.call() == call) {
-            isReplaced = guard.giveUp(new Hang(why, methodOf(stack), Failure.textOf(stack), isOwnDoing));
+            isReplaced = guard.giveUp(
+                    new Hang(why, methodOf(stack), Failure.textOf(stack), isOwnDoing, Helpers.areBusyFor(stack)));
         }
     }
 

@@ -6,7 +6,12 @@ package dev.tidewater.api.guard;
 /// @param method the innermost one of the job
 /// @param stack one frame on each line
 /// @param isOwnDoing it used up its own time and swallowed every stop; a mere wait may be the machine's fault
-public record Hang(String why, String method, String stack, boolean isOwnDoing) {
+/// @param isInPool it waited for the common pool, where another input's work may have been in its way
+public record Hang(String why, String method, String stack, boolean isOwnDoing, boolean isInPool) {
+    public Hang(String why, String method, String stack, boolean isOwnDoing) {
+        this(why, method, stack, isOwnDoing, false);
+    }
+
     /// What its input counts as having failed with.
     public Failure failure(Failure.Blame blame) {
         return new Failure(blame, new LimitExceeded.OfHang(this));

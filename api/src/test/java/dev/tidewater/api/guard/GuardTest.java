@@ -94,7 +94,7 @@ class GuardTest {
         try {
             Hang hang = hangOf(() -> loopOnHelper(isOver), SHORT).get();
 
-            assertThat(hang.why()).contains("common pool");
+            assertThat(hang.isInPool()).isTrue();
             assertThat(hang.isOwnDoing()).isFalse();
         } finally {
             isOver.set(true);

@@ -13,7 +13,7 @@ public final class HungCalls {
     public static final long RELATED_MS = 300_000;
 
     private static final int KEPT = 32;
-    private static final int WORKERS_TO_BLAME = 2;
+    private static final int WITNESSES_TO_BLAME = 2;
     /// A bin comes back to one worker only if there is no other. After so many hangs its other bins go on.
     private static final int PROCESSES_TO_SET_ASIDE = 3;
 
@@ -43,14 +43,16 @@ public final class HungCalls {
     }
 
     /// Whether its input is at fault. Any number of waits on one worker may be its machine's doing, and a wait on
-    /// another input proves nothing against this one.
+    /// another input proves nothing against this one. A busy pool is only its process's.
     public boolean isProven(HungCall call) {
-        long workers = calls.stream()
+        long witnesses = calls.stream()
                 .filter(other -> call.input() != null && call.input().equals(other.input()))
-                .map(other -> other.writer().worker())
+                .map(other -> call.hang().isInPool() && other.hang().isInPool()
+                        ? other.writer().toString()
+                        : other.writer().worker())
                 .distinct()
                 .count();
-        return call.hang().isOwnDoing() || workers >= WORKERS_TO_BLAME;
+        return call.hang().isOwnDoing() || witnesses >= WITNESSES_TO_BLAME;
     }
 
     /// Whose fault a worker takes the call for without running its input, or null if it has to run that. If another

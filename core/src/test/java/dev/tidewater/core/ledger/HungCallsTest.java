@@ -62,6 +62,16 @@ class HungCallsTest {
     }
 
     @Test
+    void aWaitForABusyPoolIsBlamedOnItsInputInASecondProcessOfTheSameWorker() {
+        Hang inPool = new Hang("", "join", "", false, true);
+        HungCall first = hang(1, "a", 0, inPool, 5);
+        assertThat(calls.blame(first, "a", rejections)).isNull();
+
+        hang(2, "a", 1, inPool, 5);
+        assertThat(calls.blame(first, "a", rejections)).isEqualTo(Failure.Blame.LIKELY);
+    }
+
+    @Test
     void anInputRunsAgainIfAnotherOfItsKeyHasBeenRejectedSince() {
         HungCall first = hang(1, "a", 0, "read");
         hang(2, "b", 0, "read");
@@ -91,15 +101,12 @@ class HungCallsTest {
     }
 
     private HungCall hang(long writer, String worker, long atMs, String method, long inputMs) {
+        return hang(writer, worker, atMs, new Hang("", method, "", false), inputMs);
+    }
+
+    private HungCall hang(long writer, String worker, long atMs, Hang hang, long inputMs) {
         HungCall call = new HungCall(
-                new Writer(writer, worker, 0),
-                atMs,
-                0,
-                inputMs,
-                InputId.of(inputMs, new byte[0]),
-                KEY,
-                null,
-                new Hang("", method, "", false));
+                new Writer(writer, worker, 0), atMs, 0, inputMs, InputId.of(inputMs, new byte[0]), KEY, null, hang);
         calls.add(call);
         return call;
     }
