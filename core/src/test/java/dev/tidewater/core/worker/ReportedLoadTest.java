@@ -35,6 +35,18 @@ class ReportedLoadTest {
     }
 
     @Test
+    void aThreadThatWasHeldUpDoesNotTakeItselfToBeLevel() {
+        rig.assign(1, SELF, Tenure.AT_ONCE);
+        rig.append(10, 1);
+        rig.pass(2_000);
+        assertThat(rig.leader.loads.getLast().lagMs()).isZero();
+
+        rig.time.nowMs += 6_000;
+        rig.work();
+        assertThat(rig.leader.loads.getLast().lagMs()).isGreaterThanOrEqualTo(5_000);
+    }
+
+    @Test
     void aJobThatRejectsEveryInputIsNotHealthy() {
         rig.assign(1, SELF, Tenure.AT_ONCE);
         for (int second = 1; second <= 60; second++) {

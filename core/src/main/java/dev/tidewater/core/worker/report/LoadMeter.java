@@ -133,7 +133,10 @@ public final class LoadMeter {
                 stateBytes,
                 latencyMs.getValueAtPercentile(50) * 1000,
                 takeP99Us(latencyMs),
-                lanes.stream().mapToLong(this::lagMs).max().orElse(0),
+                lanes.stream()
+                        .mapToLong(lane -> Math.max(lagMs(lane), unseenMs(lane, elapsedMs)))
+                        .max()
+                        .orElse(0),
                 context.state().diskBytes(),
                 context.account()
                         .take(
@@ -180,6 +183,12 @@ public final class LoadMeter {
             detailedBins = bins;
         }
         countedMs = nowMs;
+    }
+
+    /// A thread that has missed a report has not looked at its lanes' ends for as long, and may only seem to be there.
+    private static long unseenMs(LaneWorker lane, long sinceReportMs) {
+        boolean isHeldUp = sinceReportMs >= 2 * REPORT_MS && lane.stage.kind() == Stage.Kind.SOURCE;
+        return isHeldUp && slowest(lane) != null ? sinceReportMs - REPORT_MS : 0;
     }
 
     private long lagMs(LaneWorker lane) {
