@@ -1,9 +1,8 @@
-# E6: A takeover leaves no record in the status
-
-**Open.**
+# E6: A takeover left no record in the status
 
 - **Found by** the outside test of operators' views.
-- **How it shows.** Only the leader's log says which worker was evicted, when and why. A change of leader wipes the chart.
-- **Cause.** The reason is in the ledger, and no view reads it.
-- **What was tried.** No fix yet.
-- **Test.** `ShortfallsTest.theStatusSaysWhyAWorkerWasEvicted` is expected to fail.
+- **How it showed.** Only the leader's log said which worker was evicted, when and why.
+- **Cause.** No view showed the reason.
+- **Fix.** The status, the command and the page show each worker's last eviction. Like the chart, that lasts only for the leader's term. `owners --history` keeps the takeovers themselves.
+- **Cost.** None.
+- **Test.** `SparesTest.theStatusSaysWhyAWorkerWasEvicted`

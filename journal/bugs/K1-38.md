@@ -4,4 +4,5 @@
 - **Cause.** A call runs on the thread of all its bins, and each hang costs a restart.
 - **Still open.** The fix of [K1-11](K1-11.md) made it worse: two records that hang held other keys for 42 s. Shorter limits reject good inputs. A fix
   has to run suspects on another thread or process, which was not tried.
+- **A suspected livelock.** Six inputs that loop, sleep or hang once gave no output for 170 s. A second run of that script decided all six in 65 s.
 - **Test.** `HungCallsTest.fiveInputsThatHangAreDecidedWithinThirtySeconds` is expected to fail.

@@ -21,8 +21,6 @@ These tests were changed together with a fix. A review by someone who did not ma
 
 | Test | What it lost |
 |---|---|
-| `GuardTest` | It watches 0.5 s of a wait of 10 s, and no wait in native code. |
-| `HungCallsTest` | The cases for the method's name and for the window of time. |
 | `ManualTest.totals`, `MergesTest` | Their cases for combined totals and for a bad value check less. |
 | `FinishedRun` | It is pinned to format 3, and needs a fixture under the fourth rules as well. |
 | `RejecterTest` | The takeover without a mark. |

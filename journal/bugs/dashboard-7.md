@@ -1,9 +1,8 @@
-# dashboard-7: A job that rejects every input looks healthy
-
-**Open.**
+# dashboard-7: A job that rejected every input looked healthy
 
 - **Found by** the outside test of the dashboard.
-- **How it shows.** With only malformed input, the page and `status` say "running".
-- **Cause.** Workers do not report ordinary rejects.
-- **What was tried.** The page now counts the bins with no standby, which was the other half. Rejects have no fix yet.
-- **Test.** `ReportedLoadTest.aJobThatRejectsEveryInputIsNotHealthy` is expected to fail.
+- **How it showed.** With only malformed input, the page and `status` said "running". The page did not count the bins with no standby either.
+- **Cause.** Workers did not report ordinary rejects.
+- **Fix.** A writer reports a problem while the last 20 or more inputs of a lane were all rejected. The page counts the bins with no standby.
+- **Cost.** None.
+- **Test.** `ReportedLoadTest.aJobThatRejectsEveryInputIsNotHealthy`

@@ -6,6 +6,6 @@
   So it also missed a parallel stream whose loop ran on another thread.
 - **Fix.** Every such wait counts as sleep. While the call waits for a task and some thread of a pool wants to run, it counts only as fast as the
   busiest of those runs (`Helpers`), so that a starved machine rejects nothing. The script's input now costs one record.
-- **Still open.** The stop ends only the call. A loop on a thread of the pool goes on until the worker restarts, which is part of [K1-12](K1-12.md).
+- **It caused** [order-3](order-3.md).
 - **Cost.** None seen.
 - **Test.** `GuardTest.aCallThatSleepsForEverIsStopped` and `aCallIsStoppedWhoseParallelStreamLoopsOnAnotherThread`

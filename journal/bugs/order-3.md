@@ -1,10 +1,9 @@
-# order-3: After one input loops in a future, good inputs are rejected
-
-**Open.**
+# order-3: After one input looped in a future, good inputs were rejected
 
 - **Found by** the outside test of the fixes to calls.
-- **How it shows.** On a worker with two processors, one input loops in `CompletableFuture.supplyAsync`, and is rejected. The two good inputs after it are rejected too.
-- **Cause.** The loop keeps the common pool's only thread ([K1-12](K1-12.md)), and since [jobs-16](jobs-16.md) a wait for the pool counts as the call's.
-- **What was tried.** No fix yet. That of jobs-16 stays, since its bug hung every worker in turn.
-- **A lead, seen once.** Six inputs that loop or hang, in a job that had just started, gave no reject and no output for 170 s.
-- **Test.** That of K1-12, in `UndecidedCallsTest`, which shows only that a stopped call's work is left behind.
+- **How it showed.** On a worker with two processors, one input looped in `CompletableFuture.supplyAsync`, and was rejected. The two good inputs after it were rejected too.
+- **Cause.** A stop reaches only the call's own thread. The loop kept the common pool's only thread, and since [jobs-16](jobs-16.md) a wait for the pool counts as the call's.
+- **Fix.** A call that passes its limit in a future or a parallel stream while the pool is busy is a hang: the worker restarts, which empties the pool. Its input is rejected once it has hung in two processes.
+- **Tried first.** Two workers as witnesses, as for other waits. That left the outside script's only worker waiting for good.
+- **Cost.** Availability. Such an input costs two waits of 10 s and two restarts, where it cost one wait.
+- **Test.** `GuardTest.aCallThatLeavesALoopInTheCommonPoolCostsTheProcessAndProvesNothingAgainstItsInput`, and `HungCallsTest`
