@@ -25,7 +25,9 @@ import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Site;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.wire.Control;
@@ -174,6 +176,29 @@ class TakeoverTest {
         rig.run(2_000);
 
         assertThat(rig.bins()).containsExactly(123, 125);
+    }
+
+    @Test
+    void andToAnotherMachineIfThereIsOne() {
+        Rig rig = Rig.running(2, 0);
+        rig.writers.values().forEach(writer -> writer.site = new Site("", "sick"));
+        Assign first = rig.records(Assign.class).getFirst();
+        Writer hung = first.tenure().writer();
+        int bin = first.bins().firstFrom(0);
+        rig.startWriter("near").site = new Site("", "sick");
+        rig.startWriter("other").site = new Site("", "well");
+        rig.run(1_000);
+        Hang hang = new Hang("it waited", "read", "", false);
+        LedgerCodec.append(
+                new MemoryLog(rig.topics, 99, rig.clock).appender(rig.layout.ledger(new LaneId(0, 0))),
+                new LedgerRecord.Hung(new HungCall(hung, 0, bin, 5, InputId.of(5, new byte[0]), 0, null, hang)));
+        rig.kill(hung.worker());
+        rig.run(2_000);
+
+        assertThat(rig.records(Assign.class))
+                .filteredOn(assign -> assign.bins().equals(BinSet.of(bin)))
+                .extracting(assign -> assign.tenure().writer().worker())
+                .containsExactly("other");
     }
 
     @Test

@@ -12,7 +12,9 @@ import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Site;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.plan.Slot;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -215,11 +217,21 @@ public final class Placer {
                 List<Member> others = takers.stream()
                         .filter(taker -> !taker.worker().equals(call.writer().worker()))
                         .toList();
-                spread(lane, BinSet.of(call.bin()), others, false);
+                spread(lane, BinSet.of(call.bin()), offMachineOf(call.writer(), others), false);
                 rest = others.isEmpty() ? rest : rest.minus(BinSet.of(call.bin()));
             }
         }
         return rest;
+    }
+
+    /// Those that run on another machine than a writer's, or all if none does.
+    private List<Member> offMachineOf(Writer writer, List<Member> takers) {
+        Member known = roster.find(Slot.of(writer));
+        Site site = known == null ? Site.UNKNOWN : known.heartbeat().site();
+        List<Member> far = takers.stream()
+                .filter(taker -> taker.heartbeat().site().distanceTo(site) != Site.Distance.PROCESS)
+                .toList();
+        return far.isEmpty() ? takers : far;
     }
 
     /// Gives bins to the new writer on the old one's thread, whose disk is warm. Returns the rest.
