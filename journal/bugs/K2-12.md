@@ -2,6 +2,14 @@
 
 - **Found by** `experiments/power-cut`.
 - **`replicated`** is no longer chosen by default: see [LESS-2](LESS-2.md). An operator who sets it asks for acknowledgements from memory.
-- **The store is not fixed, and no client can fix it.** S3's protocol has no request to sync, and no answer that says whether one happened. A store that acknowledges from memory
-  gives the same answers as one that syncs, up to the cut, so no check can refuse it. What is left is the repair from workers' disks, and the condition in `docs/deploying.md`.
-- **Test.** `DamagedStoreTest.aPowerCutLosesNothingThoughTheStoreDoesNotSync`, which is expected to fail.
+- **Cause.** No client can tell whether a store has synced. Older checkpoints were deleted seconds after newer ones were acknowledged, so a cut could take both.
+- **Fix.** A [reserve](K2-16.md) replaces older ones only after five minutes in the store. Bins go back to one that is on disk, and replay.
+- **Cost.** See [K2-16](K2-16.md).
+- **Test.** `RestoredStoreTest.aPowerCutThatKeepsTheDeletionsAndNotTheWritesLosesNothing` and `ReservesTest`
+
+## Still open
+
+A reserve does not hold input back, since `input-retention` is what bounds the brokers' disks. The default of a day covers it, and a few minutes do not.
+A store that takes over five minutes to write is not covered either.
+
+`DamagedStoreTest.aPowerCutLosesNothingThoughTheStoreDoesNotSync` is expected to fail. It trims input within seconds, and loses every file and disk. Nothing is then left to compute the state from.

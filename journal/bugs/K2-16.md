@@ -1,9 +1,11 @@
-# K2-16: Older checkpoints from a restored store are not used
+# K2-16: Older checkpoints from a restored store were not used
 
-Open. Found by a reading of the journal, and shown in the simulator.
-
-The ledger keeps only a bin's current, previous and pinned checkpoints. With those gone and the lane's start trimmed, the bin waits, and gives no wrong answer.
-A fix needs the older checkpoint's offset, which no manifest holds, and a ledger that accepts it as a base (`BinStatus.keeps`). That would change how
-existing ledgers read, and was not tried.
-
-Test: `RestoredStoreTest`, expected to fail.
+- **Found by** a reading of the journal, and shown in the simulator.
+- **How it showed.** With the store put back, the workers' disks gone and the lane's start trimmed, bins waited for good.
+- **Cause.** Only the ledger said at which offset a checkpoint stands, and it forgets all but the current, previous and pinned ones.
+- **Fix.** The sweeps keep a *reserve* in each lane's folder: a file that describes the checkpoints that were current, and keeps their files from collection. A backup
+  therefore explains itself. If a bin's current checkpoint is damaged, the leader records `Recalled`, and the bin may build on a reserve until it next publishes.
+  A reserve from before an accepted loss is not used, since offsets and terms have changed.
+- **Ruled out.** The logbook's pages name checkpoints too, but a leader replaces them within seconds of a restore.
+- **Cost.** The store holds up to two more sets of checkpoints, which share their unchanged files. A ledger record and a file in format 4. Backups by earlier releases have no reserve.
+- **Test.** `RestoredStoreTest`, which now has a janitor, as every real leader does. On a running cluster, all 2,100 answers were right after such a restore.

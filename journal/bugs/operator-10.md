@@ -1,9 +1,8 @@
-# operator-10: Two jobs that are created at once can share a store
-
-**Open.**
+# operator-10: Two jobs that were created at once could share a store
 
 - **Found by** reading the code, in the outside test of the operator's tools. It was not run on a cluster.
-- **How it shows.** If two `create`s race for one store, the loser's waiting nodes still start on it, and the jobs overwrite each other's `logbook/` pages. Nodes do not notice a wrong `store-route` either.
-- **Cause.** `JobCreation.ensure` writes the job's record before it claims the store, and nodes never check the claim.
-- **What was tried.** No fix was tried.
-- **Test.** `RacingCreationsTest.theNodesOfAJobThatLostTheRaceForItsStoreCannotOpenIt` is expected to fail. It shows that the loser can open the store, and starts no node.
+- **How it showed.** If two `create`s raced for one store, both could claim it, and a loser's waiting nodes still started on it.
+- **Cause.** A claim was a listing and then a write, and nodes never checked it.
+- **Fix.** A claimant leaves a bid and then looks for others, so at most one wins. Each node's `ClaimedStore` checks the claim before its first request, and counts another job's store as away. That covers a `store-route` to another job's store too.
+- **Cost.** One listing for each store that a process opens. Two rivals can both be refused, and one is then run again.
+- **Test.** `RacingCreationsTest`. It expects the refusal at the first use and not on opening, since a node must start while the store is away.

@@ -1,9 +1,9 @@
-# store-1: Spare files fill a disk, and a move waits
-
-**Open.**
+# store-1: Spare files filled a disk, and a move waited
 
 - **Found by** the outside test of the fixes to the store.
-- **How it shows.** With `cleanup-interval = 1h`, moves to and fro fill a worker's disk with replaced files. The next move to it waits with "No space left on device". By the code, a lane that is damaged beyond repair does the same.
-- **Cause.** It is new with the fix of [K2-5](K2-5.md). A spare file goes only after a later sweep has found the store whole, and a full disk asks for none.
-- **What was tried.** No fix yet. That of K2-5 stays, since its bug lost state.
-- **Test.** `BackendTest.soTheyDoBetweenRareSweepsOfTheStore` is expected to fail.
+- **How it showed.** With `cleanup-interval = 1h`, moves to and fro filled a worker's disk with replaced files. The next move to it waited with "No space left on device".
+- **Cause.** It was new with the fix of [K2-5](K2-5.md). A spare file goes only after a later sweep has found the store whole, and a full disk asked for none.
+- **Fix.** A worker whose spare files outgrow their room, or whose write fails, says so in its heartbeats. The leader then begins a round every 5 s. Large lanes still rest between sweeps.
+- **Ruled out.** Dropping a bin's spare files when it is restored again: that restore may be of an older checkpoint, because the store has lost the newer one.
+- **Cost.** More sweeps while a disk is crowded. While any lane is damaged, spare files still stay on purpose, since they may be what repairs it.
+- **Test.** `BackendTest.soTheyDoBetweenRareSweepsOfTheStore`. It and its sibling now take their notices from a real `StoreHealth`, with the bounds unchanged.
