@@ -24,6 +24,5 @@ These tests were changed together with a fix. A review by someone who did not ma
 | `ManualTest.totals`, `MergesTest` | Their cases for combined totals and for a bad value check less. |
 | `FinishedRun` | It is pinned to format 3, and needs a fixture under the fourth rules as well. |
 | `RejecterTest` | The takeover without a mark. |
-| `BackendTest` | Its notices of checkpoints are not those of a real worker. The earlier form is the failing test of [store-1](store-1.md). |
 
 `experiments/outside-check/own-jobs/totals.py` and `experiments/old-codecs/run` still expect the behaviour of 0.3.0.
