@@ -3,12 +3,18 @@ package dev.tidewater.sim;
 import static dev.tidewater.sim.world.Scheduler.MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Loss;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Site;
+import dev.tidewater.core.model.Writer;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.WorkerNode;
@@ -18,6 +24,7 @@ import dev.tidewater.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -216,6 +223,64 @@ class AcceptedLossTest {
 
             assertThat(bridged.output()).containsExactly("a 1", "b 2", "next 3", "c 4");
         }
+    }
+
+    @Test
+    void lostCopiesAreAcceptedOnlyOnceNoOlderNodeIsLeft() {
+        try (Scene bridged = Scene.bridged(Setup.standard(2, 1).withStandbys(1), Formats.THIRD)) {
+            AtomicBoolean isOlderThere = new AtomicBoolean(true);
+            WorkerMessage older = new WorkerMessage.Heartbeat(
+                    new Writer(999, "older", 0),
+                    Formats.THIRD,
+                    Formats.THIRD,
+                    true,
+                    true,
+                    0,
+                    0,
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    Site.UNKNOWN);
+            bridged.world
+                    .scheduler()
+                    .every(
+                            100 * MS,
+                            () -> bridged.cluster.leaders().stream()
+                                    .filter(_ -> isOlderThere.get())
+                                    .forEach(node -> node.run(leader -> leader.onMessage(older))));
+            SimPartition home = bridged.world.input(new LaneId(0, 0));
+            bridged.pass(15);
+            bridged.send("key", "a");
+            bridged.pass(10);
+            bridged.source.trim(bridged.source.end());
+            long end = home.end();
+            bridged.send("key", "b");
+            bridged.pass(10);
+            loseJustBefore(bridged, home, end, "next");
+
+            assertThatThrownBy(bridged::acceptLosses).hasMessageContaining("first upgrade every node");
+            isOlderThere.set(false);
+            bridged.pass(20);
+            bridged.acceptLosses();
+
+            assertThat(bridged.output()).containsExactly("a 1", "b 2", "next 3");
+        }
+    }
+
+    @Test
+    void noUpgradeIsTakenWhileTheClustersLedgerMayLackOne() {
+        SimPartition ledger =
+                scene.world.brokers().partition(scene.world.layout().clusterLedger());
+        long end = ledger.end();
+        scene.cluster.coordinators().forEach(Node::kill);
+        scene.cluster.coordinators().forEach(Node::start);
+        scene.pass(10);
+        stopAll();
+        scene.world.brokers().goBack(ledger, end);
+        startAll();
+
+        assertThatThrownBy(() -> scene.leader().upgrade(JobVersion.FIRST + 1, "next", 0))
+                .hasMessageContaining("accept-loss");
     }
 
     @Test

@@ -16,6 +16,7 @@ import dev.tidewater.api.ValueState;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -82,12 +83,17 @@ final class Scene implements AutoCloseable {
 
     /// The same, with `in` read through a bridge.
     static Scene bridged(Setup setup) {
-        return new Scene(setup, 1, new Keeping("job", true, false, Scene::count));
+        return bridged(setup, Formats.NEWEST);
+    }
+
+    /// The same, for a job that was created with a format.
+    static Scene bridged(Setup setup, int format) {
+        return new Scene(setup, 1, new Keeping("job", true, false, Scene::count), format);
     }
 
     /// The same with two lanes, whose events a later stage counts under one key.
     static Scene bridgedAndRekeyed(Setup setup) {
-        return new Scene(setup, 2, new Keeping("job", true, true, Scene::count));
+        return new Scene(setup, 2, new Keeping("job", true, true, Scene::count), Formats.NEWEST);
     }
 
     private static String count(String before) {
@@ -96,12 +102,12 @@ final class Scene implements AutoCloseable {
 
     /// @param step gives a key's next text from its last, which is empty at first
     Scene(Setup setup, int lanes, UnaryOperator<String> step) {
-        this(setup, lanes, new Keeping("job", false, false, step));
+        this(setup, lanes, new Keeping("job", false, false, step), Formats.NEWEST);
     }
 
-    private Scene(Setup setup, int lanes, Keeping job) {
+    private Scene(Setup setup, int lanes, Keeping job, int format) {
         Map<String, List<Long>> starts = job.isBridged() ? Map.of("in", List.of(0L)) : Map.of();
-        Layout layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(lanes, 4, 1, 1, "secret", starts));
+        Layout layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(lanes, 4, 1, 1, "secret", starts, format));
         world = World.of(layout, setup, new Scheduler(null), new Dice(1));
         cluster = new Cluster(world);
         source = world.brokers().partition(new Partition("in", 0));

@@ -65,6 +65,15 @@ public final class Upgrader {
     }
 
     public CompletableFuture<JobVersion> upgrade(int number, String id, long atMs) {
+        if (mayHaveLostVersions()) {
+            throw lanes.stream().allMatch(lane -> lane.hold() == Lane.Hold.HALTED)
+                    ? new RefusedException(
+                            RefusedException.Kind.INVALID,
+                            "Kafka has lost records, and perhaps versions; first see `tidewater accept-loss`")
+                    : new RefusedException(
+                            RefusedException.Kind.NOT_LEADER,
+                            "the leader is still looking for losses; try again shortly");
+        }
         if (number != JobVersion.FIRST + ledger.state().upgrades().size() + 1
                 || ledger.hasUnread(ClusterRecord.Upgraded.class)) {
             throw new RefusedException(
@@ -79,6 +88,12 @@ public final class Upgrader {
         return ledger.decide(new ClusterRecord.Upgraded(version), () -> version);
     }
 
+    /// Every lane is held until the cluster's ledger is known to be whole. A lost version's number must not be given
+    /// again.
+    private boolean mayHaveLostVersions() {
+        return lanes.stream().noneMatch(lane -> lane.hold() == Lane.Hold.NONE);
+    }
+
     /// Gives a job of an earlier release the newest [Rules], once no older node can read any of its lanes. That is one
     /// more version of the newest code. It begins after that code does, which it would otherwise start early.
     public void reviewRules() {
@@ -86,6 +101,7 @@ public final class Upgrader {
         if (newest.rulesIn(layout.spec()) < Rules.NEWEST
                 && ledger.state().format() >= Rules.NEWEST
                 && !ledger.hasUnread(ClusterRecord.Upgraded.class)
+                && !mayHaveLostVersions()
                 && lanes.stream().allMatch(lane -> mayFollow(newest, lane))) {
             long fromMs = Math.max(clock.wallMs() + NOTICE_MS, newest.fromMs() + 1);
             ledger.decide(
