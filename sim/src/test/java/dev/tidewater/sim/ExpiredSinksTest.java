@@ -120,7 +120,6 @@ class ExpiredSinksTest {
     }
 
     @Test
-    @KnownBug(id = "losses-4", failsWith = "the losses of an idle job")
     void anIdleJobGoesOnByItselfThoughItWasKilledJustAfterATakeover() {
         try (Scene scene = running(2)) {
             scene.pass(15);

@@ -314,10 +314,27 @@ public final class LaneLedger {
                 cuts.set(bin, last.parkedBefore(fenceOffsets));
             }
         }
+        List<Long> markersFrom = fenced.markersFrom();
+        if (markersFrom != null) {
+            all().stream().forEach(bin -> passMarkers(bin, markersFrom, fenced.offsets()));
+        }
         unscanned = unscanned.union(headed);
         Predicate<Tenure> its = tenure -> tenure.writer().id() == writer;
         return new Verdict(
                 true, statuses.update(statuses.where(status -> status.hasTenure(writer)), status -> status.ended(its)));
+    }
+
+    /// Markers expire like output, and a scan could then not tell them from it. So none is to begin among them.
+    private void passMarkers(int bin, List<Long> firsts, List<Long> lasts) {
+        Mark.Place place = marks.place(bin);
+        Cut known = lastCut(bin).scannedFrom(statuses.get(bin).current().sinkOffsets());
+        List<Long> starts = (place == null ? known : known.scannedFrom(place.sinkOffsets())).sinkOffsets();
+        cuts.set(
+                bin,
+                lastCut(bin)
+                        .scannedFrom(IntStream.range(0, starts.size())
+                                .mapToObj(sink -> starts.get(sink) >= firsts.get(sink) ? lasts.get(sink) + 1 : 0)
+                                .toList()));
     }
 
     private Verdict onPublished(Published publication) {

@@ -94,7 +94,18 @@ public sealed interface LedgerRecord {
     /// Ends an evicted writer's tenures.
     ///
     /// @param offsets of its fence in each of the lane's sinks
-    record Fenced(long writer, List<Long> offsets) implements LedgerRecord {}
+    /// @param markersFrom for each sink, an offset from which it holds only markers up to that fence, or null
+    record Fenced(
+            long writer,
+            List<Long> offsets,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            List<Long> markersFrom)
+            implements LedgerRecord {
+        public Fenced(long writer, List<Long> offsets) {
+            this(writer, offsets, null);
+        }
+    }
 
     /// Makes a checkpoint current for the bins of its parts.
     record Published(Checkpoint checkpoint, List<Part> parts) implements LedgerRecord {}

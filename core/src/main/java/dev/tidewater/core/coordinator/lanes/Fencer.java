@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /// Fences evicted writers on a lane's sinks and on the exchanges that it feeds, and records that once every fence has
@@ -30,6 +31,7 @@ public final class Fencer {
     private final Clock clock;
     private final Function<Lane, BooleanSupplier> clearance;
     private final Map<Fence, Attempt> attempts = new LinkedHashMap<>();
+    private final Markers markers = new Markers();
     private final Map<Fence, String> failures = new LinkedHashMap<>();
 
     /// @param clearance starts what else has to come before a lane's next owners, and tells when they may start
@@ -42,6 +44,9 @@ public final class Fencer {
 
     /// Starts on the evictions that a settled lane shows as unfenced, whichever leader made them.
     public void onSettled(Lane lane) {
+        if (lane.hold() == Lane.Hold.HALTED) { // A sink that has gone back gives out its offsets again.
+            layout.stage(lane.id().stage()).sinks(lane.id().index()).forEach(markers::forget);
+        }
         for (long writer : lane.ledger().unfenced()) {
             attempts.computeIfAbsent(new Fence(lane.id(), writer), fence -> attempt(lane, fence));
         }
@@ -54,10 +59,28 @@ public final class Fencer {
     /// Gives the offset of each marker, with the sinks' first.
     List<CompletableFuture<Long>> place(Fence fence) {
         return Stream.concat(
-                        sinksOf(fence).stream(),
-                        layout.exchangesFedBy(fence.lane().stage()).stream())
-                .map(partition -> log.fence(partition, fence.writer()))
+                        sinksOf(fence).stream().map(sink -> placeIn(sink, fence.writer())),
+                        layout.exchangesFedBy(fence.lane().stage()).stream()
+                                .map(exchange -> log.fence(exchange, fence.writer())))
                 .toList();
+    }
+
+    private CompletableFuture<Long> placeIn(Partition sink, long writer) {
+        CompletableFuture<Long> marker = log.fence(sink, writer);
+        var _ = marker.thenAccept(offset -> markers.add(sink, offset));
+        return marker;
+    }
+
+    private void record(Lane lane, Fence fence, List<CompletableFuture<Long>> placed) {
+        List<Partition> sinks = sinksOf(fence);
+        List<Long> offsets =
+                placed.stream().limit(sinks.size()).map(CompletableFuture::join).toList();
+        lane.fenced(
+                fence.writer(),
+                offsets,
+                IntStream.range(0, sinks.size())
+                        .mapToObj(sink -> markers.firstOfRun(sinks.get(sink), offsets.get(sink)))
+                        .toList());
     }
 
     private List<Partition> sinksOf(Fence fence) {
@@ -78,13 +101,7 @@ public final class Fencer {
                     .filter(CompletableFuture::isCompletedExceptionally)
                     .findFirst();
             if (failed.isEmpty()) {
-                attempt.lane()
-                        .fenced(
-                                fence.writer(),
-                                attempt.markers().stream()
-                                        .limit(sinksOf(fence).size())
-                                        .map(CompletableFuture::join)
-                                        .toList());
+                record(attempt.lane(), fence, attempt.markers());
                 each.remove();
                 failures.remove(fence);
                 worked = true;

@@ -260,8 +260,8 @@ public final class Lane {
         }
     }
 
-    void fenced(long writer, List<Long> offsets) {
-        decide(new Fenced(writer, offsets));
+    void fenced(long writer, List<Long> offsets, List<Long> markersFrom) {
+        decide(new Fenced(writer, offsets, markersFrom));
     }
 
     void raiseFormat(int format) {
