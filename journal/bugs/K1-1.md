@@ -6,13 +6,6 @@
 - **Fix.** An exchange's frontier names its leader's term, and counts only until a later term is in the lane (`ExchangeTime`). A new leader tells each lane its term before it records a fence for a sender.
   It starts with no reports, and heeds a lane's only once it knows that lane's evictions.
 - **Cost.** A new control record and a field in checkpoints, both of format 4. After a change of leader, later stages wait for the senders' ledgers, and a sender's takeover for one append to every exchange.
-- **Not covered.** An append of the same leader that lands after its log has failed and been replaced. And if every ledger loses two elections that an exchange keeps,
-  later stages wait until the term has caught up.
-- **Tests.** `DeposedFrontierTest`, `TakeoverTest.norBeforeTheExchangesIgnoreADeposedLeadersFrontiers`, `AggregatorTest.aNewTermStartsWithNoReports`.
-
-## Still open
-
-The two cases under "Not covered". In the first a record could be dropped, and in the second later stages wait. No fix was tried.
-
-`DeposedFrontierTest.laterStagesGoOnIfAnExchangeKnowsALaterTermThanTheLedgers` is expected to fail.
-It shows the second case, with a planted frontier of a later term. The first comes from reasoning alone, and has no test.
+- **Two more cases.** An append could land after its aggregator's log had failed and been replaced, so the leader now claims a new term then, and records no fence meanwhile. That costs an election.
+  And if every ledger had lost elections that an exchange kept, later stages waited. The exchange's bins now take a checkpoint, which names that term, and the leader claims the next.
+- **Tests.** `DeposedFrontierTest`, `TakeoverTest.norBeforeTheExchangesIgnoreADeposedLeadersFrontiers` and `anAppendOfAnAggregatorThatHasBeenReplacedDoesNotCount`, `AggregatorTest.aNewTermStartsWithNoReports`.

@@ -1,10 +1,17 @@
 # K2-49: an event whose copy is lost can have its output twice
 
-**Open.** Found by reading the journal: an invariant of the simulator leaves copied events out.
+**Open** only where the lane has no last checkpoint.
 
-- **How it shows.** A home lane loses a copy that has had its output. The original survives, and a bridge or a forwarder copies it again. State counts it once, but it has a second output.
-- **What was tried.** With the comparison of [K2-8](K2-8.md), the invariant was run with those events included. Two of 56 seeds still had repeats.
-- **Why.** The lane's time has moved on when the second copy lands, so its output has another time, and may have another value. Outputs do not name their input, so nothing matches the two.
-  Dropping the copy would lose a surviving event from the state.
-- **Since then.** [losses-5](losses-5.md) keeps a bridge's lane from moving on, which mended the test's first scene. The test now has a record that is stamped 5 s ahead, whose output still comes twice.
-- **Test.** `AcceptedLossTest.anEventThatIsCopiedAgainHasOneOutput` is expected to fail.
+- **Found by** reading the journal: an invariant of the simulator leaves copied events out.
+- **How it showed.** A home lane lost a copy that had had its output. The original was copied again, got another time, and had a second output.
+- **Fix.** The last checkpoint of [late-3](late-3.md). The bin then drops the second copy.
+- **Test.** `AcceptedLossTest.anEventThatIsCopiedAgainHasOneOutput`
+
+## Still open
+
+If the owner has ended too, a record that was late or stamped ahead gets another time as a second copy. Its output comes twice, and it can fall in two windows. With the worker killed, the script of late-3 had 300 in the windows for 250 inputs.
+
+The first time came from the clock, and only the lost copy held it. Outputs could name their inputs, but a window's result has many. Dropping the second copy would lose it from the state.
+An exact answer needs each copy's time in a second log before the copy is sent, which was not built.
+
+`anEventThatIsCopiedAgainHasOneOutputThoughItsOwnerHasEnded` is expected to fail.

@@ -10,9 +10,5 @@
 - **Failed attempt.** Finishing only the scans that had begun missed a stop that came between the assignment and the fence.
 - **Cost.** A record of format 4, and one request for the sinks' ends beside each scan. Until a job's format has risen, a stop during a replay is as before.
 - **Tests.** `ExpiredSinksTest.aStopBeforeTheBinsSendAgainIsAsGoodAsAny`, `LaneLedgerTest.aBinThatIsReleasedToAStoppedWriterIsParkedToo`.
-
-## Still open
-
-`down` exits with 0 although it has named a worker that could not record where its output ends. A script does not notice. No fix was tried.
-
-`LocalClusterTest.downFailsIfAWorkerCouldNotRecordWhereItsOutputEnds` is expected to fail.
+- **The exit code.** `down` named such a worker and exited with 0. It now fails, after it has stopped every node, and does so until that worker has been started again.
+  `LocalClusterTest.downFailsIfAWorkerCouldNotRecordWhereItsOutputEnds` shows it.

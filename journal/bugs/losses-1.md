@@ -5,5 +5,5 @@
 - **Cause.** If a copy had reached the lane after the loss, the bins passed over all since their checkpoints, and counted on the bridge to copy it again.
 - **Fix.** They replay up to the loss, and pass over only what came between it and the acceptance. The rewind records where that ends.
 - **Cost.** A field in a rewind, in format 4. A copy that landed between the loss and the halt counts only if its original is still there at the acceptance.
-  Until every node of an upgraded job is new, an acceptance still passes over all since the checkpoints.
-- **Test.** `AcceptedLossTest.copiesThatSurvivedCountThoughTheirOriginalsAreGone`
+  Older workers cannot pass over a part of a lane, so a loss of copies is accepted only once every node is new.
+- **Tests.** `AcceptedLossTest.copiesThatSurvivedCountThoughTheirOriginalsAreGone` and `lostCopiesAreAcceptedOnlyOnceNoOlderNodeIsLeft`

@@ -1,6 +1,6 @@
 # record-3: after `accept-loss`, a bridge skipped inputs that had survived
 
-**Open** for misplaced events.
+**Open** for misplaced events that no checkpoint has.
 
 - **Found by** the outside test of the core.
 - **How it showed.** The brokers' disks went back to when a bridge had a backlog. All 1,100 inputs were still in the bridged topic, and 100 were counted.
@@ -9,7 +9,8 @@
 - **Failed attempt.** That alone still lost input if the ferry's next batch had reached the lane after the loss: the lost copies then looked like repeats. The bins now pass over what has come since the loss,
   and get it anew. Passing over all since their checkpoints caused [losses-1](losses-1.md).
 - **Cost.** The lane's new input waits until the whole topic has been read again.
-- **What is left.** A second copy may get a later time, and its output then comes twice, as in [K2-49](K2-49.md).
-  Nothing forwards a misplaced event again if only its home lane has lost the copy, so state can lack it. `AcceptedLossTest.aMisplacedEventWhoseCopyIsLostCountsOnce` is expected to fail. No fix was tried:
-  the other lanes would have to go back to before that copy, which their checkpoints may have passed. An exchange's lost records should be alike, and were not run.
-- **Tests.** `AcceptedLossTest.aBridgeCopiesAgainWhatItsHomeLaneHasLost` and `aBridgesLostCopiesCountThoughALaterOneHasReachedTheirLane`
+- **Misplaced events, and an exchange's records.** Those that a bin had read stay in the last checkpoint of [late-3](late-3.md).
+- **What is left.** If the owner has ended too, or had yet to read the copy, nothing forwards a misplaced event again. An exchange's lost records are alike.
+  The sender's checkpoints may have passed it, and later copies make it look like a repeat. It would take a halt of the whole source and a reading of all its lanes, which was not built.
+  `AcceptedLossTest.aMisplacedEventWhoseCopyIsLostCountsOnceThoughItsOwnerHasEnded` is expected to fail.
+- **Tests.** `AcceptedLossTest.aBridgeCopiesAgainWhatItsHomeLaneHasLost`, `aMisplacedEventWhoseCopyIsLostCountsOnce` and `aBridgesLostCopiesCountThoughALaterOneHasReachedTheirLane`
