@@ -18,4 +18,4 @@
 
 With no last checkpoint, nothing that is left says which records were copied in the second after the last progress. One that is stamped in that second is taken for a second copy, and is dropped if it is new.
 A late record from before that progress is dropped if the lane had yet to apply it. An exact answer needs each copy's time in a second log before the copy is sent.
-`AcceptedLossTest.aLaterStageCountsLateInputThatItsSenderHadYetToApply` is expected to fail.
+`AcceptedLossTest.aLaterStageCountsInputThatIsLateByLittleThoughItsSenderHasEnded` is expected to fail.

@@ -240,7 +240,8 @@ class AcceptedLossTest {
                     List.of(),
                     List.of(),
                     List.of(),
-                    Site.UNKNOWN);
+                    Site.UNKNOWN,
+                    List.of());
             bridged.world
                     .scheduler()
                     .every(
@@ -356,6 +357,31 @@ class AcceptedLossTest {
             bridged.pass(10);
 
             assertThat(bridged.output()).containsExactly("first 1", "copied twice 2", "late 3", "last 4");
+        }
+    }
+
+    @Test
+    @KnownBug(id = "late-3", failsWith = "input that is late by little")
+    void aLaterStageCountsInputThatIsLateByLittleThoughItsSenderHasEnded() {
+        try (Scene bridged = Scene.bridgedAndRekeyed(Setup.standard(2, 1).withStandbys(1))) {
+            SimPartition home = bridged.world.input(new LaneId(0, 0));
+            String key = keyOfFirstLane(bridged);
+            bridged.pass(15);
+            bridged.send(key, "first");
+            bridged.pass(10);
+            long end = home.end();
+            bridged.pass(10);
+            long stampMs = bridged.world.scheduler().wallMs();
+            bridged.send(key, "copied twice");
+            bridged.await(() -> bridged.output().size() == 2);
+            goBack(bridged, home, end, true);
+            bridged.source.setClock(_ -> stampMs);
+            bridged.send(key, "late");
+            bridged.source.setClock(ms -> ms);
+
+            bridged.acceptLosses();
+
+            assertThat(bridged.output()).as("input that is late by little").endsWith("late 3");
         }
     }
 
