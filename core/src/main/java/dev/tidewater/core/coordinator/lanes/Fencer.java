@@ -58,17 +58,16 @@ public final class Fencer {
 
     /// Gives the offset of each marker, with the sinks' first.
     List<CompletableFuture<Long>> place(Fence fence) {
-        return Stream.concat(
-                        sinksOf(fence).stream().map(sink -> placeIn(sink, fence.writer())),
-                        layout.exchangesFedBy(fence.lane().stage()).stream()
-                                .map(exchange -> log.fence(exchange, fence.writer())))
+        List<Partition> sinks = sinksOf(fence);
+        List<CompletableFuture<Long>> placed = Stream.concat(
+                        sinks.stream(), layout.exchangesFedBy(fence.lane().stage()).stream())
+                .map(partition -> log.fence(partition, fence.writer()))
                 .toList();
-    }
-
-    private CompletableFuture<Long> placeIn(Partition sink, long writer) {
-        CompletableFuture<Long> marker = log.fence(sink, writer);
-        var _ = marker.thenAccept(offset -> markers.add(sink, offset));
-        return marker;
+        for (int index = 0; index < sinks.size(); index++) {
+            Partition sink = sinks.get(index);
+            var _ = placed.get(index).thenAccept(offset -> markers.add(sink, offset));
+        }
+        return placed;
     }
 
     private void record(Lane lane, Fence fence, List<CompletableFuture<Long>> placed) {
