@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.OwnTimers;
+import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.graph.Settled;
+import dev.tidewater.api.sharing.SharedValue;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,8 @@ final class FixedWindowing<K, V, A>
     private final MapState<Long, Stamped<byte[]>> undecoded;
 
     private final Codec<A> totalCodec;
+    /// An aggregate may change a value, which goes on to the other windows that it slides through.
+    private final boolean keepsValuesApart;
 
     FixedWindowing(Windows<V> windows, Aggregate<V, A> aggregate) {
         this.windows = windows;
@@ -29,6 +33,7 @@ final class FixedWindowing<K, V, A>
         this.totals = new MapState<>("windows-" + windows.shape(), Codecs.longs(), Stamped.codec(aggregate.codec()));
         this.undecoded = new MapState<>(totals.name(), Codecs.longs(), Stamped.codec(Codecs.bytes()));
         this.totalCodec = aggregate.codec().forUse(Use.STORED);
+        this.keepsValuesApart = windows.slideMs < windows.sizeMs && Rules.ofCaller() >= Rules.FOURTH;
     }
 
     @Override
@@ -57,12 +62,14 @@ final class FixedWindowing<K, V, A>
     }
 
     @Override
-    public void add(V value, long nowMs, Open<A> open) {
-        long timeMs = windows.timeOf(value, nowMs);
+    public void add(V given, long nowMs, Open<A> open) {
+        long timeMs = windows.timeOf(given, nowMs);
+        SharedValue<V> shared = keepsValuesApart ? new SharedValue<>(given) : null;
         long startMs = Math.subtractExact(timeMs, Math.floorMod(timeMs, windows.slideMs));
         for (;
                 Math.addExact(startMs, windows.sizeMs) > timeMs;
                 startMs = Math.subtractExact(startMs, windows.slideMs)) {
+            V value = shared == null ? given : shared.asItWas();
             A total = open.total(startMs);
             if (total == null) {
                 open.open(startMs, closingMs(startMs, nowMs), aggregate.first().apply(value));

@@ -12,7 +12,9 @@ import dev.tidewater.api.ValueState;
 import dev.tidewater.api.graph.CausedBy;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.guard.Guard;
+import dev.tidewater.api.sharing.SharedValue;
 import dev.tidewater.testkit.Store.Cell;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -68,9 +70,13 @@ final class Step {
     }
 
     /// Gives a value that node `from` made to each node that reads it, depth first.
-    void pass(int from, Object value) {
-        requireNonNull(value, "a value is null");
-        for (Node reader : topology.readersOf(from)) {
+    void pass(int from, Object made) {
+        requireNonNull(made, "a value is null");
+        List<Node> readers = topology.readersOf(from);
+        SharedValue<Object> shared =
+                readers.size() > 1 && topology.graph().rules() >= Rules.FOURTH ? new SharedValue<>(made) : null;
+        for (Node reader : readers) {
+            Object value = shared == null ? made : shared.asItWas();
             switch (reader) {
                 case Node.Transform transform -> {
                     Object result = isTimer

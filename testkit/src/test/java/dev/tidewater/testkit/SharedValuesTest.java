@@ -12,7 +12,6 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Windowed;
 import dev.tidewater.api.Windows;
-import dev.tidewater.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,6 +23,20 @@ class SharedValuesTest {
     @Test
     void aMergeMayChangeAValueThatIsItsOwnTotal() {
         Aggregate<List<String>, List<String>> all = Aggregate.merging(WORDS, words -> words, (total, words) -> {
+            words.addAll(total);
+            return words;
+        });
+        JobTester tester = tester(in -> in.map(SharedValuesTest::listOf)
+                .window("w", Windows.sliding(ofMillis(30), ofMillis(10)), all)
+                .map(Windowed::value));
+        List.of("a", "b", "c").forEach(word -> tester.send("in", "k", word));
+        tester.advanceTo(40);
+        assertThat(seen(tester, "out")).containsExactly("[c, b, a]@10", "[c, b, a]@20", "[c, b, a]@30");
+    }
+
+    @Test
+    void eachSlidingWindowGetsTheValueAsItCame() {
+        Aggregate<List<String>, List<String>> all = Aggregate.reduce(WORDS, (total, words) -> {
             words.addAll(total);
             return words;
         });
@@ -64,7 +77,6 @@ class SharedValuesTest {
     }
 
     @Test
-    @KnownBug(id = "jobs-28", failsWith = "[a, first]@0")
     void eachReaderOfAStreamHasItsOwnValue() {
         JobTester tester = tester(in -> {
             var lists = in.map(SharedValuesTest::listOf);

@@ -44,7 +44,7 @@ public final class Instances {
 
     /// One that runs none of the class's code, as Java's serialization uses. The JDK offers it for libraries, but the
     /// compiler warns of any use by name.
-    static Constructor<?> blankConstructorOf(Class<?> type) {
+    public static Constructor<?> blankConstructorOf(Class<?> type) {
         try {
             Class<?> factory = Class.forName("sun.reflect.ReflectionFactory");
             return (Constructor<?>) factory.getMethod("newConstructorForSerialization", Class.class, Constructor.class)

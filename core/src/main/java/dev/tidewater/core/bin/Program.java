@@ -10,7 +10,9 @@ import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.OwnTimers;
+import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.guard.Failure;
+import dev.tidewater.api.sharing.SharedValue;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Layout;
@@ -122,13 +124,16 @@ final class Program {
                 case Node.Source _, Node.Transform _, Node.Keyed _, Node.Sink _ -> {}
             }
         }
-        return readers.size() == 1
-                ? readers.getFirst()
-                : value -> {
-                    for (int i = 0; i < readers.size(); i++) {
-                        readers.get(i).accept(value);
-                    }
-                };
+        if (readers.size() == 1) {
+            return readers.getFirst();
+        }
+        boolean keepsApart = readers.size() > 1 && layout.graph().rules() >= Rules.FOURTH;
+        return value -> {
+            SharedValue<Object> shared = keepsApart ? new SharedValue<>(value) : null;
+            for (int i = 0; i < readers.size(); i++) {
+                readers.get(i).accept(shared == null || i == 0 ? value : shared.asItWas());
+            }
+        };
     }
 
     private Consumer<Object> keyed(Node.Keyed node, boolean timed) {

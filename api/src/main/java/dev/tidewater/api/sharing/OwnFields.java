@@ -1,0 +1,92 @@
+package dev.tidewater.api.sharing;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.api.fields.Instances;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// The fields that a class has beyond the JDK's. A record is remade by its constructor, and any other without one.
+final class OwnFields implements Anatomy {
+    private final Class<?> type;
+    private final Field[] fields;
+
+    private OwnFields(Class<?> type, List<Field> fields) {
+        this.type = type;
+        this.fields = fields.toArray(Field[]::new);
+    }
+
+    /// Null if the jar lacks a field's class, which the job may never need.
+    static @Nullable OwnFields of(Class<?> type) {
+        List<Field> fields = new ArrayList<>();
+        try {
+            if (type.isRecord()) {
+                for (RecordComponent component : type.getRecordComponents()) {
+                    fields.add(type.getDeclaredField(component.getName()));
+                }
+            } else {
+                for (Class<?> owner = type; !Anatomies.isOfJdk(owner); owner = requireNonNull(owner.getSuperclass())) {
+                    fields.addAll(List.of(owner.getDeclaredFields()));
+                }
+            }
+        } catch (NoSuchFieldException | NoClassDefFoundError _) {
+            return null;
+        }
+        fields.removeIf(field -> Modifier.isStatic(field.getModifiers()));
+        fields.forEach(field -> field.setAccessible(true));
+        return new OwnFields(type, fields);
+    }
+
+    int count() {
+        return fields.length;
+    }
+
+    boolean cannotChange() {
+        return Arrays.stream(fields)
+                .allMatch(field -> Modifier.isFinal(field.getModifiers())
+                        && (field.getType().isPrimitive() || field.getType() == String.class));
+    }
+
+    @Override
+    public @Nullable Object[] partsOf(Object object) {
+        @Nullable Object[] parts = new Object[fields.length];
+        try {
+            for (int i = 0; i < parts.length; i++) {
+                parts[i] = fields[i].get(object);
+            }
+        } catch (IllegalAccessException e) {
+            throw new AssertionError(e);
+        }
+        return parts;
+    }
+
+    @Override
+    public boolean hasChanged(Object object, @Nullable Object[] before) {
+        return !type.isRecord() && Anatomy.super.hasChanged(object, before);
+    }
+
+    @Override
+    public @Nullable Object shellFor(Object original) {
+        return type.isRecord() ? null : Instances.make(Instances.blankConstructorOf(type));
+    }
+
+    @Override
+    public Object finish(Object shell, @Nullable Object[] parts) throws IllegalAccessException {
+        if (!type.isRecord()) {
+            for (int i = 0; i < fields.length; i++) {
+                fields[i].set(shell, parts[i]);
+            }
+            return shell;
+        }
+        Object made = Instances.make(requireNonNull(Instances.constructorOf(type)), parts);
+        if (!Arrays.deepEquals(parts, partsOf(made))) {
+            throw new IllegalArgumentException("the constructor of " + type.getName() + " changes its values");
+        }
+        return made;
+    }
+}

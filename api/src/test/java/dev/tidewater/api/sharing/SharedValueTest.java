@@ -1,0 +1,153 @@
+package dev.tidewater.api.sharing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.google.protobuf.StringValue;
+import java.nio.ByteBuffer;
+import java.time.DayOfWeek;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.TreeSet;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.avro.SchemaBuilder;
+import org.apache.avro.generic.GenericData;
+import org.junit.jupiter.api.Test;
+
+class SharedValueTest {
+    static final class Link {
+        private long amount = 1000;
+        private final List<Object> next = new ArrayList<>();
+
+        @Override
+        public String toString() {
+            return "link " + amount;
+        }
+    }
+
+    record Order(int number, List<Link> links, Link constant) {
+        Order {
+            links = List.copyOf(links);
+        }
+    }
+
+    @Test
+    void noChangeReachesTheNextReaders() {
+        check(new Link(), link -> link.amount++);
+        check(new ArrayList<>(List.of("b", "a")), Collections::sort);
+        check(Arrays.asList("b", "a"), Collections::sort);
+        check(new HashMap<>(Map.of("a", new Link())), map -> map.values().forEach(link -> link.amount++));
+        check(new ConcurrentHashMap<>(Map.of("a", 1)), map -> map.merge("a", 1, Integer::sum));
+        check(Collections.synchronizedSet(new HashSet<>(List.of("a"))), Collection::clear);
+        check(new ArrayDeque<>(List.of(1, 2)), ArrayDeque::remove);
+        check(new ArrayBlockingQueue<>(2, false, List.of(1, 2)), ArrayBlockingQueue::remove);
+        check(EnumSet.of(DayOfWeek.MONDAY), Collection::clear);
+        check(Optional.of(new Link()), link -> link.orElseThrow().amount++);
+        check(Map.entry("a", new Link()), entry -> entry.getValue().amount++);
+        check(new StringBuilder("a"), text -> text.append("b"));
+        check(new AtomicLong(), AtomicLong::incrementAndGet);
+        check(new BitSet(), bits -> bits.set(3));
+        check(new LongSummaryStatistics(), all -> all.accept(3));
+        check(ByteBuffer.allocate(8), ByteBuffer::getInt);
+        check(new int[][] {{1, 2}}, rows -> rows[0][1]++, Arrays::deepToString);
+        check(JsonNodeFactory.instance.objectNode().put("a", 1), json -> json.remove("a"));
+        check(StringValue.newBuilder().setValue("a"), builder -> builder.setValue("b"));
+        var avro = new GenericData.Record(
+                SchemaBuilder.record("R").fields().optionalInt("n").endRecord());
+        check(avro, record -> record.put("n", 1));
+    }
+
+    @Test
+    void aRemadeCollectionGoesOnAsItWouldHave() {
+        var sorted = new TreeSet<>(Comparator.comparingInt(String::length));
+        sorted.add("aaa");
+        check(sorted, set -> set.add("b"), set -> set.comparator() + " " + set);
+        var heap = new PriorityQueue<Integer>(Comparator.reverseOrder());
+        heap.addAll(List.of(1, 3, 2));
+        check(heap, PriorityQueue::remove, queue -> queue.comparator() + " " + queue);
+        Map<Integer, Integer> latest = new LinkedHashMap<>() {
+            @Override
+            protected boolean removeEldestEntry(Map.Entry<Integer, Integer> eldest) {
+                return size() > 1;
+            }
+        };
+        latest.put(1, 1);
+        check(latest, map -> map.put(2, 2), map -> map.getClass() + " " + map);
+    }
+
+    @Test
+    void whatNobodyChangedKeepsItsIdentity() {
+        Order order = new Order(7, List.of(new Link()), new Link());
+        SharedValue<Order> shared = new SharedValue<>(order);
+        assertThat(shared.asItWas()).isSameAs(order);
+
+        order.links.getFirst().amount = 5;
+
+        assertThat(shared.asItWas()).hasToString("Order[number=7, links=[link 1000], constant=link 1000]");
+        assertThat(shared.asItWas().constant).isSameAs(order.constant);
+        assertThat(order.links.getFirst().amount).isEqualTo(5);
+    }
+
+    @Test
+    void aCircleIsRemadeAsOne() {
+        Link link = new Link();
+        Order order = new Order(1, List.of(), link);
+        link.next.add(order);
+        SharedValue<Order> shared = new SharedValue<>(order);
+        link.amount++;
+
+        Order remade = shared.asItWas();
+
+        assertThat(remade.constant.amount).isEqualTo(1000);
+        assertThat(remade.constant.next.getFirst()).isSameAs(remade);
+    }
+
+    record Doubled(int number, Link link) {
+        Doubled {
+            number *= 2;
+        }
+    }
+
+    @Test
+    void whatCannotBeRemadeIsRefused() {
+        Doubled value = new Doubled(1, new Link());
+        SharedValue<Doubled> shared = new SharedValue<>(value);
+        value.link.amount++;
+        assertThatIllegalArgumentException().isThrownBy(shared::asItWas).withMessageContaining("change a copy");
+    }
+
+    private static <T> void check(T value, Consumer<T> change) {
+        check(value, change, String::valueOf);
+    }
+
+    private static <T> void check(T value, Consumer<T> change, Function<T, String> show) {
+        String before = show.apply(value);
+        SharedValue<T> shared = new SharedValue<>(value);
+        assertThat(shared.asItWas()).isSameAs(value);
+        for (int reader = 0; reader < 3; reader++) {
+            T given = shared.asItWas();
+            assertThat(show.apply(given)).isEqualTo(before);
+            change.accept(given);
+            assertThat(show.apply(given)).isNotEqualTo(before);
+        }
+    }
+}
