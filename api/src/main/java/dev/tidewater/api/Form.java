@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
 /// @param parts by what the bytes know each as, such as a field's name or number
 /// @param id names a type that may occur again inside the whole. It is not compared.
 /// @param flaws of this form and all its parts
+/// @param readings what the functions of [Codecs#mapped] make of some stored values, by those
 public record Form(
-        String kind, Map<String, Part> parts, @Nullable String id, List<Flaw> flaws) {
+        String kind, Map<String, Part> parts, @Nullable String id, List<Flaw> flaws, Map<String, Reading> readings) {
     /// The kind of a form that stands for the one with the same id, elsewhere in the whole.
     public static final String REPEAT = "repeat";
 
@@ -42,6 +43,15 @@ public record Form(
     ///
     /// @param tolerated whether a job may go on with it, because it was created before this was checked
     public record Flaw(String text, boolean tolerated) {}
+
+    /// A value that a codec has read.
+    ///
+    /// @param isWrittenSo whether the codec writes the same bytes for it. If not, they may mean something else.
+    public record Reading(String type, String text, boolean isWrittenSo) {}
+
+    public Form(String kind, Map<String, Part> parts, @Nullable String id, List<Flaw> flaws) {
+        this(kind, parts, id, flaws, Map.of());
+    }
 
     public Form {
         parts = Collections.unmodifiableMap(new TreeMap<>(parts));
@@ -85,7 +95,7 @@ public record Form(
 
     public Form with(List<Flaw> more) {
         return new Form(
-                kind, parts, id, Stream.concat(flaws.stream(), more.stream()).toList());
+                kind, parts, id, Stream.concat(flaws.stream(), more.stream()).toList(), readings);
     }
 
     /// All of it on one line.

@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.graph.Readings;
 import java.util.function.Function;
 
 /// Stores a `T` as an `S`.
@@ -11,7 +12,7 @@ record MappedCodec<S, T>(Codec<S> stored, Function<S, T> fromStored, Function<T,
 
     @Override
     public Form storedForm() {
-        return stored.storedForm();
+        return Readings.of(this, stored.storedForm());
     }
 
     @Override

@@ -264,12 +264,65 @@ class UpgradeMeaningTest {
     }
 
     @Test
-    @KnownBug(id = "K1-13", failsWith = "reads 450 cents as 45000")
     void functionsThatReadStoredBytesDifferentlyAreRefused() {
         Codec<Long> old = Codecs.mapped(Codecs.longs(), cents -> cents, cents -> cents);
         Codec<Long> next = Codecs.mapped(Codecs.longs(), euros -> euros * 100, cents -> cents / 100);
         assertThat(obstacles(holding(old), holding(next)))
-                .as("obstacles to a version that reads 450 cents as %d", Codecs.decode(next, Codecs.encode(old, 450L)))
+                .singleElement()
+                .asString()
+                .contains("would read a stored -450 as -45000, which was -450");
+        assertThat(obstacles(holding(Codecs.listOf(Codecs.longs())), holding(Codecs.listOf(next))))
+                .hasSize(1);
+        assertThat(obstacles(sending(TEXT, next), sending(TEXT, Codecs.longs())))
+                .hasSize(1);
+        assertThat(obstacles(holding(byOrdinal(Tier.values())), holding(byOrdinal(Reordered.values()))))
+                .singleElement()
+                .asString()
+                .contains("a stored 0 as GOLD, which was BASIC");
+    }
+
+    enum Tier {
+        BASIC,
+        GOLD
+    }
+
+    enum Reordered {
+        GOLD,
+        BASIC
+    }
+
+    enum Longer {
+        BASIC,
+        GOLD,
+        PLATINUM
+    }
+
+    record Cents(long amount) {}
+
+    private static <E> Codec<E> byOrdinal(E[] all) {
+        return Codecs.mapped(Codecs.ints(), place -> all[place], List.of(all)::indexOf);
+    }
+
+    @Test
+    void functionsMayGrowBeMendedAndGiveAnotherType() {
+        assertThat(obstacles(holding(byOrdinal(Tier.values())), holding(byOrdinal(Longer.values()))))
+                .isEmpty();
+        Codec<Long> faulty = Codecs.mapped(Codecs.longs(), stored -> stored, value -> value * 10);
+        Codec<Long> mended = Codecs.mapped(Codecs.longs(), stored -> stored / 10, value -> value * 10);
+        assertThat(obstacles(holding(faulty), holding(mended))).isEmpty();
+        assertThat(obstacles(
+                        holding(Codecs.longs()), holding(Codecs.mapped(Codecs.longs(), Cents::new, Cents::amount))))
+                .isEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "K1-13", failsWith = "reads 450 cents as 45000")
+    void functionsThatGiveAnotherTypeAndUnitAreRefused() {
+        Codec<Cents> next = Codecs.mapped(Codecs.longs(), euros -> new Cents(euros * 100), cents -> cents.amount / 100);
+        assertThat(obstacles(holding(Codecs.longs()), holding(next)))
+                .as(
+                        "obstacles to a version that reads 450 cents as %d",
+                        Codecs.decode(next, Codecs.encode(Codecs.longs(), 450L)).amount)
                 .isNotEmpty();
     }
 
