@@ -198,6 +198,50 @@ class JsonExactlyTest {
         refused(() -> read(Reading.class, "{'temp':95,'sents':1}"), "cents is missing");
     }
 
+    static class Alarmed {
+        private boolean alarm;
+
+        final void judge(int temp) {
+            alarm = temp > 90;
+        }
+
+        public boolean isAlarm() {
+            return alarm;
+        }
+    }
+
+    static final class Helped extends Alarmed {
+        public long cents;
+
+        @JsonCreator
+        static Helped of(@JsonProperty("temp") int temp) {
+            Helped made = new Helped();
+            made.judge(temp);
+            return made;
+        }
+    }
+
+    @Test
+    void aCreatorMayWorkAFieldOutThroughAnotherMethod() {
+        assertThat(read(Helped.class, "{'temp':20,'cents':1}").isAlarm()).isFalse();
+        refused(() -> read(Helped.class, "{'temp':20,'sents':1}"), "cents is missing");
+    }
+
+    static final class Sampler {
+        private int hz = 50;
+        private transient int taken;
+
+        public void setRate(int rate) {
+            hz = atLeastTen(rate);
+        }
+    }
+
+    @Test
+    void aSetterThatChecksDoesNotStandForAFieldThatItNeverSets() {
+        Sampler sampler = read(Sampler.class, "{}");
+        assertThat(List.of(sampler.hz, sampler.taken)).containsExactly(50, 0);
+    }
+
     static final class Real {
         public double value;
     }

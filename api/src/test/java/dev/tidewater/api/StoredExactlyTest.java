@@ -12,6 +12,7 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Rules;
 import java.time.DayOfWeek;
 import java.util.AbstractQueue;
+import java.util.AbstractSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,6 +34,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
+import java.util.Spliterator;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -236,6 +238,46 @@ class StoredExactlyTest {
         assertThat(stored(new Numbers(concurrent)).all).containsExactly(1, 16);
         assertThat(stored(new Listeners(new CopyOnWriteArraySet<>(List.of(2, 1)))).all)
                 .containsExactly(2, 1);
+    }
+
+    /// An unmodifiable view, as a library has it.
+    static final class View extends AbstractSet<Integer> {
+        private final Set<Integer> inner;
+
+        View(Set<Integer> inner) {
+            this.inner = inner;
+        }
+
+        @Override
+        public Iterator<Integer> iterator() {
+            return inner.iterator();
+        }
+
+        @Override
+        public Spliterator<Integer> spliterator() {
+            return inner.spliterator();
+        }
+
+        @Override
+        public int size() {
+            return inner.size();
+        }
+    }
+
+    record Viewed(Set<Integer> all) {
+        Viewed {
+            all = new View(all);
+        }
+    }
+
+    record Views(Set<Viewed> all) {}
+
+    @Test
+    void aLibrarysViewsMayLieInAHashedSet() {
+        Viewed hashed = new Viewed(new HashSet<>(Set.of(1)));
+        Viewed linked = new Viewed(new LinkedHashSet<>(List.of(3, 2)));
+        assertThat(stored(new Views(new HashSet<>(Set.of(hashed, linked)))).all)
+                .containsExactlyInAnyOrder(hashed, linked);
     }
 
     record Ranked(ConcurrentSkipListSet<Integer> all) {}

@@ -24,13 +24,15 @@ import org.jspecify.annotations.Nullable;
 /// @param values null for a collection
 /// @param own makes the declared class, if no [Arrangement] can stand in for it
 /// @param isExact whether it takes only [KnownContainers]
+/// @param isBlind see [Storers#isBlind]
 record ContainerStorer(
         Class<?> declared,
         Class<?> keyType,
         Slot keys,
         @Nullable Slot values,
         @Nullable Constructor<?> own,
-        boolean isExact)
+        boolean isExact,
+        boolean isBlind)
         implements Storer {
     @SuppressWarnings("ArrayRecordComponent") // Never compared as a whole.
     private record Item(@Nullable Object key, byte[] bytes) {}
@@ -46,7 +48,8 @@ record ContainerStorer(
         }
         JavaType keyType = type.isMapLikeType() ? type.getKeyType() : type.getContentType();
         Slot values = type.isMapLikeType() ? storers.slotFor(type.getContentType()) : null;
-        return new ContainerStorer(raw, keyType.getRawClass(), storers.slotFor(keyType), values, own, storers.isExact);
+        return new ContainerStorer(
+                raw, keyType.getRawClass(), storers.slotFor(keyType), values, own, storers.isExact, storers.isBlind);
     }
 
     private static boolean hasOwnFields(Class<?> type) {
@@ -90,7 +93,7 @@ record ContainerStorer(
         int inside = Nesting.inside(depth);
         Arrangement arrangement = arrangementOf(container);
         Collection<?> items = values == null ? (Collection<?>) container : ((Map<?, ?>) container).entrySet();
-        out.putByte(arrangement.tag);
+        out.putByte(isBlind && arrangement == Arrangement.NONE ? Arrangement.INSERTED.tag : arrangement.tag);
         out.putVarint(items.size());
         List<Item> unordered = new ArrayList<>();
         for (Object item : items) {

@@ -6,6 +6,7 @@ import dev.tidewater.api.graph.Rules;
 import java.lang.reflect.Field;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,16 +22,19 @@ public final class Fields {
     private final Slot root;
     /// Writes as the rules before the fourth did: it drops more fields, and takes any collection.
     private final Slot earlier;
+    /// See [Storers#isBlind].
+    private final Slot blind;
 
     private final boolean isExact;
     private final List<Field> transients;
 
     /// @param rules the number of the [Rules] by which it writes. It reads what any have written.
     public Fields(Class<?> type, int rules) {
-        Storers storers = new Storers(true);
+        Storers storers = new Storers(true, false);
         root = storers.slotFor(type);
         transients = List.copyOf(storers.transients);
-        earlier = new Storers(false).slotFor(type);
+        earlier = new Storers(false, false).slotFor(type);
+        blind = new Storers(true, true).slotFor(type);
         isExact = rules >= Rules.FOURTH;
     }
 
@@ -72,7 +76,8 @@ public final class Fields {
     private void checkComesBack(Object value, ByteWriter out, int from) {
         int length = out.length() - from;
         ByteWriter again = new ByteWriter();
-        root.write(read(out.array(), from, length), again, 0);
+        Object back = read(out.array(), from, length);
+        root.write(back, again, 0);
         boolean isSame = again.length() == length;
         for (int i = 0; isSame && i < length; i++) {
             byte given = out.array()[from + i];
@@ -80,12 +85,19 @@ public final class Fields {
             isSame = given == again.array()[i]
                     || (given == Arrangement.NONE.tag && again.array()[i] == Arrangement.INSERTED.tag);
         }
-        if (!isSame) {
+        // Such views change places in a set that is sorted by its elements' bytes.
+        if (!isSame && !Arrays.equals(blindly(value), blindly(back))) {
             throw new IllegalArgumentException(
                     ("this %s would come back changed. A record's constructor runs at each read,"
                                     + " so it must leave its own values as they are, and a set's elements must stay apart")
                             .formatted(value.getClass().getSimpleName()));
         }
+    }
+
+    private byte[] blindly(Object value) {
+        ByteWriter out = new ByteWriter();
+        blind.write(value, out, 0);
+        return out.toArray();
     }
 
     public Object read(byte[] bytes, int offset, int length) {

@@ -29,8 +29,12 @@ final class Storers {
     /// Those that it has met.
     final List<Field> transients = new ArrayList<>();
 
-    Storers(boolean isExact) {
+    /// Whether it writes a container with no order as one that was filled in sorted order. That is only to compare.
+    final boolean isBlind;
+
+    Storers(boolean isExact, boolean isBlind) {
         this.isExact = isExact;
+        this.isBlind = isBlind;
     }
 
     Slot slotFor(Class<?> type) {

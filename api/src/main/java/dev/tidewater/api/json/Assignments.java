@@ -1,5 +1,6 @@
 package dev.tidewater.api.json;
 
+import com.fasterxml.jackson.databind.util.ClassUtil;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -8,6 +9,7 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Method;
@@ -15,22 +17,55 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/// Reads from a class file which fields a constructor or factory method works out.
+/// Reads from class files which fields a constructor or method works out.
 final class Assignments {
-    private Assignments() {}
+    private final List<Class<?>> family;
+    private final Set<String> followed = new HashSet<>();
+    private final Set<String> names = new HashSet<>();
 
-    /// The names of the fields to which its own body assigns anything but a plain 0.
-    static Set<String> of(Executable creator) {
-        List<CodeElement> body = bodyOf(creator);
-        Set<String> names = new HashSet<>();
+    private Assignments(Class<?> owner) {
+        family = ClassUtil.findSuperClasses(owner, Object.class, true);
+    }
+
+    /// The names of the fields to which it assigns anything but a plain 0, itself or by calls within `owner` and its
+    /// superclasses.
+    static Set<String> of(Executable code, Class<?> owner) {
+        Assignments found = new Assignments(owner);
+        found.follow(
+                code.getDeclaringClass(),
+                code instanceof Method ? code.getName() : "<init>",
+                MethodType.methodType(
+                                code instanceof Method method ? method.getReturnType() : void.class,
+                                code.getParameterTypes())
+                        .toMethodDescriptorString());
+        return found.names;
+    }
+
+    private void follow(Class<?> type, String name, String descriptor) {
+        if (!followed.add(type.getName() + "." + name + descriptor)) {
+            return;
+        }
+        List<CodeElement> body = bodyOf(type, name, descriptor);
         for (int i = 1; i < body.size(); i++) {
             if (body.get(i) instanceof FieldInstruction field
                     && field.opcode() == Opcode.PUTFIELD
                     && !isZero(body.get(i - 1))) {
                 names.add(field.name().stringValue());
+            } else if (body.get(i) instanceof InvokeInstruction call) {
+                follow(call);
             }
         }
-        return names;
+    }
+
+    /// A method may be inherited or overridden, and a constructor cannot.
+    private void follow(InvokeInstruction call) {
+        String name = call.name().stringValue();
+        String called = call.owner().asInternalName().replace('/', '.');
+        if (family.stream().anyMatch(type -> type.getName().equals(called))) {
+            family.stream()
+                    .filter(type -> !name.equals("<init>") || type.getName().equals(called))
+                    .forEach(type -> follow(type, name, call.type().stringValue()));
+        }
     }
 
     private static boolean isZero(CodeElement element) {
@@ -39,13 +74,7 @@ final class Assignments {
                 && number.doubleValue() == 0;
     }
 
-    private static List<CodeElement> bodyOf(Executable creator) {
-        String name = creator instanceof Method ? creator.getName() : "<init>";
-        String descriptor = MethodType.methodType(
-                        creator instanceof Method method ? method.getReturnType() : void.class,
-                        creator.getParameterTypes())
-                .toMethodDescriptorString();
-        Class<?> owner = creator.getDeclaringClass();
+    private static List<CodeElement> bodyOf(Class<?> owner, String name, String descriptor) {
         try (InputStream in = owner.getResourceAsStream("/" + owner.getName().replace('.', '/') + ".class")) {
             return in == null
                     ? List.of()

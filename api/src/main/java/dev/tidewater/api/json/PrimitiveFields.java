@@ -16,13 +16,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// The fields behind the primitive properties that Jackson sets on an object or a builder once it is made.
 final class PrimitiveFields {
     private final Class<?> owner;
     private final List<Field> all;
-    /// By the field or setter that Jackson uses. If a setter hides what it does, they are all that it may set.
+    /// By the field or setter that Jackson uses. For a setter that refuses its probe, they are all that it assigns.
     private final Map<Member, List<Field>> behind = new HashMap<>();
 
     /// @param creator the constructor or factory that gets properties, if there is one. What it works out is left out.
@@ -59,19 +60,23 @@ final class PrimitiveFields {
         }
         behind.values().forEach(unclaimed::removeAll);
         for (SettableBeanProperty setter : hidden) {
-            boolean isFlag = setter.getType().hasRawClass(boolean.class);
-            behind.put(
-                    setter.getMember().getMember(),
-                    unclaimed.stream()
-                            .filter(field -> (field.getType() == boolean.class) == isFlag)
-                            .toList());
+            if (setter.getMember().getMember() instanceof Executable code) {
+                boolean isFlag = setter.getType().hasRawClass(boolean.class);
+                Set<String> assigned = Assignments.of(code, owner);
+                behind.put(
+                        code,
+                        unclaimed.stream()
+                                .filter(field -> assigned.contains(field.getName()))
+                                .filter(field -> (field.getType() == boolean.class) == isFlag)
+                                .toList());
+            }
         }
     }
 
-    private static boolean worksOut(@Nullable Executable creator, Field field) {
+    private boolean worksOut(@Nullable Executable creator, Field field) {
         return creator != null
                 && (Modifier.isFinal(field.getModifiers())
-                        || Assignments.of(creator).contains(field.getName()));
+                        || Assignments.of(creator, owner).contains(field.getName()));
     }
 
     private static boolean isNamedFor(Field field, SettableBeanProperty property) {
