@@ -102,14 +102,19 @@ public class FixedOrder {
                 .forEach(FixedOrder::fixHash);
     }
 
-    /// `Enum.hashCode` is final, and returns a private field. The compiler cannot be told to accept `Unsafe` by name.
+    /// The compiler cannot be told to accept `Unsafe` by name.
+    static Object unsafe() throws ReflectiveOperationException {
+        Field instance = Class.forName("sun.misc.Unsafe").getDeclaredField("theUnsafe");
+        instance.setAccessible(true);
+        return instance.get(null);
+    }
+
+    /// `Enum.hashCode` is final, and returns a private field.
     private static MethodHandle hashSetter() {
         try {
-            Class<?> type = Class.forName("sun.misc.Unsafe");
-            Field instance = type.getDeclaredField("theUnsafe");
-            instance.setAccessible(true);
-            Object unsafe = instance.get(null);
-            Object offset = type.getMethod("objectFieldOffset", Field.class)
+            Object unsafe = unsafe();
+            Object offset = unsafe.getClass()
+                    .getMethod("objectFieldOffset", Field.class)
                     .invoke(unsafe, Enum.class.getDeclaredField("hash"));
             MethodHandle putInt = MethodHandles.publicLookup()
                     .bind(unsafe, "putInt", MethodType.methodType(void.class, Object.class, long.class, int.class));

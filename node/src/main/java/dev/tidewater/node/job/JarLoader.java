@@ -24,6 +24,7 @@ class JarLoader extends URLClassLoader {
 
     JarLoader(JobJar jar, ClassLoader engine) throws IOException {
         super(new URL[] {jar.path().toUri().toURL()}, engine);
+        LoaderName.fix(this);
         this.jar = jar;
         source = new CodeSource(getURLs()[0], (CodeSigner[]) null);
     }

@@ -106,11 +106,12 @@ class HostingTest {
     }
 
     @Test
-    @KnownBug(id = "codecs-5", failsWith = "the message of a failed cast")
     void aFailedCastHasOneMessageInEveryLoad() {
         assertThat(ask(load(Hosting.ISOLATED), "avro-cast"))
                 .as("the message of a failed cast")
-                .isEqualTo(ask(load(Hosting.ISOLATED), "avro-cast"));
+                .isEqualTo(ask(load(Hosting.ISOLATED), "avro-cast"))
+                .asString()
+                .contains("Utf8 is in unnamed module of loader 'job';");
     }
 
     /// Generated code mixes in the descriptor, each field's number and value, and the unknown fields, which give 0.
