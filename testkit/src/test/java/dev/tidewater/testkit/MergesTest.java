@@ -3,6 +3,7 @@ package dev.tidewater.testkit;
 import static dev.tidewater.testkit.Jobs.TEXT;
 import static dev.tidewater.testkit.Jobs.seen;
 import static dev.tidewater.testkit.Jobs.tester;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Aggregate;
@@ -24,6 +25,18 @@ class MergesTest {
         JobTester tester = run(longs(Long::sum), "1", "x", "2", "4");
         assertThat(seen(tester, "out")).containsExactly("7@10");
         assertThat(tester.rejects()).hasSize(1);
+    }
+
+    @Test
+    void aBadValueIsRejectedAloneWhereValuesAreCombined() {
+        JobTester tester = tester(in -> all(in).map(text -> "" + Long.parseLong(text))
+                .window("w", WINDOWS, Aggregate.count())
+                .map(Windowed::value));
+        List.of("1", "x", "2", "4").forEach(value -> tester.send("in", "k", value));
+        tester.advanceTo(20);
+        assertThat(tester.combines("all")).isTrue();
+        assertThat(seen(tester, "out")).containsExactly("3@10");
+        assertThat(tester.rejects()).singleElement().extracting(Output::value).isEqualTo("x".getBytes(UTF_8));
     }
 
     @Test

@@ -188,11 +188,19 @@ class ManualTest {
                     .window("per-minute", Windows.tumbling(minute), Aggregate.count())
                     .map(total -> total.value() + " drivers")
                     .sink("traffic", Codecs.strings());
+            pings.window("pings-per-driver", Windows.tumbling(minute), Aggregate.count())
+                    .map(Windowed::value)
+                    .keyBy("all-pings", _ -> "all", Codecs.strings(), Codecs.longs())
+                    .window("sum", Windows.tumbling(minute), Aggregate.merging(Codecs.longs(), n -> n, Long::sum))
+                    .map(total -> total.value() + " pings")
+                    .sink("load", Codecs.strings());
         });
         List.of("ana", "ben", "ana").forEach(driver -> tester.send("pings", driver, "here"));
         tester.advance(Duration.ofMinutes(3));
         assertThat(texts(tester, "traffic")).containsExactly("2 drivers");
         assertThat(tester.combines("everyone")).isTrue();
+        assertThat(texts(tester, "load")).containsExactly("3 pings");
+        assertThat(tester.combines("all-pings")).isFalse();
     }
 
     @Test
