@@ -1,15 +1,13 @@
 # K1-13: an upgrade is accepted though its functions read state differently
 
-**Open,** and no check can close it. Found by reading the manual.
+**Narrowed, and still open.** Found by reading the manual.
 
-- **How it shows.** A new version's `mapped` reads a stored 450 as 45,000. A codec of the user's own can do the same while its `type()` stays.
-- **Why no check can tell.** The right answer depends on what the author means. The same change can be made with `Codecs.longs()` and a `* 100` in a
-  function, and changing functions is what an upgrade is for. Three checks were thought through, and none was built:
-
-  | Check | Fails because |
-  |---|---|
-  | Read stored values with the new codec, write them, and compare the bytes | A pair of functions that changes the unit both ways gives the same bytes. |
-  | Compare the values that the two versions read | They are of different classes, and a change of class is the usual reason for `mapped`. |
-  | Refuse any change of the functions' code | A faulty codec could never be mended, and the change can move to a method that it calls. |
-
-- **Test.** `UpgradeMeaningTest.functionsThatReadStoredBytesDifferentlyAreRefused` is expected to fail.
+- **How it showed.** A new version's `mapped` read a stored 450 as 45,000.
+- **Cause.** An upgrade compared only the inner codecs.
+- **Fix.** Where `mapped` lies over `longs`, `ints` or `strings`, both versions read some samples (`Readings`). The upgrade is refused if they give different values of one type,
+  for a sample that the old codec writes just so. That finds a new unit and reordered constants, and lets a faulty codec be mended.
+- **Cost.** A change that is meant, such as a finer unit or a renamed constant, is refused too. It has to move into the job's functions, or into a codec of the job's own.
+- **Still open.** Functions that give another type than before, that differ only away from the samples, or that lie over another codec, and a codec of the job's own whose `type()` stays.
+- **Why no check closes it.** After `longs()`, a codec that reads 450 as `Amount(45000)` is right if `Amount` is in hundredths of a cent, and wrong if it is in cents. The code is the same in both cases.
+  Refusing every change of a codec's code would leave no way to mend one, and the same `* 100` can be put in any function, which an upgrade exists to change.
+- **Test.** `UpgradeMeaningTest.functionsThatReadStoredBytesDifferentlyAreRefused`. Its `functionsThatGiveAnotherTypeAndUnitAreRefused` is expected to fail.

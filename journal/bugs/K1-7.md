@@ -5,6 +5,5 @@
 - **Cause.** Workers sent totals for any merge that passed a trial on their own values. The receiver has no values to check them by.
 - **Fix.** They send totals only for a `ProvenMerge`, which `count()` has. A job's own merge takes the values one by one, in order. A receiver still takes the totals that 0.3.0 has sent. `JobTester` no longer tries merges, since none changes a result.
 - **Not chosen.** Sending the values beside the total. The receiver would have to add them all to know, which is the work that totals save.
-- **Left to do.** `experiments/outside-check/own-jobs/totals.py` still expects totals for a job's own merge, and `status` to name a wrong one. That is the behaviour from before this fix, and the script was not changed.
 - **Cost.** Speed, for every merge of a job's own, and so for the fleet job's windows. [The earlier runs](../combining.md) show how much: in the model of 400 writers the busiest bin took 624 to 859 ms for a closing without totals, and 8 to 11 ms with them. Nothing was timed again.
 - **Test.** `CombinerTest.withAJobsOwnMergeItLeavesAsItIs`

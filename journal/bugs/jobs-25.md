@@ -9,6 +9,10 @@
 
 ## Still open
 
-In an existing job, equal keys whose linked sets differ in order still have separate state. No fix was tried.
+In an existing job, equal keys whose linked sets differ in order still have separate state.
+
+No rule of the engine can mend that. The job may already hold state for `[a, b]` and for `[b, a]`, in different bins. If equal keys are to have equal bytes, one of
+the two is never found again, and only the job could say how to merge them. Rejecting keys that are not sorted cuts off the same state, and also that of a job whose
+keys always come in one unsorted order, which is right today. The job's own key function can sort the set, in an upgrade.
 
 `ToleratedFlawsTest.equalKeysWithLinkedSetsHaveEqualBytes` is expected to fail.

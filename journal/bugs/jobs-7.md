@@ -9,6 +9,12 @@
 
 ## Still open
 
-An existing job still drops an ignored field that cannot be stored, with no error. No fix was tried.
+An existing job still drops an ignored field that cannot be stored, with no error. Three ways were thought through, and none was built:
+
+| Way | Fails because |
+|---|---|
+| Reject a put whose field would come back different | A logger, a lock or a cache that is filled on demand looks the same as lost data. Such a job is right today, and would reject all its input. |
+| Store it with Java's serialization | Many such classes have none, and some write the time of day. The field would also join the stored form, and the upgrade that makes it `transient` would be refused. |
+| Keep the job on its old rules | It would drop the field all the same, and miss the other fixes. |
 
 `ToleratedFlawsTest.anIgnoredFieldComesBackFromState` is expected to fail.
