@@ -21,8 +21,5 @@ These tests were changed together with a fix. A review by someone who did not ma
 
 | Test | What it lost |
 |---|---|
-| `ManualTest.totals`, `MergesTest` | Their cases for combined totals and for a bad value check less. |
 | `FinishedRun` | It is pinned to format 3, and needs a fixture under the fourth rules as well. |
 | `RejecterTest` | The takeover without a mark. |
-
-`experiments/outside-check/own-jobs/totals.py` and `experiments/old-codecs/run` still expect the behaviour of 0.3.0.
