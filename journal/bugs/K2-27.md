@@ -5,5 +5,5 @@
 - **Found by** a reading of the manual and the journal.
 - **How it shows.** With the store down, losing the leader and a worker leaves even warm standbys unused.
 - **Cause.** A leader reads the logbook before it records a fence, lest it go on across a loss that only the store knows of.
-- **What was tried.** No fix yet.
+- **What was tried.** No fix. To go on without the logbook would risk a wrong answer for the sake of availability.
 - **Test.** `ShortfallsTest.aNewLeaderPromotesStandbysWhileTheStoreIsAway` is expected to fail.
