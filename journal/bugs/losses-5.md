@@ -5,4 +5,4 @@
 - **Cause.** The simulator shows the same when the ferry's next frontier reaches the lane after the loss. The second copies then take its time, so an exchange does not know them for repeats. The cluster's records were not examined.
 - **Fix.** A bridge's home lane passes over all but upgrades between the loss and the acceptance, whether or not a copy is among it.
 - **Cost.** None beyond that of losses-1.
-- **Test.** `AcceptedLossTest.aFrontierSinceTheLossDoesNotMakeALaterStageCountTwice`
+- **Test.** `AcceptedLossTest.aFrontierSinceTheLossDoesNotMakeALaterStageCountTwice`. The script passed twice more after the fix of [late-3](late-3.md).
