@@ -15,7 +15,7 @@ final class Dating implements AutoCloseable {
     static final long EARLIEST_MS = 1;
 
     /// A longer leap within history is believed only if the records that follow bear it out.
-    private static final long LEAP_MS = TimeUnit.HOURS.toMillis(1);
+    static final long LEAP_MS = TimeUnit.HOURS.toMillis(1);
 
     private static final int LEAST_WITNESSES = 3;
 
@@ -29,13 +29,17 @@ final class Dating implements AutoCloseable {
     }
 
     /// The time of the partition's next record, or [#NONE] until those that follow it have been fetched.
-    long next(LogRecord record, long presentMs) {
+    ///
+    /// @param drainedMs when the partition was last seen without this record
+    long next(LogRecord record, long presentMs, long drainedMs) {
         long stampMs = record.timestampMs();
         long latestMs = presentMs + SourceTime.SKEW_MS;
         timeMs = Math.min(timeMs, latestMs);
         boolean isInFuture = stampMs > latestMs;
         long datedMs = isInFuture ? timeMs : stampMs;
-        if (isInFuture ? timeMs == NONE : stampMs > timeMs + LEAP_MS) {
+        // Only of a record that was seen to arrive is it known that its stamp was not in the future then.
+        boolean cameInTime = Math.abs(stampMs - drainedMs) <= SourceTime.SKEW_MS;
+        if (isInFuture ? timeMs == NONE : stampMs > timeMs + (cameInTime ? LEAP_MS : SourceTime.SKEW_MS)) {
             List<Long> stamps = witnesses.after(record.offset());
             if (stamps == null) {
                 return NONE;
@@ -43,6 +47,9 @@ final class Dating implements AutoCloseable {
             List<Long> possible =
                     stamps.stream().filter(each -> each > 0 && each <= latestMs).toList();
             datedMs = isInFuture ? possible.stream().findFirst().orElse(presentMs) : borneOut(stampMs, possible);
+            if (datedMs == stampMs && !cameInTime) {
+                datedMs = unlessOvertaking(stampMs, possible);
+            }
         }
         timeMs = Math.max(EARLIEST_MS, Math.max(timeMs, datedMs));
         return timeMs;
@@ -53,6 +60,27 @@ final class Dating implements AutoCloseable {
                 following.stream().filter(each -> each < stampMs - LEAP_MS).toList();
         boolean isStray = earlier.size() >= LEAST_WITNESSES && 2 * earlier.size() > following.size();
         return isStray ? earlier.getFirst() : stampMs;
+    }
+
+    /// A record that is read late cannot be held against the clock. It is taken for one from a fast clock if at some
+    /// point most of those after it would be made late by it, although they are in order without it. So fewer records get
+    /// another time than their own.
+    private long unlessOvertaking(long stampMs, List<Long> following) {
+        int overtaken = 0;
+        int agreeing = 1;
+        long leastMs = stampMs;
+        for (long each : following) {
+            if (each >= stampMs - SourceTime.SKEW_MS) {
+                agreeing++;
+            } else if (each >= timeMs) {
+                overtaken++;
+                leastMs = Math.min(leastMs, each);
+            }
+            if (overtaken >= LEAST_WITNESSES && overtaken > agreeing) {
+                return timeMs == NONE ? leastMs : timeMs;
+            }
+        }
+        return stampMs;
     }
 
     @Override

@@ -41,7 +41,7 @@ final class Inflow implements AutoCloseable {
     boolean findHead(long presentMs) {
         LogRecord record = records.peek();
         drainage.onPosition(records.position(), record != null, presentMs);
-        headMs = record == null ? Dating.NONE : dating.next(record, presentMs);
+        headMs = record == null ? Dating.NONE : dating.next(record, presentMs, drainage.drainedMs());
         arrivedMs = Math.max(headMs, drainage.drainedMs());
         head = headMs == Dating.NONE ? null : record;
         return head != null;

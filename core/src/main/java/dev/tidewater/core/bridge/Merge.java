@@ -137,12 +137,24 @@ final class Merge implements AutoCloseable {
                     && first.arrivedMs(presentMs) - headMs <= Inflow.TRANSIT_MS
                     && presentMs - headMs <= PROMPT_MS;
             heardMs = cameInTime ? headMs : presentMs;
+        } else if (isBehind() && isRecent(first.head().timestampMs())) {
+            heardMs = presentMs;
         }
         datedMs = Math.max(datedMs, headMs);
         timeMs = Math.max(timeMs, headMs);
         if (timeMs < passedMs && Math.abs(first.head().timestampMs() - timeMs) > Inflow.TRANSIT_MS) {
             timeMs = passedMs;
         }
+    }
+
+    private boolean isBehind() {
+        return heardMs - timeMs >= Inflow.TRANSIT_MS;
+    }
+
+    /// Such a record shows that a source goes on, although it is no newer than one before it. One with no stamp, or with
+    /// a clock that has never been set, must not hold time for good.
+    private boolean isRecent(long stampMs) {
+        return stampMs > Dating.EARLIEST_MS && stampMs <= timeMs && stampMs > timeMs - Dating.LEAP_MS;
     }
 
     /// A late record gains nothing by waiting, and a stream of them would keep the other partitions' records back.
@@ -163,10 +175,9 @@ final class Merge implements AutoCloseable {
         for (Inflow inflow : all) {
             settledMs = Math.min(settledMs, inflow.settledMs());
         }
-        boolean isBehind = heardMs - timeMs >= Inflow.TRANSIT_MS;
         boolean hasRested =
                 heads.isEmpty() && settledMs + Inflow.TRANSIT_MS - Math.max(heardMs, watchedMs) >= HISTORY_MS;
-        if (!isBehind || hasRested) {
+        if (!isBehind() || hasRested) {
             timeMs = Math.max(
                     timeMs,
                     Math.min(

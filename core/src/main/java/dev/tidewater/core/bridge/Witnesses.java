@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /// neither its answer nor its memory depends on how large records are, or on how many come in one fetch.
 final class Witnesses implements AutoCloseable {
     private static final int COUNT = 500;
+    private static final int FEWEST = 8;
 
     private record Stamp(long offset, long timeMs) {}
 
@@ -21,19 +22,21 @@ final class Witnesses implements AutoCloseable {
     private final Partition partition;
     private final Deque<Stamp> ahead = new ArrayDeque<>();
     private @Nullable LogReader scout;
+    /// It reads on once it has fewer than this. Near the partition's end that is half of what it found last.
+    private int wanted = COUNT;
 
     Witnesses(Log log, Partition partition) {
         this.log = log;
         this.partition = partition;
     }
 
-    /// The next [#COUNT] stamps, or all up to the partition's end, or null until those have been fetched.
+    /// The next [#COUNT] stamps, or all up to a recent end of the partition, or null until those have been fetched.
     ///
     /// @param offset no less than at the last call
     @Nullable
     List<Long> after(long offset) {
         forgetThrough(offset);
-        if (ahead.size() < COUNT && !readOn(offset)) {
+        if ((scout != null || ahead.size() < wanted) && !readOn(offset)) {
             return null;
         }
         close();
@@ -59,6 +62,7 @@ final class Witnesses implements AutoCloseable {
         } catch (LogGapException _) {
             return true; // The partition's own reader reports it when it gets there.
         }
+        wanted = ahead.size() >= COUNT ? COUNT : Math.max(FEWEST, ahead.size() / 2);
         return ahead.size() >= COUNT || scout.atEnd();
     }
 

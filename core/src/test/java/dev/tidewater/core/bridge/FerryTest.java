@@ -369,6 +369,65 @@ class FerryTest {
         assertThat(copies()).contains(new Copy("stray", OLD_MS)).endsWith(last);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2000, 0", "15000, 0", "15000, 3000", "15000, 14500", "15000, 18000", "2000, 18000"})
+    void aRecordFromAFastClockMakesNoOtherLateWhenItIsReadAfterAnOutage(long aheadMs, long outageMs) {
+        List<Copy> written = mirror(0, 2_000, this::run);
+        write(1, "odd", time.wallMs + aheadMs);
+        Copy odd = new Copy("odd", written.getLast().timeMs());
+        written.addAll(mirror(0, outageMs, forMs -> time.wallMs += forMs));
+        ferry = new Ferry(log, layout, signer, new LaneId(1, 0), ferry.progress(), Rewinds.NONE, skips::add);
+        written.addAll(mirror(0, 8_000, this::run));
+        run(1_000);
+
+        assertThat(copies()).filteredOn(copy -> copy.key().equals("r")).isEqualTo(written);
+        assertThat(copies())
+                .filteredOn(copy -> copy.key().equals("odd"))
+                .singleElement()
+                .matches(copy -> Math.abs(copy.timeMs() - odd.timeMs()) < 500);
+    }
+
+    @Test
+    void aFewLateRecordsOutvoteNoOther() {
+        Copy first = write(0, "first", OLD_MS);
+        Copy early = write(0, "early", OLD_MS + 10_000);
+        write(0, "late", OLD_MS + 1);
+        write(0, "late", OLD_MS + 2);
+        IntStream.range(0, 5).forEach(_ -> write(0, "very late", OLD_MS - 1));
+        run(1_000);
+        assertThat(copies()).startsWith(first, early);
+    }
+
+    @Test
+    void aMirrorDoesNotLeapWhileItsRecordsAreOlderThanAnOddOne() {
+        mirror(HOUR_MS, 3_000, this::run);
+        write(0, "odd", time.wallMs - HOUR_MS + 20_000);
+        run(100);
+        mirror(HOUR_MS, 21_000, this::run);
+        List<Copy> later = mirror(HOUR_MS, 1_000, this::run);
+        run(1_000);
+        assertThat(copies()).endsWith(later.toArray(Copy[]::new));
+    }
+
+    @Test
+    void norWhileTheyAreStampedInWholeMinutes() {
+        List<Copy> written = new ArrayList<>();
+        for (int second = 0; second < 70; second++) {
+            written.add(write(0, "r", (time.wallMs - HOUR_MS) / 60_000 * 60_000));
+            run(1_000);
+        }
+        assertThat(copies()).isEqualTo(written);
+    }
+
+    @Test
+    void aStreamOfRecordsWithoutStampsDoesNotHoldTime() {
+        for (int second = 0; second < 8; second++) {
+            write(0, "r", -1);
+            run(1_000);
+        }
+        assertThat(laneMs()).isGreaterThan(time.wallMs - 500);
+    }
+
     @Test
     void aMisdatedRecordWaitsForWitnessesThatHaveNotBeenFetched() {
         write(0, "a", OLD_MS);
