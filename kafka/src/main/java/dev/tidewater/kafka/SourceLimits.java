@@ -6,6 +6,7 @@ import static dev.tidewater.kafka.AdminCalls.retrying;
 import static java.util.Objects.requireNonNull;
 import static org.apache.kafka.common.config.TopicConfig.MAX_MESSAGE_BYTES_CONFIG;
 
+import dev.tidewater.core.bridge.Copies;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Topic;
 import java.util.List;
@@ -17,13 +18,14 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigResource;
 
-/// Has sources that an earlier release or the user created take the copy of any misplaced input.
+/// Has sources that an earlier release or the user created take the copy of any misplaced or bridged input.
 public final class SourceLimits {
     private SourceLimits() {}
 
     /// It blocks and throws as [Topics] does.
     public static void raise(Topics kafka, Layout layout) {
-        layout.stages().stream().filter(layout::mayHaveStrays).forEach(stage -> raise(kafka, stage.topic()));
+        boolean bridgesAll = Copies.mostBytes(layout.spec()) > Topic.MAX_FORWARD_BYTES;
+        layout.stages().stream().filter(stage -> layout.mayHaveStrays(stage) || (bridgesAll && layout.hasSourceTime(stage))).forEach(stage -> raise(kafka, stage.topic()));
     }
 
     static void raise(Topics kafka, String topic) {
@@ -31,7 +33,7 @@ public final class SourceLimits {
             retrying(NEWS_TIMEOUT, () -> raise(kafka.admin(), new ConfigResource(ConfigResource.Type.TOPIC, topic)));
         } catch (KafkaException e) {
             throw new KafkaException(
-                    "topic %s needs a %s of at least %d, for the copies of misplaced records. Set it, since Tidewater could not: %s"
+                    "topic %s needs a %s of at least %d, for the copies of misplaced or bridged records. Set it, since Tidewater could not: %s"
                             .formatted(topic, MAX_MESSAGE_BYTES_CONFIG, Topic.MAX_INPUT_BYTES, e.getMessage()),
                     e);
         }

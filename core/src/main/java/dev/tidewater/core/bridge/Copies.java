@@ -1,6 +1,9 @@
 package dev.tidewater.core.bridge;
 
+import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
@@ -11,12 +14,19 @@ public final class Copies {
     private Copies() {}
 
     /// Cuts a record's key and value down to those of its copy, and returns the copy's lane.
-    public static int shape(Slice key, Slice value, Stage home) {
-        if (key.length() > 0 && (long) key.length() + value.length() <= Topic.MAX_FORWARD_BYTES) {
+    public static int shape(Slice key, Slice value, Stage home, JobSpec spec) {
+        if (key.length() > 0 && (long) key.length() + value.length() <= mostBytes(spec)) {
             return home.laneOf(KeyHash.of(key.array(), key.offset(), key.length()));
         }
         key.set(key.array(), key.offset(), key.length() == 0 ? 0 : -1);
         value.set(value.array(), value.offset(), Math.min(value.length(), Topic.MAX_FORWARD_BYTES));
         return 0;
+    }
+
+    /// It is fixed for a job. A record's copy and its reject may be up to different ferries, and if those disagreed for
+    /// a
+    /// moment, it would get neither.
+    public static int mostBytes(JobSpec spec) {
+        return spec.format() >= Formats.FOURTH ? Graph.MAX_RECORD_BYTES : Topic.MAX_FORWARD_BYTES;
     }
 }

@@ -63,7 +63,8 @@ final class Dating implements AutoCloseable {
     }
 
     /// A record that is read late cannot be held against the clock. It is taken for one from a fast clock if at some
-    /// point most of those after it would be made late by it, although they are in order without it. So fewer records get
+    /// point most of those after it would be made late by it, although they are in order without it. So fewer
+    records get
     /// another time than their own.
     private long unlessOvertaking(long stampMs, List<Long> following) {
         int overtaken = 0;

@@ -130,7 +130,7 @@ public final class Ferry implements AutoCloseable {
         key.set(record.key().array(), record.key().offset(), record.key().length());
         value.set(
                 record.value().array(), record.value().offset(), record.value().length());
-        int home = Copies.shape(key, value, share.home());
+        int home = Copies.shape(key, value, share.home(), spec);
         if (share.feeds(home)) {
             toldMs[home] = share.hasSourceTime() ? timeMs : 0;
             new Origin(

@@ -11,7 +11,8 @@ public record Topic(String name, int partitions, Use use) {
     /// Stands in for the contents of a compressed record that is larger.
     public static final String TOO_LARGE_HEADER = "tidewater.too-large";
 
-    /// The largest key and value, together, that a bridge copies, and a source before the fourth rules.
+    /// The largest key and value, together, that a source copies before the fourth rules, and the bridge of a job that
+    /// started before them.
     public static final int MAX_FORWARD_BYTES = 1_000_000;
 
     /// What a topic is for, which decides its retention and size limit.

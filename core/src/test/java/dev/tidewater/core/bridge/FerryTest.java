@@ -15,6 +15,7 @@ import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -31,6 +32,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FerryTest {
@@ -243,11 +245,12 @@ class FerryTest {
         assertThat(skips).containsExactly(new Skip(1, 0, 1));
     }
 
-    @Test
-    void aRecordThatIsTooLargeLosesItsKeyAndSoIsNoEvent() {
+    @ParameterizedTest
+    @CsvSource({"3, 1000000", "4, 4194304"})
+    void aRecordThatIsTooLargeLosesItsKeyAndSoIsNoEvent(int format, int valueBytes) {
         Slice key = Slice.of(new byte[1]);
-        Slice value = Slice.of(new byte[2 * Topic.MAX_FORWARD_BYTES]);
-        assertThat(Copies.shape(key, value, layout.stage(0))).isZero();
+        Slice value = Slice.of(new byte[valueBytes]);
+        assertThat(Copies.shape(key, value, layout.stage(0), specOf(format))).isZero();
         assertThat(key.isNull()).isTrue();
         assertThat(value.length()).isEqualTo(Topic.MAX_FORWARD_BYTES);
     }
@@ -378,7 +381,7 @@ class FerryTest {
         written.addAll(mirror(0, outageMs, forMs -> time.wallMs += forMs));
         ferry = new Ferry(log, layout, signer, new LaneId(1, 0), ferry.progress(), Rewinds.NONE, skips::add);
         written.addAll(mirror(0, 8_000, this::run));
-        run(1_000);
+        run(Ferry.HISTORY_MS + 1_000);
 
         assertThat(copies()).filteredOn(copy -> copy.key().equals("r")).isEqualTo(written);
         assertThat(copies())
@@ -481,14 +484,28 @@ class FerryTest {
         assertThat(copies().getLast()).as("the time after the misdated run").isEqualTo(last);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1_010_000, (4 << 20) - 1})
+    void aRecordThatASourceWouldTakeIsCopiedWhole(int valueBytes) {
+        assertCopiedWhole(Formats.FOURTH, valueBytes);
+    }
+
     @Test
     @KnownBug(id = "connectors-4", failsWith = "the bytes that the copy keeps")
-    void aRecordThatASourceWouldTakeIsCopiedWhole() {
+    void alsoInAnOlderJob() {
+        assertCopiedWhole(Formats.THIRD, 1_010_000);
+    }
+
+    private void assertCopiedWhole(int format, int valueBytes) {
         Slice key = Slice.of(new byte[1]);
-        Slice value = Slice.of(new byte[1_010_000]);
-        assertThat(Copies.shape(key, value, layout.stage(0))).isZero();
-        assertThat(value.length()).as("the bytes that the copy keeps").isEqualTo(1_010_000);
+        Slice value = Slice.of(new byte[valueBytes]);
+        assertThat(Copies.shape(key, value, layout.stage(0), specOf(format))).isZero();
+        assertThat(value.length()).as("the bytes that the copy keeps").isEqualTo(valueBytes);
         assertThat(key.isNull()).isFalse();
+    }
+
+    private static JobSpec specOf(int format) {
+        return new JobSpec(1, 1, 1, 1, "secret", Map.of(), format);
     }
 
     /// Writes to two partitions in turn, every 50 ms.
