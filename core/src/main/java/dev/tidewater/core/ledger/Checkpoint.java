@@ -34,6 +34,10 @@ public record Checkpoint(
         this(id, offset, timeMs, sinkOffsets, versions, null, null, 0, null, 0);
     }
 
+    Checkpoint withVersions(List<JobVersion> known) {
+        return new Checkpoint(id, offset, timeMs, sinkOffsets, known, landmark, rejects, takenMs, order, term);
+    }
+
     /// The same state, at other places in logs that have gone back. Terms may have gone back with them.
     public Checkpoint with(long newOffset, List<Long> newSinkOffsets, @Nullable Landmark newLandmark) {
         return new Checkpoint(id, newOffset, timeMs, newSinkOffsets, versions, newLandmark, rejects, takenMs, order, 0);

@@ -2,6 +2,9 @@ package dev.tidewater.core.ledger;
 
 import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.JobVersion;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -56,6 +59,24 @@ public record Footing(
         return new Footing(last, starts, writers, rewinds.plus(rewind), bridged, rejections);
     }
 
+    /// A version's record may be among the lost ones. Bins that had not met it would get a later time for it than the
+    /// others, though a lane has one time for each version. One that follows a version which no checkpoint names is
+    left
+    /// to its record, since a bin that knew it would ignore the one before.
+    private Checkpoint knowingAllVersions(Checkpoint checkpoint) {
+        List<JobVersion> known = new ArrayList<>(checkpoint.versions());
+        checkpoints()
+                .flatMap(other -> other.versions().stream())
+                .sorted(Comparator.comparingInt(JobVersion::number))
+                .forEachOrdered(version -> {
+                    if (version.number() == JobVersion.newestOf(known).number() + 1) {
+                        known.removeIf(earlier -> earlier.fromMs() >= version.fromMs());
+                        known.add(version);
+                    }
+                });
+        return checkpoint.withVersions(List.copyOf(known));
+    }
+
     /// The same after one of the partitions that the lane reads has gone back to an offset.
     ///
     /// @param passedTo see [Rewinds.Rewind]
@@ -63,7 +84,7 @@ public record Footing(
         int last = generation + FORGOTTEN_GENERATIONS;
         return new Footing(
                 last,
-                starts,
+                withCheckpoints(this::knowingAllVersions).starts,
                 writers,
                 rewinds.plus(new Rewinds.Rewind(partition, offset, last, survivedMs, null, null, passedTo)),
                 bridged.noFurtherThan(partition, offset),
