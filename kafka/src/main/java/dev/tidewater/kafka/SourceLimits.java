@@ -25,7 +25,9 @@ public final class SourceLimits {
     /// It blocks and throws as [Topics] does.
     public static void raise(Topics kafka, Layout layout) {
         boolean bridgesAll = Copies.mostBytes(layout.spec()) > Topic.MAX_FORWARD_BYTES;
-        layout.stages().stream().filter(stage -> layout.mayHaveStrays(stage) || (bridgesAll && layout.hasSourceTime(stage))).forEach(stage -> raise(kafka, stage.topic()));
+        layout.stages().stream()
+                .filter(stage -> layout.mayHaveStrays(stage) || (bridgesAll && layout.hasSourceTime(stage)))
+                .forEach(stage -> raise(kafka, stage.topic()));
     }
 
     static void raise(Topics kafka, String topic) {

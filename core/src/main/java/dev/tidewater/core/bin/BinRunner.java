@@ -163,8 +163,7 @@ public final class BinRunner {
     }
 
     /// Whether a step of time takes an older job's lane to the rules for misplaced records. Its source is then as
-    /// unproven
-    /// as a new job's.
+    /// unproven as a new job's.
     public boolean beginsTrial(long fromMs, long toMs) {
         return mayHaveStrays && rulesAt(fromMs) < Rules.FOURTH && rulesAt(toMs) >= Rules.FOURTH;
     }

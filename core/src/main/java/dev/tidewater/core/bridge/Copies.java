@@ -23,9 +23,8 @@ public final class Copies {
         return 0;
     }
 
-    /// It is fixed for a job. A record's copy and its reject may be up to different ferries, and if those disagreed for
-    /// a
-    /// moment, it would get neither.
+    /// It is fixed for a job. A record's copy and its reject may be up to different ferries, and if those disagreed
+    /// for a moment, it would get neither.
     public static int mostBytes(JobSpec spec) {
         return spec.format() >= Formats.FOURTH ? Graph.MAX_RECORD_BYTES : Topic.MAX_FORWARD_BYTES;
     }

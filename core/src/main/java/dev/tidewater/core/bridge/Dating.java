@@ -62,10 +62,8 @@ final class Dating implements AutoCloseable {
         return isStray ? earlier.getFirst() : stampMs;
     }
 
-    /// A record that is read late cannot be held against the clock. It is taken for one from a fast clock if at some
-    /// point most of those after it would be made late by it, although they are in order without it. So fewer
-    records get
-    /// another time than their own.
+    /// A record that is read late cannot be held against the clock. It is taken for one from a fast clock if it
+    /// would make most of its next ones late, although those are in order without it.
     private long unlessOvertaking(long stampMs, List<Long> following) {
         int overtaken = 0;
         int agreeing = 1;

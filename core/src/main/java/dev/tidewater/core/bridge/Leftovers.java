@@ -12,8 +12,8 @@ import dev.tidewater.core.wire.Origin;
 import java.util.stream.IntStream;
 
 /// Knows what another job has added to its source: control records, and copies of misplaced events. Neither is an
-/// event. That job's secret is not at hand, so a copy is known by its [Origin]'s form. The untimed form is
-/// a bridge's too, and there it also counts where the record lies.
+/// event. That job's secret is not at hand, so a copy is known by its [Origin]'s form. The untimed form is a bridge's
+/// too, and there it also counts where the record lies.
 public final class Leftovers {
     private static final byte[] CONTROL_HEADER = Control.HEADER.getBytes(UTF_8);
     private static final byte[] ORIGIN_HEADER = Origin.HEADER.getBytes(UTF_8);

@@ -152,8 +152,7 @@ final class Merge implements AutoCloseable {
     }
 
     /// Such a record shows that a source goes on, although it is no newer than one before it. One with no stamp, or
-    /// with
-    /// a clock that has never been set, must not hold time for good.
+    /// with a clock that has never been set, must not hold time for good.
     private boolean isRecent(long stampMs) {
         return stampMs > Dating.EARLIEST_MS && stampMs <= timeMs && stampMs > timeMs - Dating.LEAP_MS;
     }

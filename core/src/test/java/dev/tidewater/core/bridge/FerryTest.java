@@ -405,7 +405,7 @@ class FerryTest {
     void aMirrorDoesNotLeapWhileItsRecordsAreOlderThanAnOddOne() {
         mirror(HOUR_MS, 3_000, this::run);
         write(0, "odd", time.wallMs - HOUR_MS + 20_000);
-        run(100);
+        run(1_000);
         mirror(HOUR_MS, 21_000, this::run);
         List<Copy> later = mirror(HOUR_MS, 1_000, this::run);
         run(1_000);

@@ -44,7 +44,12 @@ final class MergedStrays implements Strays {
         Slice value = Slice.of(record.value());
         if (!isControl
                 && record.offset() < end()
-                && Copies.shape(key, value, scope.layout().stage(home.stage()), scope.layout().spec()) == home.index()) {
+                && Copies.shape(
+                                key,
+                                value,
+                                scope.layout().stage(home.stage()),
+                                scope.layout().spec())
+                        == home.index()) {
             next.add(new Notes.Stray(record.offset(), ForwardCheck.digest(key, value)));
         }
     }

@@ -497,8 +497,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
     }
 
     /// What the leader is to hear of its order. Under older rules that is nothing, since it proves nothing. Their
-    /// copies
-    /// made no lane wait, so it asks for that once the new ones have begun.
+    /// copies made no lane wait, so it asks for that once the new ones have begun.
     public List<SourceOrder> ordersToReport() {
         if (!order.waits() && runner.rulesAt(timeMs()) < Rules.FOURTH) {
             return List.of();
