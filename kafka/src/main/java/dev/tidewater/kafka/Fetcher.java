@@ -212,6 +212,7 @@ final class Fetcher {
     }
 
     private boolean deliver(KafkaReader reader, PartitionData result) {
+        OldFormats.convert(result);
         boolean hasRecords = reader.isFetchingRecords();
         boolean brought = reader.onAnswer(result);
         if (brought && hasRecords) {
