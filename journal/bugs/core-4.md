@@ -12,6 +12,6 @@ what the reader decompresses, so only a compressed record is ever blanked. It is
 **Cost.** `create`, `up` and an older job's coordinators raise the limit of an existing source, which takes AlterConfigs. Where nobody has raised it, a misplaced record of over 1 MiB stops its
 worker until somebody does. A home record of over 4 MiB, which took compression or a raised limit, is now rejected.
 
-**Not changed.** A bridge still rejects a record of more than 1,000,000 bytes, in every partition alike, with its offset.
+For bridges, see [connectors-4](connectors-4.md).
 
 **Tests.** `StraysTest.oneSizeLimitHoldsInEveryLane`, `FetchedRecordsTest` and `TopicsTest`.
