@@ -43,7 +43,7 @@ class FootingTest {
     }
 
     private static Footing.Start start(int bin, List<JobVersion> versions) {
-        Checkpoint checkpoint = new Checkpoint(new CheckpointId(1, bin + 1), 10 * bin, 1_000, List.of(), versions);
+        Checkpoint checkpoint = new Checkpoint(new CheckpointId(1, bin + 1), 10L * bin, 1_000, List.of(), versions);
         return new Footing.Start(BinSet.of(bin), checkpoint, checkpoint);
     }
 }
