@@ -349,6 +349,19 @@ class StraysTest {
     }
 
     @Test
+    @KnownBug(id = "trace-4", failsWith = "outputs without a leader")
+    void aSourceThatWaitsNeedsNoLeader() {
+        try (Run run = new Run(Formats.NEWEST)) {
+            run.send(5, StraysTest::inTurn);
+            assertThat(run.read("seen", "k0")).hasSize(5);
+            run.cluster.coordinators().forEach(node -> node.machine().pause());
+            run.send(5, (home, _) -> home);
+
+            assertThat(run.read("seen", "k0")).as("outputs without a leader").hasSize(10);
+        }
+    }
+
+    @Test
     void aLookupWaitsForTheEventsThatALaneHoldsBack() {
         try (Scene scene = new Scene(Setup.standard(2, 1), 2)) {
             scene.pass(5);
