@@ -15,6 +15,8 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonPOJOBuilder;
 import dev.tidewater.api.graph.Rules;
 import java.math.BigDecimal;
+import java.sql.Timestamp;
+import java.time.DayOfWeek;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -240,6 +242,37 @@ class JsonExactlyTest {
     void aSetterThatChecksDoesNotStandForAFieldThatItNeverSets() {
         Sampler sampler = read(Sampler.class, "{}");
         assertThat(List.of(sampler.hz, sampler.taken)).containsExactly(50, 0);
+    }
+
+    record Shops(Map<Integer, List<BigDecimal>> all) {}
+
+    @Test
+    void twoNamesForOneKeyAreRefused() {
+        String twice = "{'all':{'7':[100],'007':[5]}}";
+        refused(() -> read(Shops.class, twice), "7 and 007 are the same key");
+        assertThat(Rules.during(3, () -> read(Shops.class, twice)).all).hasToString("{7=[5]}");
+        assertThat(read(Shops.class, "{'all':{'8':[1.10],'007':[]}}").all).hasToString("{8=[1.10], 7=[]}");
+        refused(() -> read(Shops.class, "{'all':{'x':[]}}"), "x");
+    }
+
+    @Test
+    void aNumberWithSpacesIsNoConstant() {
+        refused(() -> read(DayOfWeek.class, "' 1'"), "is no DayOfWeek");
+        assertThat(read(DayOfWeek.class, "' MONDAY'")).isEqualTo(DayOfWeek.MONDAY);
+        assertThat(Rules.during(3, () -> read(DayOfWeek.class, "' 1'"))).isEqualTo(DayOfWeek.TUESDAY);
+    }
+
+    record Stamp(Timestamp at) {}
+
+    @Test
+    void aTimestampLosesNoDigits() {
+        refused(() -> read(Stamp.class, "{'at':'1970-01-01T00:00:01.123456Z'}"), "is no Timestamp");
+        Stamp whole = read(Stamp.class, "{'at':'1970-01-01T00:00:01.123000Z'}");
+        Codec<Stamp> sink = Codecs.json(Stamp.class).forUse(Use.SINK);
+        assertThat(Codecs.encode(sink, whole)).asString(UTF_8).isEqualTo("{\"at\":1123}");
+        assertThat(read(Stamp.class, "{'at':1123}")).isEqualTo(whole);
+        whole.at.setNanos(123_456_000);
+        refused(() -> Codecs.encode(sink, whole), "whole milliseconds");
     }
 
     static final class Real {

@@ -17,15 +17,19 @@ import com.fasterxml.jackson.databind.deser.std.NumberDeserializers;
 import com.fasterxml.jackson.databind.module.SimpleDeserializers;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.ArrayType;
+import com.fasterxml.jackson.databind.type.MapType;
 import com.fasterxml.jackson.databind.util.ClassUtil;
 import java.io.IOException;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
+import java.util.Calendar;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /// Refuses the input that Jackson would turn into another value: 200 into the byte -56, 1e999 into infinity, 7 into
 /// true, and 1 into an enum's second constant.
@@ -40,8 +44,10 @@ final class ExactInput extends SimpleModule {
             public JsonDeserializer<?> modifyDeserializer(
                     DeserializationConfig config, BeanDescription type, JsonDeserializer<?> standard) {
                 Class<?> primitive = ClassUtil.primitiveType(type.getBeanClass());
-                return primitive != null && CHECKED.contains(primitive)
-                        ? new Checked(standard)
+                boolean isDate = Date.class.isAssignableFrom(type.getBeanClass())
+                        || Calendar.class.isAssignableFrom(type.getBeanClass());
+                return (primitive != null && CHECKED.contains(primitive)) || (isDate && isThorough)
+                        ? new Checked(standard, isThorough)
                         : isThorough ? PresentPrimitives.around(standard) : EarlierPrimitives.around(standard, type);
             }
 
@@ -67,19 +73,33 @@ final class ExactInput extends SimpleModule {
                         && description.getFactoryMethods().stream()
                                 .noneMatch(method -> method.hasAnnotation(JsonCreator.class))
                         && !description.findExpectedFormat().getShape().isNumeric();
-                return isByName ? new Checked(standard) : standard;
+                return isByName ? new Checked(standard, isThorough) : standard;
+            }
+
+            @Override
+            public JsonDeserializer<?> modifyMapDeserializer(
+                    DeserializationConfig config,
+                    MapType type,
+                    BeanDescription description,
+                    JsonDeserializer<?> standard) {
+                return isThorough ? DistinctKeys.around(standard, type.getKeyType()) : standard;
             }
         });
     }
 
     private static final class Checked extends DelegatingDeserializer {
-        Checked(JsonDeserializer<?> standard) {
+        private static final Pattern BELOW_MILLISECONDS = Pattern.compile(":\\d\\d\\.\\d{3}0*[1-9]");
+
+        private final boolean isThorough;
+
+        Checked(JsonDeserializer<?> standard, boolean isThorough) {
             super(standard);
+            this.isThorough = isThorough;
         }
 
         @Override
         protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
-            return new Checked(standard);
+            return new Checked(standard, isThorough);
         }
 
         @Override
@@ -99,10 +119,16 @@ final class ExactInput extends SimpleModule {
                     !json.hasToken(JsonToken.VALUE_NUMBER_INT) || json.getText().matches("[01]");
                 case Number real ->
                     !Double.isInfinite(real.doubleValue()) || json.getText().contains("I");
-                case Enum<?> constant ->
-                    !isNumber(json.getText())
+                case Enum<?> constant -> {
+                    // Jackson trims a name that it does not know.
+                    String text = isThorough ? json.getText().trim() : json.getText();
+                    yield !isNumber(text)
                             || (json.hasToken(JsonToken.VALUE_STRING)
-                                    && json.getText().equals(nameOf(constant)));
+                                    && (text.equals(nameOf(constant))
+                                            || json.getText().equals(nameOf(constant))));
+                }
+                case Date _, Calendar _ ->
+                    !BELOW_MILLISECONDS.matcher(json.getText()).find();
                 case null, default -> true;
             };
             return fits

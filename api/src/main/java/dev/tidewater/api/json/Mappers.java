@@ -35,6 +35,7 @@ final class Mappers {
 
     static final ObjectMapper FOURTH = strict().addModule(new ExactInput(true))
             .addModule(WholeMaps.module())
+            .addModule(WholeTimestamps.module())
             .build();
 
     private Mappers() {}
