@@ -68,6 +68,15 @@ public final class Main {
     }
 
     public static void main(String[] args) {
+        // Java has decoded them by the locale, and put this character for each byte that is not of its charset.
+        for (int i = 0; i < args.length; i++) {
+            if (args[i].indexOf(0xfffd) >= 0 && !"UTF-8".equals(System.getProperty("sun.jnu.encoding"))) {
+                System.err.printf(
+                        "Argument %d has characters that this shell's locale lacks. Set LC_ALL=C.UTF-8, and try again.%n",
+                        i + 1);
+                System.exit(CommandLine.ExitCode.USAGE);
+            }
+        }
         System.exit(commandLine().execute(args));
     }
 
