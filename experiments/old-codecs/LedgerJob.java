@@ -41,7 +41,7 @@ public final class LedgerJob implements Job {
         var deposits = flow.source("deposits", Codecs.strings(), Codecs.bytes()).map(bytes -> Codecs.decode(Late.DEPOSIT, bytes));
         deposits.process("add", new Add(), ACCOUNT.expiresAfter(params.duration("life", Duration.ofHours(1)))).sink("totals", Codecs.strings());
         deposits.keyBy("by-tier", deposit -> "" + deposit.tier(), Codecs.strings(), Codecs.json(Deposit.class))
-                .sessions("visits", params.duration("gap", Duration.ofSeconds(25)), Aggregate.sum(Deposit::cents))
+                .sessions("visits", params.duration("gap", Duration.ofSeconds(45)), Aggregate.sum(Deposit::cents))
                 .map(session -> "" + session.value())
                 .sink("visits", Codecs.strings());
     }

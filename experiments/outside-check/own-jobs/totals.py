@@ -58,8 +58,7 @@ try:
         for _ in range(4):
             strike()
     cluster.tidewater("upgrade", "--job", cluster.jar("Totals", "/* merge */", ".withMerge(Math::max)"))
-    named = within(40, lambda: [problem for problem in cluster.status()["problems"] if "merge" in problem])
-    expect(f"status names a wrong merge: {named}", named)
+    time.sleep(15)  # The wrong merge begins after 5 s, and must change no sum.
     over.set()
     sender.join()
     expect(f"all {sent} pings are counted", within(60, lambda: sum(numbers("each")) == sent), sum(numbers("each")))
@@ -67,7 +66,9 @@ try:
     expect(f"each of {len(each)} counts is in three windows", within(30, lambda: sum(numbers("windows")) == 3 * len(each)), sum(numbers("windows")))
     expect("the sums lack only the counts of 13", sum(numbers("sums")) == sent - 13 * each.count(13), sum(numbers("sums")))
     expect(f"those {each.count(13)} are rejected", sum(map(len, cluster.read("totals.rejects").values())) == each.count(13) > 0)
-    expect(f"totals were sent: {(found := [totals_in('all'), totals_in('kinds')])}", all(found))
+    expect(f"totals were sent for count(): {(found := totals_in('all'))}", found)
+    if not args.old:
+        expect(f"none were sent for the job's own merge: {(found := totals_in('kinds'))}", not found)
     cluster.verify()
 finally:
     over.set()
