@@ -230,7 +230,7 @@ final class Agenda {
         }
         keptThroughMs = Math.max(keptThroughMs, timeMs);
         if (hasPageBy(timeMs)) {
-            return loadPages(timeMs) * ENTRIES_PER_PAGE;
+            return loadDuePages(timeMs) * ENTRIES_PER_PAGE;
         }
         int handled = 0;
         for (Moment moment : between(preparedThroughMs + 1, timeMs)) {
@@ -269,9 +269,10 @@ final class Agenda {
     }
 
     /// Brings back pages until the first `count` entries up to a time are on the heap, where they may be spilled
-    /// again. Returns false if a page is still being read.
+    /// again, or until the budget is overdrawn. Returns false if a page is still being read.
     boolean loadAhead(long throughMs, int count) {
         while (hasPageBy(throughMs)
+                && budget.allowsLoadingAhead()
                 && !hasWhole(count)
                 && portionMs == NEVER
                 && !hasEnoughFor(pages.first().firstMs())) {
@@ -297,7 +298,7 @@ final class Agenda {
             return requireNonNull(momentAt(nextTurn)).sortStep();
         }
         long timeMs = nextMs();
-        int loaded = loadPages(timeMs);
+        int loaded = loadDuePages(timeMs);
         if (loaded > 0 && hasPageBy(timeMs) && hasEnoughFor(timeMs)) {
             cutPortion(timeMs);
         }
@@ -409,6 +410,14 @@ final class Agenda {
                 pages.isEmpty() ? Turn.NEVER : pages.first().firstTurn());
     }
 
+    /// The same as [#loadPages], for a time whose entries are kept on the heap. Other bins make way for them.
+    private int loadDuePages(long timeMs) {
+        long usedBytes = budget.usedBytes();
+        int loaded = loadPages(timeMs);
+        budget.makeRoomFor(this, usedBytes);
+        return loaded;
+    }
+
     /// Brings back some of the pages that start by `timeMs`, and returns how many. Events behind a cold page are only
     /// asked for, since a portion would move them back.
     private int loadPages(long timeMs) {
@@ -434,6 +443,9 @@ final class Agenda {
             }
         }
         findNext();
+        if (budget.isShared()) {
+            offerIfGrown(); // Others may need the room before anything is added to it.
+        }
         return loaded;
     }
 

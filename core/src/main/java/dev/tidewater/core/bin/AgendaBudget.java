@@ -56,7 +56,11 @@ public final class AgendaBudget {
 
     /// Whether an agenda of this size spills all that it can. Halves of many small ones would make too many pages.
     boolean takesAll(long agendaBytes) {
-        return agendas > 1 && agendaBytes < LEAST_SPILL_BYTES;
+        return isShared() && agendaBytes < LEAST_SPILL_BYTES;
+    }
+
+    boolean isShared() {
+        return agendas > 1;
     }
 
     void join() {
@@ -70,6 +74,22 @@ public final class AgendaBudget {
     void withdraw(Agenda agenda) {
         agendas--;
         grown.remove(agenda);
+    }
+
+    /// A backlog keeps the budget spent, so reading ahead may overdraw it by a quarter, or a portion if that is more.
+    boolean allowsLoadingAhead() {
+        return usedBytes() <= limitBytes + Math.max(limitBytes / 4, LARGEST_PORTION_BYTES);
+    }
+
+    /// Has other agendas spill until at most `bytes` are used, or the budget is no longer spent.
+    void makeRoomFor(Agenda loading, long bytes) {
+        boolean wasOffered = grown.remove(loading);
+        while (usedBytes() > Math.max(bytes, limitBytes) && !grown.isEmpty()) {
+            grown.removeFirst().spill();
+        }
+        if (wasOffered) {
+            grown.addLast(loading);
+        }
     }
 
     /// Has one agenda spill if the budget is spent. Each entry that is added calls it, which frees far more.

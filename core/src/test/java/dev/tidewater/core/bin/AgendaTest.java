@@ -69,6 +69,33 @@ class AgendaTest {
         assertThat(budget.usedBytes()).isLessThan(650_000);
     }
 
+    /// A backlog of many bins, whose entries take turns.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pagesThatComeBackKeepToTheBudgetToo(boolean readsAhead) {
+        AgendaBudget budget = new AgendaBudget(200_000);
+        List<Agenda> agendas = Stream.generate(() -> new Agenda(new MapCells(), budget, false))
+                .limit(20)
+                .toList();
+        for (int id = 0; id < 20_000; id++) {
+            add(agendas.get(id / 1_000), 1 + id % 1_000, id);
+        }
+
+        for (int timeMs = 1; timeMs <= 1_000; timeMs++) {
+            for (Agenda agenda : agendas) {
+                assertThat(!readsAhead || agenda.loadAhead(timeMs + 5_000, 1_000))
+                        .isTrue();
+                while (agenda.first() == null) {
+                    agenda.prepareFirst();
+                }
+                assertThat(agenda.nextMs()).isEqualTo(timeMs);
+                agenda.remove(agenda.first(), 1);
+                assertThat(budget.usedBytes()).isLessThan(450_000);
+            }
+        }
+        assertThat(agendas).allMatch(agenda -> agenda.nextMs() == Agenda.NEVER);
+    }
+
     @Test
     void keepsABoundedPartOnTheHeap() {
         Agenda agenda = new Agenda(cells, new AgendaBudget(10_000), false);

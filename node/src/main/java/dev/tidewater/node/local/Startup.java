@@ -112,6 +112,7 @@ final class Startup {
 
     private ConfigFile resume(Blueprint wanted) {
         ConfigFile file = LocalConfig.resumed(directory.readConfig(), wanted);
+        StoreHome.refuseUnnotedCopy(directory, file);
         MemoryPlan.of(file.config(ALL));
         file.write();
         return file;

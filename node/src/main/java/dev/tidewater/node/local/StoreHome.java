@@ -28,6 +28,31 @@ record StoreHome(long inode, String path, @Nullable String host) {
     private static final String RECEIPT = ".home";
     private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
 
+    /// Refuses a copy of a folder that an earlier release ran, and so never noted in its store. Until one of its nodes
+    /// starts, a copy still lists those of the original.
+    static void refuseUnnotedCopy(Directory directory, ConfigFile file) {
+        if (LocalConfig.nodes(file, Role.BROKER).isEmpty()
+                || Files.exists(directory.root().resolve(RECEIPT))) {
+            return;
+        }
+        for (Directory.Node node : directory.nodes()) {
+            Directory original = new Directory(Path.of(node.data()).resolveSibling("."));
+            if (!original.root().equals(directory.root())
+                    && original.holdsCluster()
+                    && storeOf(original.readConfig()).equals(storeOf(file))) {
+                throw new UserError(("%s is a copy of the cluster in %s, and would overwrite its state in the store %s."
+                                + " To try the copy out, copy the store too, and add --set store-route=THAT_COPY."
+                                + " If the other will never run again, rename or delete it.")
+                        .formatted(directory.root(), original.root(), storeOf(file)));
+            }
+        }
+    }
+
+    private static String storeOf(ConfigFile file) {
+        Config config = file.config(ConfigFile.ALL);
+        return config.find(Setting.STORE_ROUTE).map(config::locate).orElseGet(config::store);
+    }
+
     /// As [#claim], unless this very folder has made one. A node must be able to start while the store is away.
     static void claimOnce(Directory directory, ConfigFile file) {
         try {
@@ -46,8 +71,7 @@ record StoreHome(long inode, String path, @Nullable String host) {
         if (LocalConfig.nodes(file, Role.BROKER).isEmpty()) {
             return;
         }
-        Config config = file.config(ConfigFile.ALL);
-        String url = config.find(Setting.STORE_ROUTE).map(config::locate).orElseGet(config::store);
+        String url = storeOf(file);
         try (CheckpointStore store = CheckpointStore.attach(url)) {
             Path root = directory.root();
             StoreHome own = of(directory);

@@ -9,6 +9,7 @@ import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,6 +76,26 @@ class StoreHomeTest {
         Files.writeString(note, Files.readString(note).replace("\"host\":\"", "\"host\":\"other-"));
 
         assertThatThrownBy(() -> claim(dir.resolve("live"))).hasMessageContaining("is a copy of");
+    }
+
+    @Test
+    void aCopyOfAFolderThatOnlyAnEarlierReleaseRanIsRefusedWhileTheOriginalIsThere() throws IOException {
+        Directory live = new Directory(dir.resolve("live"));
+        found(live.root(), dir.resolve("store").toString());
+        Directory.Node node = new Directory.Node(
+                "worker-0", "worker", 0, live.data("worker-0").toString(), "log");
+        live.write(new Directory.Listing(Directory.Listing.VERSION, "kafka", "api", List.of(node)));
+        Files.delete(live.root().resolve(".home"));
+        Files.delete(dir.resolve("store/home/folder"));
+        copy(live.root(), dir.resolve("copy"));
+        Directory copy = new Directory(dir.resolve("copy"));
+
+        assertThatThrownBy(() -> LocalCluster.attached(copy.root(), _ -> {}).start("coordinator-0"))
+                .hasMessageContaining("is a copy of");
+        StoreHome.refuseUnnotedCopy(live, live.readConfig());
+        StoreHome.refuseUnnotedCopy(copy, copy.readConfig().with(ConfigFile.ALL, "store-route", "own"));
+        Directory.delete(live.root());
+        StoreHome.refuseUnnotedCopy(copy, copy.readConfig());
     }
 
     private static void found(Path root, String store) throws IOException {
