@@ -5,7 +5,7 @@
 - **Cause.** No client can tell whether a store has synced. Older checkpoints were deleted seconds after newer ones were acknowledged, so a cut could take both.
 - **Fix.** A [reserve](K2-16.md) replaces older ones only after five minutes in the store. Bins go back to one that is on disk, and replay.
 - **Cost.** See [K2-16](K2-16.md).
-- **Test.** `RestoredStoreTest.aPowerCutThatKeepsTheDeletionsAndNotTheWritesLosesNothing` and `ReservesTest`
+- **Test.** `RestoredStoreTest.aPowerCutThatKeepsTheDeletionsAndNotTheWritesLosesNothing` and `ReservesTest`. On a running cluster, every answer was right after the latest files had been emptied. `experiments/power-cut` was not run again.
 
 ## Still open
 

@@ -37,6 +37,21 @@ class WaitingReadTest extends OnFakeTime {
         }
     }
 
+    @Test
+    void soDoesOneOnAWorkerWhoseIndexesDoNotFit() throws IOException {
+        Driver first = boot(disk, 64 * MIB);
+        var checkpoint = first.checkpoint(List.of(first.filled(0, 600_000, 8)));
+        Driver small = boot(otherDisk, MIB);
+        BinState bin = small.restore(checkpoint, 0, Urgency.NOW);
+        small.await(bin::isWarm);
+
+        for (int i = 0; i < 600_000; i += 3_000) {
+            ByteWriter value = new ByteWriter();
+            assertThat(bin.getNow(Driver.key(i), value)).isEqualTo(Lookup.FOUND);
+            assertThat(value.toArray()).isEqualTo(Driver.value(i, 8));
+        }
+    }
+
     /// A call that is told `COLD` starts again.
     @Test
     @KnownBug(id = "jobs-11", failsWith = "cells that are only in the store")

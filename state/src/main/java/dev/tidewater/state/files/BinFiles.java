@@ -38,12 +38,19 @@ public final class BinFiles {
         return tree;
     }
 
-    /// Reads a cell from the disk on the caller's thread, and changes nothing. Returns a null slice if there is no
-    /// such cell. Returns null if that takes the store, an index that is not loaded, or a repair.
+    /// Reads a cell from the disk on the caller's thread, and changes no cell. Returns a null slice if there is no
+    /// such cell. Returns null if that takes the store or a repair.
     public @Nullable Slice readLocal(int hash, Slice key) {
         for (Run run : tree.runsFor(hash)) {
             if (run.mayContain(hash)) {
                 RunIndex.Block block = run.keptBlock(hash);
+                RunIndex loaded = block == null ? run.localIndex() : null;
+                if (loaded != null) {
+                    if (!loaded.mayContain(hash)) {
+                        continue;
+                    }
+                    block = loaded.blockFor(hash);
+                }
                 Run.Located located = block == null ? null : run.locate(block);
                 if (located == null) {
                     return null;

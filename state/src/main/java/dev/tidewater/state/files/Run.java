@@ -149,6 +149,22 @@ public final class Run {
         }
     }
 
+    /// Loads its index from the disk alone, or returns null. Unlike [#index], it waits for no other reader.
+    @Nullable
+    RunIndex localIndex() {
+        DiskCache.Extent extent = local;
+        if (extent == null) {
+            return null;
+        }
+        byte[] bytes = new byte[info.indexLength()];
+        RunIndex loaded =
+                owner.cache.read(extent, info.indexOffset(), bytes, bytes.length) ? RunIndex.parse(bytes, info) : null;
+        if (loaded != null) {
+            setIndex(loaded);
+        }
+        return loaded;
+    }
+
     void readBlocks(RunIndex loaded, int first, int end, byte[] into) throws IOException {
         read(
                 loaded.start(first),
