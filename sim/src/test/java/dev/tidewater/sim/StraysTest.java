@@ -14,6 +14,7 @@ import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.Windows;
+import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
@@ -21,6 +22,7 @@ import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Node;
@@ -240,6 +242,26 @@ class StraysTest {
             run.passUntil(fromMs);
             run.sendWithNoWorkers(20, (home, round) -> round % 2 == 0 ? home : 1);
             run.assertAll();
+        }
+    }
+
+    @Test
+    void aCopyFromJustBeforeThoseDoesNotCountEarlierThanItsRecord() {
+        try (Run run = new Run(Formats.THIRD)) {
+            long fromMs = run.awaitNewRules();
+            run.cluster.workers().forEach(WorkerNode::kill);
+            run.passUntil(fromMs - 2);
+            run.sendOne(0, "0");
+            run.passUntil(fromMs + 1_000);
+            run.cluster.workers().forEach(WorkerNode::start);
+            run.world.scheduler().runFor(10 * SECOND);
+
+            assertThat(run.world.brokers().partitions("seen").stream()
+                            .flatMap(partition -> partition.records().stream()))
+                    .extracting(record -> OutputPosition.read(
+                                    Slice.of(record.payload().headers().get(OutputPosition.HEADER)))
+                            .timeMs())
+                    .containsExactly(fromMs - 1);
         }
     }
 

@@ -9,9 +9,9 @@ final class LaneClock {
     private boolean hasStrays;
 
     /// Has it wait from the next record on, for so many events at most.
-    void beginTrial(int events) {
+    void beginTrial(int events, long atMs) {
         trialLeft = events;
-        timeMs = Math.max(timeMs, 0);
+        timeMs = Math.max(timeMs, atMs);
     }
 
     /// @param isKeyed whether the record has a key

@@ -47,6 +47,8 @@ public final class SourceLane {
     private long lateMs;
     private long lastOffset = -1;
     private int version;
+    /// When the first later version with the fourth rules begins.
+    private long newRulesMs = Long.MAX_VALUE;
 
     /// Starts before the first record of `lane`.
     ///
@@ -86,7 +88,7 @@ public final class SourceLane {
         boolean datesStrays = awaitsStrays && hasNewRules(Math.max(clock.stampMs(), input.timestampMs()));
         boolean beginsTrial = datesStrays && !clock.waits() && !hasNewRules(clock.timeMs());
         if (beginsTrial) {
-            clock.beginTrial(LATER_TRIAL_EVENTS);
+            clock.beginTrial(LATER_TRIAL_EVENTS, newRulesMs - 1);
         }
         clock.accept(
                 input.timestampMs(),
@@ -131,7 +133,7 @@ public final class SourceLane {
     /// @param trialEvents after how many events it stops waiting if there have been none, or 0 not to wait at first
     public void awaitStrays(int trialEvents) {
         awaitsStrays = true;
-        clock.beginTrial(trialEvents);
+        clock.beginTrial(trialEvents, 0);
     }
 
     /// Whether only frontier records move its time.
@@ -170,7 +172,9 @@ public final class SourceLane {
     public void upgrade(int number, long atMs, Graph graph) {
         if (number > version) {
             version = number;
-            run.upgrade(_ -> true, Math.max(atMs, timeMs() + 1), graph);
+            long fromMs = Math.max(atMs, timeMs() + 1);
+            run.upgrade(_ -> true, fromMs, graph);
+            newRulesMs = graph.rules() >= Rules.FOURTH ? Math.min(newRulesMs, fromMs) : newRulesMs;
         }
     }
 

@@ -268,7 +268,8 @@ public final class Cursor implements BinCursor, AutoCloseable {
                 return false; // That version's rules say what a misplaced record does.
             }
             next = clock.orderAfter(record, control, order, toMs);
-            toMs = Math.max(toMs, SourceClock.timeAfter(record, control, order, next));
+            toMs = Math.max(
+                    clock.trialBeginsAfterMs(order, next, toMs), SourceClock.timeAfter(record, control, order, next));
             mayDefer &= !next.waits();
         } else if (control != null) {
             ExchangeTime after = new ExchangeTime(toMs, term).after(control);

@@ -29,6 +29,23 @@ record SourceClock(BinRunner runner, int trialEvents) {
                 : new SourceOrder(Mode.UNPROVEN, stampMs, events);
     }
 
+    /// Where a lane's time stops if the record begins its trial: just before the new rules, however long the lane
+    /// has been idle. Copies from before those have no time of their own, and count there.
+    long trialBeginsAfterMs(SourceOrder before, SourceOrder after, long timeMs) {
+        long oldMs = timeMs;
+        if (!before.waits() && after.waits() && runner.beginsTrial(timeMs, after.stampMs())) {
+            for (long newMs = after.stampMs(); newMs - oldMs > 1; ) {
+                long middleMs = (oldMs + newMs) / 2;
+                if (runner.beginsTrial(oldMs, middleMs)) {
+                    newMs = middleMs;
+                } else {
+                    oldMs = middleMs;
+                }
+            }
+        }
+        return oldMs;
+    }
+
     /// The time that the record takes the lane to, if that is later. All records up to it are in the lane.
     static long timeAfter(LogRecord record, @Nullable Control control, SourceOrder before, SourceOrder after) {
         if (!after.waits()) {
