@@ -63,7 +63,7 @@ public final class Coordinator implements AutoCloseable {
         // A decision that was in a ledger twice would be carried out twice.
         log.appender(layout.clusterLedger()).neverRepeat();
         layout.lanes().forEach(lane -> log.appender(layout.ledger(lane)).neverRepeat());
-        Clock awake = new AwakeClock(clock);
+        Clock awake = new AwakeClock(clock, log::clockOffsetMs);
         Roster roster = new Roster(settings.silenceMs(), awake);
         SortedMap<LaneId, LedgerReader> readers = new TreeMap<>();
         layout.lanes().forEach(lane -> readers.put(lane, new LedgerReader(log, layout, lane)));

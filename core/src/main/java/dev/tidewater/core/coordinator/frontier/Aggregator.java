@@ -32,7 +32,6 @@ public final class Aggregator {
 
     private final Layout layout;
     private final Clock clock;
-    private final Log log;
     private final ExchangeBoard board;
     private final SortedMap<Integer, ExchangeFrontier> exchanges = new TreeMap<>();
     /// For each exchange, itself and all those before it, whose frontiers it needs.
@@ -52,8 +51,7 @@ public final class Aggregator {
     public Aggregator(Layout layout, ExchangeBoard board, Log log, Clock clock) {
         this.board = board;
         this.layout = layout;
-        this.clock = new AwakeClock(clock);
-        this.log = log;
+        this.clock = new AwakeClock(clock, log::clockOffsetMs);
         Signer signer = new Signer(layout.spec());
         Map<LaneId, Ticker> tickers = new HashMap<>();
         Function<LaneId, Ticker> tickerOf = id -> tickers.computeIfAbsent(
@@ -204,6 +202,6 @@ public final class Aggregator {
 
     /// By the brokers' clock, which lanes' times follow.
     private long presentMs() {
-        return clock.wallMs() + log.clockOffsetMs();
+        return clock.wallMs();
     }
 }

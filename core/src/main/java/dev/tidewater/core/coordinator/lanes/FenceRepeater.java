@@ -67,7 +67,7 @@ public final class FenceRepeater {
             return;
         }
         keptAliveMs = clock.nowMs();
-        long brokersMs = clock.wallMs() + log.clockOffsetMs();
+        long brokersMs = clock.wallMs();
         recent.timesMs.forEach((fence, timeMs) -> {
             if (brokersMs - timeMs < memory.neededMs()) {
                 var _ = fencer.place(fence);

@@ -1,18 +1,32 @@
 package dev.tidewater.core.worker.cursor;
 
 import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.worker.holding.Holding;
 
-/// The work that a cursor may still do before others get their turn. An item is one event or timer.
+/// The work that a cursor may still do before others get their turn. An item is one event or timer. Slow items use it
+/// up early, so that no job holds its thread's heartbeats and output back.
 final class Allowance {
     /// Passing over a record costs about this much less than applying one.
     private static final int SKIPS_PER_ITEM = 16;
 
     private static final int BYTES_PER_SKIP = 128;
 
+    private static final long LONGEST_NS = 50_000_000;
+    private static final int ITEMS_BETWEEN_LOOKS = 8;
+    /// The clock is not looked at during one run of timers.
+    private static final int MOST_ITEMS_AT_ONCE = 64;
+
+    private final Clock clock;
+    private long endNs;
+    private int unseenItems;
     private int grantedSkips;
     private int skips;
     private boolean isLoad = true;
+
+    Allowance(Clock clock) {
+        this.clock = clock;
+    }
 
     /// Says whether the items count towards their bins' load. What is done in spare time does not.
     void countAsLoad(boolean isLoad) {
@@ -23,6 +37,7 @@ final class Allowance {
     void grant(int items) {
         grantedSkips = items * SKIPS_PER_ITEM;
         skips = grantedSkips;
+        endNs = clock.nowNs() + LONGEST_NS;
     }
 
     boolean remains() {
@@ -30,7 +45,7 @@ final class Allowance {
     }
 
     int items() {
-        return Math.ceilDiv(skips, SKIPS_PER_ITEM);
+        return Math.min(MOST_ITEMS_AT_ONCE, Math.ceilDiv(skips, SKIPS_PER_ITEM));
     }
 
     boolean isUsed() {
@@ -41,6 +56,11 @@ final class Allowance {
     void spend(Holding holding, int items) {
         holding.countItems(isLoad ? items : 0);
         skips -= items * SKIPS_PER_ITEM;
+        unseenItems += items;
+        if (unseenItems >= ITEMS_BETWEEN_LOOKS) {
+            unseenItems = 0;
+            skips = clock.nowNs() - endNs < 0 ? skips : 0;
+        }
     }
 
     /// For a record that has only been put in the bin's agenda.

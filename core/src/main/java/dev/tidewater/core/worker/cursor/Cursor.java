@@ -64,7 +64,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
     private final Upgrades upgrades;
     private final Listener listener;
     private final CursorMembers members;
-    private final Allowance allowance = new Allowance();
+    private final Allowance allowance;
     private final Inflow inflow = new Inflow();
     private final Timetable timetable;
     private final Dispatcher dispatcher;
@@ -105,6 +105,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     public Cursor(WriterContext context, LaneId lane, BinRunner runner, Listener listener, Checkpoint start) {
         this.context = context;
+        this.allowance = new Allowance(context.clock());
         this.lane = lane;
         this.stage = context.layout().stage(lane.stage());
         this.runner = runner;

@@ -222,6 +222,18 @@ class MoveTest {
     }
 
     @Test
+    void aTimedMoveGoesByTheBrokersClock() {
+        Rig rig = Rig.running(2, 0);
+        rig.coordinators.values().forEach(log -> log.clockOffsetMs = -90_000);
+        rig.await(rig.leader().move(0, BinSet.of(0), "w1", rig.clock.wallMs() + 5_000, Start.NOW));
+
+        rig.run(93_000);
+        assertThat(rig.records(Released.class)).isEmpty();
+        rig.run(3_000);
+        assertThat(rig.records(Released.class)).hasSize(1);
+    }
+
+    @Test
     void cancelRollsBackAndDropsTheFollowers() {
         Rig rig = Rig.running(3, 0);
         rig.writers.values().forEach(writer -> writer.copies = false);
