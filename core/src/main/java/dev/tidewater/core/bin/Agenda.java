@@ -44,8 +44,7 @@ final class Agenda {
     }
 
     /// @param least the least cause of its entries for `firstMs`, if those are known to be a source's events. Otherwise
-    /// it
-    ///     is empty. It is not stored.
+    ///     it is empty. It is not stored.
     @SuppressWarnings("ArrayRecordComponent") // Compared only by this method.
     private record Page(long firstMs, byte[] least, long number) implements Comparable<Page> {
         static final byte[] UNKNOWN = {};
@@ -316,8 +315,7 @@ final class Agenda {
     }
 
     /// Keeps those of a due time's events that precede all in its pages, and moves the others there. After a restore,
-    /// none
-    /// stays until every page has been read once, and its least cause is known.
+    /// none stays until every page has been read once, and its least cause is known.
     private void cutPortion(long timeMs) {
         Moment events = requireNonNull(moments.remove(Turn.ofRecords(timeMs)));
         forget(events);
