@@ -21,6 +21,7 @@ import dev.tidewater.sim.fault.Operator;
 import dev.tidewater.sim.invariant.Invariant;
 import dev.tidewater.sim.invariant.LossesAreTrue;
 import dev.tidewater.sim.invariant.OutputGoesOn;
+import dev.tidewater.sim.invariant.SchedulesRunOnce;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.workload.Counting;
 import dev.tidewater.sim.world.Dice;
@@ -91,6 +92,7 @@ public final class Rewinding implements Invariant {
 
     private void play() {
         LossesAreTrue.watch(world);
+        SchedulesRunOnce.watch(layout, world.brokers());
         scheduler.every(300 * MS, this::collect);
         workload.feed(world, 100 * PATIENCE_NS);
         Survivors survivors = dice.pick(List.of(Survivors.values()));

@@ -1,6 +1,7 @@
 package dev.tidewater.sim;
 
 import static dev.tidewater.sim.world.Scheduler.SECOND;
+import static dev.tidewater.sim.world.Scheduler.US;
 
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.fault.Fault;
@@ -8,6 +9,7 @@ import dev.tidewater.sim.fault.Sleeps;
 import dev.tidewater.sim.workload.Traffic;
 import dev.tidewater.sim.workload.Workload;
 import dev.tidewater.sim.world.Dice;
+import dev.tidewater.testkit.workload.OperatorsJob;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -48,14 +50,19 @@ public record Scenario(
     /// The library's operators, whose state is often cold if there are faults.
     static Scenario drawForOperators(long seed) {
         Dice dice = new Dice(seed).split();
-        Traffic traffic = Traffic.drawForOperators(dice);
-        Scenario any = draw(seed, dice, traffic);
+        Scenario any = draw(seed, dice, Traffic.drawForOperators(dice));
         Setup setup = any.faults.isEmpty() ? any.setup : any.setup.withColdShare(dice.oneOf(5, 30, 90) / 100.0);
-        if (traffic.perSecond() > 30) {
-            // A hot key's join gives thousands of pairs a second, and the smallest batches carry two hundred.
-            setup = setup.withBatchesOfAtLeast(20);
-        }
         return new Scenario(seed, setup, any.workload, any.faults, any.operated, any.durationNs);
+    }
+
+    /// What the log itself needs for each output, where that counts, and otherwise 0. A hot key's join gives thousands
+    /// of pairs a second, and the smallest batches carry two hundred, so no engine could settle in the usual time.
+    long logNsPerOutput() {
+        boolean outrunsLog = workload instanceof Traffic traffic
+                && traffic.layout().graph().name().equals(OperatorsJob.NAME)
+                && traffic.perSecond() > 30
+                && setup.batchRecords() < 20;
+        return outrunsLog ? 2 * setup.delayUs() * US / setup.batchRecords() : 0;
     }
 
     /// Totals that are combined before exchanges. Cold state makes closings last, so that faults fall in them.
@@ -63,8 +70,7 @@ public record Scenario(
         Dice dice = new Dice(seed).split();
         Scenario any = draw(seed, dice, Traffic.drawForTotals(dice));
         Setup setup = any.faults.isEmpty() ? any.setup : any.setup.withColdShare(dice.oneOf(0, 5, 30) / 100.0);
-        return new Scenario(
-                seed, setup.withBatchesOfAtLeast(20), any.workload, any.faults, any.operated, any.durationNs);
+        return new Scenario(seed, setup, any.workload, any.faults, any.operated, any.durationNs);
     }
 
     private static Scenario draw(long seed, Dice dice, Workload workload) {

@@ -152,7 +152,9 @@ public final class Simulation {
         ledgers.watch(new DiskIsOnlyACache(ledgers, world.store()));
         ledgers.watch(new CheckpointsKeepTheirFormat(ledgers, world.store()));
         HandoffRecords handoffs = new HandoffRecords(layout, world.brokers(), outputs);
-        cluster.tap(new FrontiersStopAtHandoffs(handoffs, ledgers)::onMessage);
+        FrontiersStopAtHandoffs frontiers = new FrontiersStopAtHandoffs(handoffs, ledgers);
+        ledgers.watch(frontiers);
+        cluster.tap(frontiers::onMessage);
         StepsAccountForReleases steps = new StepsAccountForReleases(layout);
         ledgers.watch(steps);
         AgreedTimeHolds agreedTime = new AgreedTimeHolds(layout, handoffs);
@@ -184,16 +186,14 @@ public final class Simulation {
 
         nemesis.relent();
         Progress progress = new Progress(cluster, ledgers, outputs, forwards);
-        progress.await(operator::tidyUp);
+        progress.await(operator::tidyUp, scenario.logNsPerOutput());
         steps.check(requireNonNull(cluster.leader()).moves());
         if (scenario.workload() instanceof Traffic traffic && world.dice().chance(0.1)) {
             ledgers.unwatch(agreedTime);
             plans.setChecking(false);
-            if (scenario.faults().contains(Fault.SLOW_DISK)) {
-                scheduler.runFor(Drive.SLOWEST_READ_NS); // Until then it is no steady state.
-            }
-            new FirstStageWaitsForNobody(cluster, ledgers, outputs).probe(traffic);
-            progress.await(operator::tidyUp);
+            long ownReadsNs = scenario.faults().contains(Fault.SLOW_DISK) ? Drive.SLOWEST_READ_NS : 0;
+            new FirstStageWaitsForNobody(cluster, ledgers, outputs).probe(traffic, ownReadsNs);
+            progress.await(operator::tidyUp, scenario.logNsPerOutput());
         }
         return new Tally(
                 scheduler.scheduled(),

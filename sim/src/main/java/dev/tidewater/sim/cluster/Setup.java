@@ -79,11 +79,6 @@ public record Setup(
         return new Setup(workers, threads, coordinators, worker, coordinator, cold, delayUs, batchRecords);
     }
 
-    public Setup withBatchesOfAtLeast(int records) {
-        return new Setup(
-                workers, threads, coordinators, worker, coordinator, state, delayUs, Math.max(records, batchRecords));
-    }
-
     /// Any setup, down to limits so small that every input meets them.
     public static Setup draw(Dice dice) {
         int workers = dice.between(2, 4);

@@ -34,12 +34,15 @@ public final class FirstStageWaitsForNobody implements Invariant {
     }
 
     /// Pauses all processes of a settled cluster but one worker, sends more input, and expects that worker's part.
-    public void probe(Workload workload) {
+    ///
+    /// @param ownReadsNs how long a read of its own disk may still take. The others are paused for that time too.
+    public void probe(Workload workload, long ownReadsNs) {
         WorkerNode survivor = world.dice().pick(cluster.workers());
         List<Node> others =
                 cluster.nodes().stream().filter(node -> !node.equals(survivor)).toList();
         world.scheduler().note(() -> "PROBE pauses all but " + survivor.machine());
         others.forEach(node -> node.machine().pause());
+        world.scheduler().runFor(ownReadsNs);
         awaitLevel(survivor);
         expectItsPart(survivor, workload);
         world.scheduler().runFor(LONGER_THAN_ANY_TIMEOUT_NS);

@@ -36,10 +36,16 @@ public final class Progress implements Invariant {
 
     /// Runs the world until it has settled, and `meanwhile` before each look at it.
     public void await(Runnable meanwhile) {
+        await(meanwhile, 0);
+    }
+
+    /// The same, with the time that the log takes for each output that does arrive added to the limit.
+    public void await(Runnable meanwhile, long logNsPerOutput) {
+        long sentBefore = outputs.matched();
         Scheduler scheduler = cluster.world().scheduler();
         long deadlineNs = scheduler.nowNs() + LIMIT_NS;
         for (String lack; (lack = lack()) != null; scheduler.runFor(LOOK_EVERY_NS)) {
-            if (scheduler.nowNs() > deadlineNs) {
+            if (scheduler.nowNs() > deadlineNs + (outputs.matched() - sentBefore) * logNsPerOutput) {
                 Coordinator leader = cluster.leader();
                 throw broken(lack
                         + (leader == null

@@ -9,12 +9,15 @@ import dev.tidewater.sim.log.Brokers;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 
-/// Whoever leads, a daily rebalance is planned only while it is scheduled, and once for each of its turns. It holds
-/// only while the ledger loses no record.
+/// Whoever leads, a daily rebalance is planned only while it is scheduled, and once for each of its turns. A ledger
+/// that goes back forgets what it has lost, so the rule then holds for the records that are left and all later ones.
 public final class SchedulesRunOnce implements Invariant {
     private final Map<String, Set<Long>> turns = new HashMap<>();
+    private final NavigableMap<Long, JsonNode> records = new TreeMap<>();
     private long term;
 
     private SchedulesRunOnce() {}
@@ -22,10 +25,23 @@ public final class SchedulesRunOnce implements Invariant {
     public static void watch(Layout layout, Brokers brokers) {
         SchedulesRunOnce invariant = new SchedulesRunOnce();
         brokers.partition(layout.clusterLedger())
-                .observe(stored -> invariant.onClusterRecord(LedgerCodec.decode(
-                        requireNonNull(stored.payload().key()),
-                        requireNonNull(stored.payload().value()),
-                        JsonNode.class)));
+                .observe(stored -> invariant.onAppended(
+                        stored.offset(),
+                        LedgerCodec.decode(
+                                requireNonNull(stored.payload().key()),
+                                requireNonNull(stored.payload().value()),
+                                JsonNode.class)));
+    }
+
+    private void onAppended(long offset, JsonNode record) {
+        if (records.ceilingKey(offset) != null) {
+            records.tailMap(offset).clear();
+            turns.clear();
+            term = 0;
+            records.values().forEach(this::onClusterRecord);
+        }
+        records.put(offset, record);
+        onClusterRecord(record);
     }
 
     private void onClusterRecord(JsonNode record) {

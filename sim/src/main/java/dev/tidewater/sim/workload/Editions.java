@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 
 /// Later versions of any job. Each marks every output and changes the numbers that its functions take in, so a step
 /// that runs under the wrong version shows. Its timers also write to sinks that only events did. Before a window whose
-/// values are combined, the maps change the numbers.
+/// values are combined, the maps change the numbers too.
 public final class Editions {
     private Editions() {}
 
@@ -37,8 +37,16 @@ public final class Editions {
                         .map(node -> switch (node) {
                             case Node.Sink sink ->
                                 new Node.Sink(sink.id(), sink.input(), sink.topic(), new Marked(sink.codec(), mark));
-                            // An upgrade cannot turn a built-in window into another kind of function.
-                            case Node.Keyed keyed when keyed.function() instanceof FixedWindows -> node;
+                            // An upgrade cannot turn a built-in window into another kind of function. Its salt differs
+                            // from that of a map before it, which it would undo.
+                            case Node.Keyed keyed
+                            when keyed.function() instanceof FixedWindows ->
+                                new Node.Keyed(
+                                        keyed.id(),
+                                        keyed.input(),
+                                        keyed.name(),
+                                        new WrappedWindow(
+                                                keyed.function(), value -> salted(value, mark + 1), (_, _) -> {}));
                             case Node.Transform map
                             when isCombined(first, map) ->
                                 new Node.Transform(

@@ -62,13 +62,13 @@ public final class Poison {
     public static boolean isIn(Graph graph) {
         return graph.nodes().stream()
                 .anyMatch(node -> (node instanceof Node.Keyed keyed && keyed.function() instanceof Poisoned)
+                        || (node instanceof Node.Keyed window && window.function() instanceof WrappedWindow)
                         || (node instanceof Node.Transform map && map.function() instanceof PoisonedMap));
     }
 
-    /// A wrapped window would get no rows, so what reads its results fails in its place. So does what senders run as
-    /// they combine, which knows only its value.
+    /// A window fails for its input, and what reads it for its results. What senders run as they combine fails too.
     private Node wrap(Graph graph, Node node) {
-        if (node instanceof Node.Keyed keyed && !isWindow(node)) {
+        if (node instanceof Node.Keyed keyed) {
             return new Node.Keyed(keyed.id(), keyed.input(), keyed.name(), wrap(keyed));
         }
         if (node instanceof Node.Transform reader && isWindow(graph.nodes().get(reader.input()))) {
@@ -92,6 +92,13 @@ public final class Poison {
 
     /// Events may pass timers only where a function has no `onTimer` of its own.
     private KeyedFunction<Object, Object, Object> wrap(Node.Keyed keyed) {
+        if (isWindow(keyed)) {
+            // A window does not know its key, and only a number is sure to print alike on every run.
+            return new WrappedWindow(
+                    keyed.function(),
+                    value -> value,
+                    (value, timeMs) -> strike(keyed.id(), value instanceof Long ? value.toString() : "", timeMs));
+        }
         boolean hasTimers = Arrays.stream(keyed.function().getClass().getMethods())
                 .anyMatch(method -> method.getName().equals("onTimer") && !method.isDefault());
         return hasTimers ? new WithTimers(keyed) : new Poisoned(keyed);
