@@ -1,6 +1,7 @@
 package dev.tidewater.core.worker;
 
 import static dev.tidewater.core.worker.WorkerRig.BIN;
+import static dev.tidewater.core.worker.WorkerRig.OTHER;
 import static dev.tidewater.core.worker.WorkerRig.SELF;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +12,7 @@ import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
 import dev.tidewater.core.ledger.Checkpoint;
+import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
@@ -25,10 +27,12 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Site;
+import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;
 import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.core.wire.Origin;
+import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.core.worker.context.WorkerSettings;
 import dev.tidewater.testing.KnownBug;
@@ -36,8 +40,11 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A worker that owns the first lane of a bridge, whose topic has two partitions.
 class BridgeLaneTest {
@@ -56,6 +63,7 @@ class BridgeLaneTest {
     private final MemoryLog.Topics topics = new MemoryLog.Topics();
     private final MemoryLog log = new MemoryLog(topics, SELF.id(), time);
     private StateBackend state = new WorkerRig.HeapState();
+    private Layout layout;
     private Worker worker;
 
     BridgeLaneTest() {
@@ -112,6 +120,38 @@ class BridgeLaneTest {
                 .isEqualTo(5);
     }
 
+    /// The follower reads three rejects, two of which are removed before the owner comes to them. The backend has no
+    /// files, so the checkpoint's count comes from the ledger.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSuccessorCountsRejectsFromTheCheckpointAndNotFromWhatItHasRead(boolean isTakeover) {
+        state = damaged(state);
+        Runnable sendKeyless = () -> log.appender(new Partition("in", 0)).append(Slice.of(new byte[0]), TEXT);
+        IntStream.range(0, 3).forEach(_ -> sendKeyless.run());
+        startUnder(OTHER, Formats.FIRST, new LedgerRecord.Follow(1, BIN, SELF));
+
+        Checkpoint checkpoint = new Checkpoint(
+                new CheckpointId(OTHER.id(), 1), 13, time.wallMs, List.of(0L), List.of(), null, 1L, 0, null, 0);
+        record(new LedgerRecord.Published(checkpoint, List.of(new LedgerRecord.Part(BIN, 1, CheckpointId.ORIGIN))));
+        if (isTakeover) {
+            record(new LedgerRecord.Evicted(1, OTHER.id(), "silent"));
+        }
+        record(new LedgerRecord.Assign(1, BIN, new Tenure(2, SELF, 0), null));
+        record(
+                isTakeover
+                        ? new LedgerRecord.Fenced(OTHER.id(), List.of(0L))
+                        : new LedgerRecord.Released(
+                                1, BIN, 0, List.of(new Cut(time.wallMs, List.of(1L, 0L), List.of(0, 0)))));
+        run();
+        sendKeyless.run();
+        run();
+
+        assertThat(topics.of(new Partition("job.rejects", 0)))
+                .extracting(reject -> OutputPosition.read(reject.header(OutputPosition.HEADER.getBytes(UTF_8)))
+                        .ordinal())
+                .containsExactly(1L);
+    }
+
     /// @param rejects the checkpoint's count, which 0.1.0 did not record
     private long copiesAfterDamage(@Nullable Long rejects) {
         topics.starts.put(new Partition("in", 0), 5L);
@@ -134,19 +174,24 @@ class BridgeLaneTest {
     }
 
     private void start(int format, LedgerRecord... later) {
-        Layout layout = new Layout(
+        startUnder(SELF, format, later);
+    }
+
+    private void startUnder(Writer owner, int format, LedgerRecord... later) {
+        layout = new Layout(
                 Flow.graphOf(new Bridged("job"), Map.of()),
                 new JobSpec(1, 1, 1, 1, "secret", Map.of("in", List.of(0L, 0L)), format));
         worker = new Worker(
                 SELF, Site.UNKNOWN, true, layout, _ -> null, WorkerSettings.DEFAULT, log, state, leader, time);
-        LedgerCodec.append(log.appender(layout.ledger(LANE)), new LedgerRecord.Term(1));
-        LedgerCodec.append(
-                log.appender(layout.ledger(LANE)), new LedgerRecord.Assign(1, BIN, new Tenure(1, SELF, 0), null));
-        for (LedgerRecord record : later) {
-            LedgerCodec.append(log.appender(layout.ledger(LANE)), record);
-        }
+        record(new LedgerRecord.Term(1));
+        record(new LedgerRecord.Assign(1, BIN, new Tenure(1, owner, 0), null));
+        List.of(later).forEach(this::record);
         leader.messages.add(new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0, null, null, null, null));
         run();
+    }
+
+    private void record(LedgerRecord record) {
+        LedgerCodec.append(log.appender(layout.ledger(LANE)), record);
     }
 
     private void run() {

@@ -25,8 +25,13 @@ class TimerBurstTest {
     private final Ringing job = new Ringing();
     private final LaneRig rig = new LaneRig(job, 1);
     private final List<Sent> sent = new ArrayList<>();
-    private final Holding holding =
-            rig.hold(0, () -> false, output -> sent.add(new Sent(output.channel, output.timeMs)));
+    private final List<Long> offsetsOfRings = new ArrayList<>();
+    private final Holding holding = rig.hold(0, () -> false, output -> {
+        sent.add(new Sent(output.channel, output.timeMs));
+        if (output.channel == RINGS) {
+            offsetsOfRings.add(output.offset);
+        }
+    });
 
     @BeforeEach
     void setTimers() {
@@ -80,6 +85,21 @@ class TimerBurstTest {
         rig.cursor.setLogCongested(false);
         workAt(CLOSING_MS + 1);
         assertThat(sent).filteredOn(new Sent(RINGS, CLOSING_MS)::equals).hasSize(KEYS + 1);
+    }
+
+    /// A checkpoint's offset says which output it covers, so that must not depend on how long a crowd has waited.
+    @Test
+    void aTimersOutputHasTheOffsetOfTheRecordThatMadeItDueThoughLaterOnesHavePassedIt() {
+        rig.cursor.setLogCongested(true);
+        for (long nowMs = CLOSING_MS + 1; nowMs <= CLOSING_MS + 3; nowMs++) {
+            rig.append(nowMs, "passing".getBytes(UTF_8));
+            workAt(nowMs);
+        }
+        assertThat(sent).contains(new Sent(ECHOES, CLOSING_MS + 3)).noneMatch(each -> each.channel() == RINGS);
+
+        rig.cursor.setLogCongested(false);
+        workAt(CLOSING_MS + 3);
+        assertThat(offsetsOfRings).hasSize(KEYS).containsOnly((long) KEYS);
     }
 
     @Test
