@@ -84,6 +84,7 @@ class BurstWindowTest {
     void aLogThatIsAlwaysSlowIsNotTakenForCongested() {
         learnUsualTrip(4);
         learnUsualTrip(40);
-        assertThat(trips(5, 50)).isGreaterThanOrEqualTo(BurstWindow.FIRST_BYTES);
+        assertThat(trips(5, 50)).as("behind a queue").isEqualTo(BurstWindow.FIRST_BYTES);
+        assertThat(trips(10, 40)).as("once that has gone").isGreaterThan(BurstWindow.FIRST_BYTES);
     }
 }

@@ -31,22 +31,37 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// The production backend, with input trimmed so closely that no bin could be rebuilt from it.
+@ParameterizedClass
+@ValueSource(ints = {0, 1})
 class DamagedStoreTest {
     private final Workload workload = Traffic.draw(new Dice(3));
     private final Layout layout = workload.layout();
     private final Scheduler scheduler = new Scheduler(null);
-    private final World world =
-            World.of(layout, realState(Setup.standard(3, 1).withStandbys(0)), scheduler, new Dice(1));
-    private final Cluster cluster = new Cluster(world);
-    private final Ledgers ledgers = new Ledgers(layout, world.brokers(), scheduler);
-    private final OutputEqualsReference outputs = new OutputEqualsReference(layout, world.brokers());
-    private final Progress progress =
-            new Progress(cluster, ledgers, outputs, new ForwardsHaveNoGap(layout, world.brokers()));
-    private final RealStore store = (RealStore) world.store();
-    private final Runnable loseEveryFile = store.backUp();
-    private final WorkerNode first = cluster.workers().getFirst();
+    private final int standbys;
+    private final World world;
+    private final Cluster cluster;
+    private final Ledgers ledgers;
+    private final OutputEqualsReference outputs;
+    private final Progress progress;
+    private final RealStore store;
+    private final Runnable loseEveryFile;
+    private final WorkerNode first;
+
+    DamagedStoreTest(int standbys) {
+        this.standbys = standbys;
+        world = World.of(layout, realState(Setup.standard(3, 1).withStandbys(standbys)), scheduler, new Dice(1));
+        cluster = new Cluster(world);
+        ledgers = new Ledgers(layout, world.brokers(), scheduler);
+        outputs = new OutputEqualsReference(layout, world.brokers());
+        progress = new Progress(cluster, ledgers, outputs, new ForwardsHaveNoGap(layout, world.brokers()));
+        store = (RealStore) world.store();
+        loseEveryFile = store.backUp();
+        first = cluster.workers().getFirst();
+    }
 
     static Setup realState(Setup usual) {
         return new Setup(
@@ -75,12 +90,16 @@ class DamagedStoreTest {
     }
 
     @Test
-    void aTakeoverWaitsForTheKilledOwnersDisk() {
+    void aTakeoverWaitsForTheKilledOwnersDiskUnlessThereIsAStandby() {
         first.kill();
         loseEveryFile.run();
         scheduler.runFor(30 * SECOND);
-        assertThat(status().problems()).anyMatch(problem -> problem.contains("corrupt or gone in the store"));
-        assertThat(outputs.due()).isNotEmpty();
+        if (standbys == 0) {
+            assertThat(status().problems()).anyMatch(problem -> problem.contains("corrupt or gone in the store"));
+            assertThat(outputs.due()).isNotEmpty();
+        } else {
+            assertThat(status().binsWaiting()).isZero();
+        }
 
         first.start();
         settle();
@@ -88,7 +107,7 @@ class DamagedStoreTest {
 
     @Test
     void aDrainEndsAfterTheStoreWasPutBack() {
-        Runnable putBack = store.backUp();
+        Runnable putBack = backUp();
         scheduler.runFor(25 * SECOND);
         putBack.run();
         var drain = requireNonNull(cluster.leader()).drain("w1");
@@ -99,7 +118,7 @@ class DamagedStoreTest {
 
     @Test
     void aBinThatHasJustMovedOutlivesItsNewOwnerAndAStoreThatIsPutBack() {
-        Runnable putBack = store.backUp();
+        Runnable putBack = backUp();
         scheduler.runFor(25 * SECOND);
         var leader = requireNonNull(cluster.leader());
         int to = leader.owners().getFirst().worker().equals("w1") ? 2 : 1;
@@ -156,6 +175,11 @@ class DamagedStoreTest {
         assertThat(outputs.due().size())
                 .as("missing output since the power cut")
                 .isZero();
+    }
+
+    /// Bins with standbys have so few checkpoints that only the store of the start is sure to lack one.
+    private Runnable backUp() {
+        return standbys == 0 ? store.backUp() : loseEveryFile;
     }
 
     private void settle() {

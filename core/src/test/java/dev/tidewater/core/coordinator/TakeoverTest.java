@@ -41,11 +41,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TakeoverTest {
-    @Test
-    void firstPlacementWaitsForTheExpectedWorkersAndGivesRanges() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void firstPlacementWaitsForTheExpectedWorkersAndGivesRanges(int standbys) {
         Rig rig = new Rig(
                 Fixtures.layout(4, 240, 1),
-                CoordinatorSettings.DEFAULT.withExpectedWorkers(2).withStandbys(0));
+                CoordinatorSettings.DEFAULT.withExpectedWorkers(2).withStandbys(standbys));
         rig.startCoordinator("c0");
         rig.startWriter("w0");
         rig.run(5_000);
@@ -55,8 +56,16 @@ class TakeoverTest {
         rig.run(1_500);
         assertThat(rig.leader().status().running()).isTrue();
         assertThat(rig.bins()).containsExactly(124, 124);
+        List<LaneId> owned = List.of(new LaneId(0, 0), new LaneId(0, 1), new LaneId(1, 0));
+        assertThat(rig.leader().owners().stream()
+                        .filter(span -> span.worker().equals("w0"))
+                        .map(span -> new LaneId(span.stage(), span.lane()))
+                        .distinct())
+                .containsExactlyElementsOf(owned);
+        rig.run(10_000);
         assertThat(rig.writer("w0").directions.lanes())
-                .containsExactly(new LaneId(0, 0), new LaneId(0, 1), new LaneId(1, 0));
+                .containsExactlyInAnyOrderElementsOf(
+                        standbys == 0 ? owned : Fixtures.layout(4, 240, 1).lanes());
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.tidewater.node.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,5 +38,14 @@ class MemoryPlanTest {
         MemoryPlan plan = new MemoryPlan(threads, 3 * heapMib * MIB, heapMib * MIB, heapMib * MIB);
         long each = plan.agendaBytes() + plan.heldBytes() + plan.backlogBytes() + plan.fetchBytes();
         assertThat(threads * each).isBetween(heapMib * MIB / 4, heapMib * MIB / 2);
+        assertThat(LongStream.of(plan.agendaBytes(), plan.heldBytes(), plan.backlogBytes(), plan.fetchBytes()))
+                .allSatisfy(bytes -> assertThat(bytes).isBetween(2 * MIB, heapMib * MIB / threads / 5));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 8", "1024, 32"})
+    void aWritersAgendasGetMoreOfALargerHeap(long heapMib, long leastMib) {
+        MemoryPlan plan = new MemoryPlan(1, 3 * heapMib * MIB, heapMib * MIB, heapMib * MIB);
+        assertThat((long) plan.agendaBytes()).isGreaterThanOrEqualTo(leastMib * MIB);
     }
 }

@@ -30,6 +30,7 @@ import dev.tidewater.testkit.Input;
 import dev.tidewater.testkit.Lane;
 import dev.tidewater.testkit.Output;
 import dev.tidewater.testkit.Reference;
+import dev.tidewater.testkit.Signal;
 import dev.tidewater.tools.load.LaneTraffic;
 import dev.tidewater.tools.load.Shape;
 import dev.tidewater.tools.load.Traffic;
@@ -41,37 +42,47 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 
-/// The logs that a faultless engine leaves after ten seconds of the fleet job, with bad and misplaced records. It
-/// has the third rules, and each copy arrives in its original's millisecond. Each
-/// lane has two bins, and half-way through, bin 1 of the first lane moves from generation 1 to generation 2.
+/// The logs that a faultless engine leaves after ten seconds of the fleet job, with bad and misplaced records. Under
+/// the third rules each copy arrives in its original's millisecond. Under the fourth it comes up to 18 ms later, with
+/// its
+/// original's time, and the lanes wait for frontiers. Each lane has two bins, and half-way through, bin 1 of the first
+/// lane moves from generation 1 to generation 2.
 final class FinishedRun {
     static final long START_MS = 1_000_000;
     static final long CUT_MS = START_MS + 5_001;
     static final LaneId MOVED = new LaneId(0, 0);
 
-    final Layout layout = new Layout(
-            Flow.graphOf(new FleetJob(), Map.of("window", "1s", "grace", "1s")),
-            new JobSpec(2, 4, 2, 4, "secret", Map.of(), Formats.THIRD));
+    final Layout layout;
     final MemoryLogs logs = new MemoryLogs();
 
-    private final Signer signer = new Signer(layout.spec());
-    private final Stage source = layout.stage(0);
+    private final Signer signer;
+    private final Stage source;
     private final Map<List<Object>, Long> ordinals = new HashMap<>();
-    private final List<Long> cut =
-            new ArrayList<>(Collections.nCopies(source.channels().size(), 0L));
-    private final Reference reference = new Reference(layout.graph(), 2, Homes::lane, this::write);
+    private final List<Long> cut;
+    private final Reference reference;
+    private final boolean datesCopies;
+    /// Each appends a copy, at the time that it is given.
+    private final List<LongConsumer> copiesUnderWay = new ArrayList<>();
 
     private final Decisions decisions = new Decisions();
     private final int rejecting;
 
-    FinishedRun() {
-        this(0);
-    }
-
     /// @param rejecting unless it is 0, a few good events are rejected, by decisions in this generation's name
-    FinishedRun(int rejecting) {
+    FinishedRun(int format, int rejecting) {
         this.rejecting = rejecting;
+        datesCopies = format >= Formats.FOURTH;
+        layout = new Layout(
+                Flow.graphOf(new FleetJob(), Map.of("window", "1s", "grace", "1s")),
+                new JobSpec(2, 4, 2, 4, "secret", Map.of(), format).withTrial(datesCopies ? JobSpec.TRIAL_EVENTS : 0));
+        signer = new Signer(layout.spec());
+        source = layout.stage(0);
+        cut = new ArrayList<>(Collections.nCopies(source.channels().size(), 0L));
+        reference = new Reference(layout.graph(), 2, Homes::lane, this::write);
+        for (int lane = 0; datesCopies && lane < 2; lane++) {
+            reference.source(new Lane(0, lane)).awaitStrays(JobSpec.TRIAL_EVENTS);
+        }
         reference.follow(decisions);
         for (LaneId lane : layout.lanes()) {
             record(lane, new LedgerRecord.Term(1));
@@ -86,13 +97,18 @@ final class FinishedRun {
             long nowMs = ms;
             lanes.forEach(
                     lane -> lane.sendNext(nowMs * 1000, (partition, key, value) -> send(partition, key, value, nowMs)));
+            if (ms % 20 == 0) {
+                letLanesPass(ms);
+            }
             if (ms == CUT_MS - 1) {
                 control(0, new Control.Handoff(BinSet.of(1), 1, Tenure.AT_ONCE), ms);
             }
         }
+        letLanesPass(START_MS + 10_000);
         for (long ms : List.of(START_MS + 20_000, START_MS + 30_000)) {
             control(0, new Control.Tick(), ms);
             control(1, new Control.Tick(), ms);
+            letLanesPass(ms);
         }
         record(MOVED, new LedgerRecord.Assign(1, BinSet.of(1), new Tenure(2, new Writer(2, "worker-1", 0), 0), null));
         release(CUT_MS, CUT_MS);
@@ -151,7 +167,19 @@ final class FinishedRun {
 
     private void control(int lane, Control control, long nowMs) {
         control.appendTo(logs.appender(source.partition(lane), nowMs), signer, new LaneId(0, lane));
-        reference.accept(new Lane(0, lane), Input.tick(lastOffset(lane), nowMs));
+        reference.accept(
+                new Lane(0, lane),
+                Input.tick(lastOffset(lane), nowMs),
+                control instanceof Control.Frontier frontier ? new Signal.Frontier(frontier.timeMs()) : Signal.NONE);
+    }
+
+    private void letLanesPass(long nowMs) {
+        if (datesCopies) {
+            copiesUnderWay.forEach(copy -> copy.accept(nowMs));
+            copiesUnderWay.clear();
+            control(0, new Control.Frontier(nowMs + 1), nowMs);
+            control(1, new Control.Frontier(nowMs + 1), nowMs);
+        }
     }
 
     private void send(int lane, Slice key, Slice value, long nowMs) {
@@ -164,21 +192,24 @@ final class FinishedRun {
         }
         reference.accept(new Lane(0, lane), Input.event(offset, nowMs, keyBytes, valueBytes));
         int home = key.length() <= 0 || keyBytes[0] == (byte) 0xff ? lane : Homes.lane(keyBytes, 2);
-        if (home != lane) {
-            ByteWriter origin = new ByteWriter();
-            new Origin(new LaneId(0, lane), offset).write(origin, signer, new LaneId(0, home), key, value);
-            logs.appender(source.partition(home), nowMs)
-                    .append(key, value, new Header(Origin.HEADER, new Slice().set(origin)));
-            reference.accept(
-                    new Lane(0, home),
-                    new Input(
-                            lastOffset(home),
-                            nowMs,
-                            keyBytes,
-                            valueBytes,
-                            false,
-                            new Input.Origin(new Lane(0, lane), offset)));
+        if (home != lane && datesCopies) {
+            Origin origin = new Origin(new LaneId(0, lane), offset, nowMs);
+            copiesUnderWay.add(laterMs -> copy(origin, home, keyBytes, valueBytes, laterMs));
+        } else if (home != lane) {
+            copy(new Origin(new LaneId(0, lane), offset), home, keyBytes, valueBytes, nowMs);
         }
+    }
+
+    private void copy(Origin origin, int home, byte[] key, byte[] value, long nowMs) {
+        ByteWriter header = new ByteWriter();
+        origin.write(header, signer, new LaneId(0, home), Slice.of(key), Slice.of(value));
+        logs.appender(source.partition(home), nowMs)
+                .append(Slice.of(key), Slice.of(value), new Header(Origin.HEADER, new Slice().set(header)));
+        Input.Origin from = new Input.Origin(new Lane(0, origin.lane().index()), origin.offset());
+        reference.accept(
+                new Lane(0, home),
+                new Input(lastOffset(home), nowMs, key, value, false, from),
+                datesCopies ? new Signal.Dated(origin.timeMs()) : Signal.NONE);
     }
 
     private void reject(long offset, long nowMs) {

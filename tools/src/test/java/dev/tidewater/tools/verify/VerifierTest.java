@@ -4,8 +4,10 @@ import static dev.tidewater.tools.verify.FinishedRun.CUT_MS;
 import static dev.tidewater.tools.verify.FinishedRun.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.OutputPosition;
@@ -26,17 +28,24 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(ints = {Formats.THIRD, Formats.FOURTH})
 class VerifierTest {
     private static final Duration BRIEF = Duration.ofMillis(500);
     private static final Duration LONG = Duration.ofMinutes(1);
 
-    private final FinishedRun run = new FinishedRun();
+    private final FinishedRun run;
 
     @TempDir
     Path scratch;
+
+    VerifierTest(int format) {
+        run = new FinishedRun(format, 0);
+    }
 
     private Verdict check() throws InterruptedException {
         try (Spool spool = new FileSpool(scratch)) {
@@ -308,7 +317,8 @@ class VerifierTest {
                 .findFirst()
                 .orElseThrow();
         long timeMs = lane.getLast().timeMs();
-        byte[] value = new byte[Topic.MAX_FORWARD_BYTES];
+        byte[] value = new byte
+                [run.layout.spec().format() < Formats.FOURTH ? Topic.MAX_FORWARD_BYTES : Graph.MAX_RECORD_BYTES];
         lane.add(new Entry(timeMs, copy.key(), value, Map.of()));
         assertThat(firstFinding().toString()).startsWith("lost").contains("fleet.rejects");
 

@@ -39,12 +39,14 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.ExchangeValue;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.core.worker.WorkerRig;
 import dev.tidewater.testing.KnownBug;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -147,13 +149,18 @@ class RejecterTest {
         rig.log.appender(rig.layout.stage(0).partition(0)).append(Slice.of(key), Slice.of(value.getBytes(UTF_8)));
     }
 
-    @Test
-    void aTakeoverDecidesAtOnceOnAnInputOfTheCheckpointsOwnMillisecond() {
+    /// With no mark, the successor first loads the checkpoint.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTakeoverDecidesAtOnceOnAnInputOfTheCheckpointsOwnMillisecond(boolean isMarked) {
         job.error = new NoClassDefFoundError("Rare");
         follow();
         send(rig, "a", "!", "b");
         List<Long> sinkEnds = Collections.nCopies(rig.layout.stage(0).sinks(0).size(), 0L);
-        rig.record(new LedgerRecord.Marked(OTHER.id(), 1, Mark.of(BIN, new Mark.Place(1, 10, sinkEnds), List.of())));
+        if (isMarked) {
+            rig.record(
+                    new LedgerRecord.Marked(OTHER.id(), 1, Mark.of(BIN, new Mark.Place(1, 10, sinkEnds), List.of())));
+        }
         rig.record(new LedgerRecord.Published(
                 new Checkpoint(new CheckpointId(OTHER.id(), 1), 1, 10, sinkEnds, List.of()),
                 List.of(new LedgerRecord.Part(BIN, 1, CheckpointId.ORIGIN))));
@@ -161,9 +168,23 @@ class RejecterTest {
         rig.assign(2, SELF, Tenure.AT_ONCE);
         rig.record(new LedgerRecord.Fenced(OTHER.id(), sinkEnds));
         rig.work();
+        if (!isMarked) {
+            rig.state.restoring.complete(List.of(checkpointAfter("a")));
+            rig.work();
+        }
 
         assertThat(rig.values("spelling.rejects")).containsExactly("!");
         assertThat(rig.values("words")).containsExactly("ab");
+    }
+
+    private StateBackend.Restored checkpointAfter(String value) {
+        WorkerRig owner = new WorkerRig(job);
+        own(owner);
+        send(owner, value);
+        owner.pass(600_000);
+        StateBackend.Capture bin = owner.state.captured.getFirst();
+        return new StateBackend.Restored(
+                bin.bin(), bin.state(), ByteBuffer.wrap(bin.extra().get()));
     }
 
     @Test
