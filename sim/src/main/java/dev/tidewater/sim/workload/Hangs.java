@@ -18,6 +18,7 @@ public final class Hangs {
 
     private final Dice dice;
     private final Set<Double> seen = new HashSet<>();
+    private final Set<Long> timesOfMachineHangs = new HashSet<>();
     private final Map<Double, Hang> lasting = new HashMap<>();
     /// Each costs a few restarts.
     private int left;
@@ -32,11 +33,12 @@ public final class Hangs {
     }
 
     /// @param call stands for an input, or for a rehearsal of it
-    void strike(double call) {
+    void strike(double call, long timeMs) {
         Hang hang = lasting.get(call);
         // One that has succeeded before may have sent output, and could then neither be rejected nor get through.
         if (seen.add(call) && left > 0 && dice.chance(0.01)) {
-            boolean isOfMachine = dice.chance(0.4);
+            // One input may make several calls. If two machines hang on it, it is rightly rejected.
+            boolean isOfMachine = dice.chance(0.4) && timesOfMachineHangs.add(timeMs);
             String why = isOfMachine ? OF_MACHINE : "it hangs everywhere";
             hang = new Hang(why, "method" + left--, "", !isOfMachine && dice.chance(0.3));
             if (!isOfMachine) {

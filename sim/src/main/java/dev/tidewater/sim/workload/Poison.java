@@ -111,7 +111,7 @@ public final class Poison {
             throw new NoClassDefFoundError(ALWAYS);
         }
         if (draw >= alwaysShare + sometimesShare && hangs.mayStrike() && isOnWorker()) {
-            hangs.strike(draw);
+            hangs.strike(draw, timeMs);
         }
         if (draw < alwaysShare + sometimesShare
                 && isOnWorker()
