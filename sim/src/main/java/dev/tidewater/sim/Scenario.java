@@ -62,7 +62,7 @@ public record Scenario(
                 && traffic.layout().graph().name().equals(OperatorsJob.NAME)
                 && traffic.perSecond() > 30
                 && setup.batchRecords() < 20;
-        return outrunsLog ? 2 * setup.delayUs() * US / setup.batchRecords() : 0;
+        return outrunsLog ? 2L * setup.delayUs() * US / setup.batchRecords() : 0;
     }
 
     /// Totals that are combined before exchanges. Cold state makes closings last, so that faults fall in them.
