@@ -6,6 +6,7 @@ import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /// A bridge's first record is older than the job, so its time rests for 5 s before it follows the clock.
@@ -18,6 +19,27 @@ class RestingBridgeTest {
     @Test
     void soDoesOneDuringIt() {
         assertThat(handoffsThatFellBack(0)).as("handoffs that fell back").isZero();
+    }
+
+    @Test
+    @KnownBug(id = "seeds-3", failsWith = "handoffs that missed their named time")
+    void soDoesAMoveAtANamedTimeThatFollowsOneDuringIt() {
+        try (Scene scene = Scene.bridged(Setup.standard(2, 1))) {
+            scene.send("key", "a");
+            scene.await(() -> !scene.output().isEmpty());
+            String first = scene.leader().owners().getFirst().worker();
+            var _ = scene.leader().move(0, BinSet.range(0, 4), first, Tenure.AT_ONCE, Start.NOW);
+            scene.pass(1);
+            long namedMs = scene.world.scheduler().wallMs() + 2_000;
+            var _ = scene.leader().move(0, BinSet.range(0, 4), first.equals("w1") ? "w2" : "w1", namedMs, Start.NOW);
+            scene.pass(20);
+
+            assertThat(scene.leader().status().movesPending()).isZero();
+            assertThat(scene.output()).containsExactly("a 1");
+            assertThat(scene.leader().status().handoffsFellBack())
+                    .as("handoffs that missed their named time")
+                    .isZero();
+        }
     }
 
     private static long handoffsThatFellBack(int afterSeconds) {

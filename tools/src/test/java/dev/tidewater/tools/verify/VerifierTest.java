@@ -322,7 +322,8 @@ class VerifierTest {
         lane.add(new Entry(timeMs, copy.key(), value, Map.of()));
         assertThat(firstFinding().toString()).startsWith("lost").contains("fleet.rejects");
 
-        run.write(new Output("fleet.rejects", new Lane(0, 0), timeMs, copy.key(), value, "too large"));
+        byte[] kept = new byte[Math.min(value.length, Graph.MAX_RECORD_BYTES - copy.key().length)];
+        run.write(new Output("fleet.rejects", new Lane(0, 0), timeMs, copy.key(), kept, "too large"));
         assertThat(check().findings()).isEmpty();
     }
 
