@@ -1,3 +1,3 @@
-# K2-50: A gap in the checks
+# K2-50: `SchedulesRunOnce` was off where the ledger goes back
 
-**Open.** See [K1-39](K1-39.md).
+See [K1-44](K1-44.md).

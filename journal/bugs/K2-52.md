@@ -1,3 +1,3 @@
-# K2-52: A gap in the checks
+# K2-52: two rules that no test guarded
 
-**Open.** See [K1-39](K1-39.md).
+See [K1-42](K1-42.md).
