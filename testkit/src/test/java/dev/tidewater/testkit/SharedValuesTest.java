@@ -10,8 +10,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.State;
 import dev.tidewater.api.Windowed;
 import dev.tidewater.api.Windows;
+import dev.tidewater.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -85,6 +89,32 @@ class SharedValuesTest {
         });
         tester.send("in", "k", "a");
         assertThat(seen(tester, "out")).containsExactly("[a]@0");
+    }
+
+    @Test
+    @KnownBug(id = "jobs-28", failsWith = "what the function emits again")
+    void aFunctionMayEmitAnObjectAgain() {
+        KeyedFunction<String, String, List<String>> twice = new KeyedFunction<>() {
+            @Override
+            public List<State> states() {
+                return List.of();
+            }
+
+            @Override
+            public void onEvent(String word, Context<String, List<String>> context) {
+                List<String> words = listOf(word);
+                context.emit(words);
+                context.emit(words);
+            }
+        };
+        JobTester tester = tester(in -> in.process("twice", twice).map(words -> {
+            words.add("seen");
+            return words;
+        }));
+        tester.send("in", "k", "a");
+        assertThat(seen(tester, "out"))
+                .as("what the function emits again")
+                .containsExactly("[a, seen]@0", "[a, seen]@0");
     }
 
     private static List<String> listOf(String word) {

@@ -141,7 +141,7 @@ public final class Guard {
     }
 
     /// A number for the present call, which is even if there is none.
-    long call() {
+    public long call() {
         return calls.getOpaque();
     }
 }

@@ -3,6 +3,7 @@ package dev.tidewater.api.sharing;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.Codec;
+import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyedFunction;
 import java.lang.reflect.Array;
@@ -25,6 +26,7 @@ final class Anatomies {
             Job.class.getName(),
             KeyedFunction.class.getName(),
             Codec.class.getName(),
+            Context.class.getName(),
             "com.google.protobuf.MessageLite",
             "com.google.protobuf.ByteString",
             "com.google.protobuf.Descriptors$GenericDescriptor",
@@ -59,6 +61,11 @@ final class Anatomies {
         @Override
         public @Nullable Object[] partsOf(Object array) {
             return Arrays.copyOf((Object[]) array, Array.getLength(array), Object[].class);
+        }
+
+        @Override
+        public long sizeOf(Object array) {
+            return Array.getLength(array);
         }
 
         @Override

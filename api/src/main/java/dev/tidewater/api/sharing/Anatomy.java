@@ -8,6 +8,11 @@ interface Anatomy {
     @Nullable
     Object[] partsOf(Object object);
 
+    /// About how many parts it has, found without going through them.
+    default long sizeOf(Object object) {
+        return 2;
+    }
+
     /// An empty one like it, to which its parts can refer, or null if one can only be made from its parts.
     default @Nullable Object shellFor(Object original) throws ReflectiveOperationException {
         return null;

@@ -41,6 +41,12 @@ record Contents(OwnFields fields) implements Anatomy {
         return parts.toArray();
     }
 
+    @Override
+    public long sizeOf(Object container) {
+        return fields.count()
+                + (container instanceof Map<?, ?> map ? 2L * map.size() : ((Collection<?>) container).size());
+    }
+
     /// A clone has the comparator and the kind of order. A view or a wrapper gives way to a plain one of its kind.
     @Override
     public Object shellFor(Object original) throws ReflectiveOperationException {

@@ -46,6 +46,11 @@ final class OwnFields implements Anatomy {
         return fields.length;
     }
 
+    @Override
+    public long sizeOf(Object object) {
+        return fields.length;
+    }
+
     boolean cannotChange() {
         return Arrays.stream(fields)
                 .allMatch(field -> Modifier.isFinal(field.getModifiers())

@@ -14,63 +14,44 @@ import org.jspecify.annotations.Nullable;
 /// what each of its objects holds, and remakes those that a reader has changed, and those that lead to them.
 ///
 /// All other objects keep their identity, and none is written to: they may be constants that other threads use too.
-/// The time for each reader grows with all that the value leads to.
+/// It reaches as far as a [Survey] does.
 @SuppressWarnings("IdentityHashMapUsage") // All of its maps are such.
 public final class SharedValue<T> {
-    private static final class Noted {
-        final Object object;
-        final Anatomy anatomy;
+    /// An object whose parts before `next` have been remade.
+    private static final class Remaking {
+        final Noted noted;
+        final @Nullable Object shell;
         final @Nullable Object[] parts;
+        int next;
 
-        Noted(Object object, Anatomy anatomy, @Nullable Object[] parts) {
-            this.object = object;
-            this.anatomy = anatomy;
-            this.parts = parts;
+        Remaking(Noted noted, Map<Object, Object> made) throws ReflectiveOperationException {
+            this.noted = noted;
+            shell = noted.anatomy.shellFor(noted.object);
+            parts = noted.parts.clone();
+            if (shell != null) {
+                made.put(noted.object, shell);
+            }
         }
 
-        boolean hasChanged() {
-            try {
-                return anatomy.hasChanged(object, parts);
-            } catch (RuntimeException _) {
-                return true; // Such as a view of a list that has been added to.
+        Object finish(Map<Object, Object> made) throws ReflectiveOperationException {
+            // One with no shell has been made meanwhile if its parts lead back to it.
+            if (shell != null || !made.containsKey(noted.object)) {
+                made.put(noted.object, noted.anatomy.finish(shell == null ? noted.object : shell, parts));
             }
+            return requireNonNull(made.get(noted.object));
         }
     }
 
+    /// An object with no shell is begun again if its parts lead back to it, for ever if none on the way has a shell.
+    private static final int MOST_REPEATS = 200_000;
+
     private final T value;
-    private final List<Noted> all = new ArrayList<>();
-    private final Map<Object, Noted> byObject = new IdentityHashMap<>(4);
+    private final List<Noted> all;
 
     /// Make it before the first reader gets the value.
     public SharedValue(T value) {
         this.value = value;
-        note(value);
-        for (int next = 0; next < all.size(); next++) {
-            for (Object part : all.get(next).parts) {
-                note(part);
-            }
-        }
-    }
-
-    private void note(@Nullable Object object) {
-        Anatomy anatomy = object == null ? null : Anatomies.of(object.getClass());
-        if (object != null && anatomy != null && !byObject.containsKey(object)) {
-            @Nullable Object[] parts = partsOf(object, anatomy);
-            if (parts != null) {
-                Noted noted = new Noted(object, anatomy, parts);
-                all.add(noted);
-                byObject.put(object, noted);
-            }
-        }
-    }
-
-    /// Null for a cache of the job's that another thread is changing just now. That is no reason to reject an input.
-    private static @Nullable Object @Nullable [] partsOf(Object object, Anatomy anatomy) {
-        try {
-            return anatomy.partsOf(object);
-        } catch (RuntimeException _) {
-            return null;
-        }
+        all = Survey.of(value);
     }
 
     /// The value for the next reader.
@@ -88,7 +69,7 @@ public final class SharedValue<T> {
             return value;
         }
         try {
-            return (T) requireNonNull(remake(value, withHolders(changed), new IdentityHashMap<>()));
+            return (T) remake(withHolders(changed));
         } catch (ReflectiveOperationException | RuntimeException e) {
             throw new IllegalArgumentException(
                     "a function changed a %s that has other readers, and it cannot be remade for them: change a copy"
@@ -99,9 +80,13 @@ public final class SharedValue<T> {
 
     private Map<Object, Noted> withHolders(Deque<Noted> changed) {
         Map<Object, List<Noted>> holders = new IdentityHashMap<>();
+        all.forEach(noted -> holders.put(noted.object, new ArrayList<>(1)));
         for (Noted holder : all) {
             for (Object part : holder.parts) {
-                holders.computeIfAbsent(part, _ -> new ArrayList<>()).add(holder);
+                List<Noted> ofPart = holders.get(part);
+                if (ofPart != null) {
+                    ofPart.add(holder);
+                }
             }
         }
         Map<Object, Noted> stale = new IdentityHashMap<>();
@@ -114,24 +99,29 @@ public final class SharedValue<T> {
         return stale;
     }
 
-    private static @Nullable Object remake(@Nullable Object object, Map<Object, Noted> stale, Map<Object, Object> made)
-            throws ReflectiveOperationException {
-        Noted noted = stale.get(object);
-        if (noted == null || made.containsKey(object)) {
-            return made.getOrDefault(object, object);
+    /// It keeps its own stack, since a value may be a long chain.
+    private Object remake(Map<Object, Noted> stale) throws ReflectiveOperationException {
+        Map<Object, Object> made = new IdentityHashMap<>();
+        Deque<Remaking> path = new ArrayDeque<>();
+        path.push(new Remaking(all.getFirst(), made));
+        while (true) {
+            Remaking top = path.element();
+            if (top.next < top.parts.length) {
+                Object part = top.parts[top.next];
+                Noted noted = stale.get(part);
+                if (noted == null || made.containsKey(part)) {
+                    top.parts[top.next++] = made.getOrDefault(part, part);
+                } else if (path.size() > (long) stale.size() + MOST_REPEATS) {
+                    throw new InstantiationException("its objects form a circle, and each needs the next to be made");
+                } else {
+                    path.push(new Remaking(noted, made));
+                }
+            } else {
+                Object finished = path.pop().finish(made);
+                if (path.isEmpty()) {
+                    return finished;
+                }
+            }
         }
-        Object shell = noted.anatomy.shellFor(noted.object);
-        if (shell != null) {
-            made.put(noted.object, shell);
-        }
-        @Nullable Object[] parts = noted.parts.clone();
-        for (int i = 0; i < parts.length; i++) {
-            parts[i] = remake(parts[i], stale, made);
-        }
-        // One with no shell has been made meanwhile if its parts lead back to it.
-        if (shell != null || !made.containsKey(object)) {
-            made.put(noted.object, noted.anatomy.finish(shell == null ? noted.object : shell, parts));
-        }
-        return made.get(object);
     }
 }

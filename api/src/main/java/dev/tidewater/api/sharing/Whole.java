@@ -93,6 +93,17 @@ record Whole<T>(Class<T> type, UnaryOperator<T> copy, Function<T, Object> conten
     }
 
     @Override
+    public long sizeOf(Object object) {
+        return switch (object) {
+            case byte[] bytes -> bytes.length / Long.BYTES;
+            case ByteBuffer bytes -> bytes.capacity() / Long.BYTES;
+            case CharSequence text -> text.length() / Long.BYTES;
+            case BitSet bits -> bits.length() / Long.SIZE;
+            default -> object.getClass().isArray() ? Array.getLength(object) : 1;
+        };
+    }
+
+    @Override
     public boolean hasChanged(Object object, @Nullable Object[] parts) {
         return !Objects.deepEquals(content.apply(kept(parts)), content.apply(type.cast(object)));
     }

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.protobuf.StringValue;
+import dev.tidewater.api.guard.Guard;
+import dev.tidewater.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.time.DayOfWeek;
+import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,11 +30,17 @@ import java.util.TreeSet;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.generic.GenericData;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SharedValueTest {
     static final class Link {
@@ -119,6 +128,129 @@ class SharedValueTest {
 
         assertThat(remade.constant.amount).isEqualTo(1000);
         assertThat(remade.constant.next.getFirst()).isSameAs(remade);
+    }
+
+    record Pointing(Object table, Link own) {}
+
+    /// Counts how often it is gone through.
+    static final class Table extends HashMap<Integer, Link> {
+        private static final long serialVersionUID = 1;
+        private final transient LongAdder walks = new LongAdder();
+
+        Table(int size) {
+            IntStream.range(0, size).forEach(key -> put(key, new Link()));
+        }
+
+        @Override
+        public void forEach(BiConsumer<? super Integer, ? super Link> action) {
+            walks.increment();
+            super.forEach(action);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5_000, 300_000})
+    void aTableThatOutlivesACallIsNotGoneThroughAgain(int size) {
+        Table table = new Table(size);
+        checkInOwnCall(table);
+        table.walks.reset();
+
+        checkInOwnCall(table);
+
+        assertThat(table.walks.sum()).isZero();
+    }
+
+    @Test
+    void aLargeValueIsKeptApartEachTimeThatOneCallEmitsIt() {
+        Table table = new Table(5_000);
+        assertThat(Guard.ofThisThread().run(() -> {
+                    for (int emit = 0; emit < 3; emit++) {
+                        check(table, map -> map.values().forEach(link -> link.amount++));
+                    }
+                }))
+                .isNull();
+    }
+
+    record Endless(int depth, List<Endless> next) {
+        static Endless at(int depth) {
+            return new Endless(depth, Collections.unmodifiableList(new AbstractList<>() {
+                @Override
+                public Endless get(int index) {
+                    return at(depth + 1);
+                }
+
+                @Override
+                public int size() {
+                    return 2;
+                }
+            }));
+        }
+    }
+
+    @Test
+    void aValueMayPointAtWhatIsVastOrNoData() {
+        checkInOwnCall(Collections.nCopies(Integer.MAX_VALUE, "a"));
+        checkInOwnCall(getClass().getClassLoader());
+        checkInOwnCall(Thread.currentThread());
+        Link own = new Link();
+        var shared = new SharedValue<>(new Pointing(Endless.at(0), own));
+        own.amount++;
+        assertThat(shared.asItWas().own.amount).isEqualTo(1000);
+    }
+
+    @Test
+    void aDeepListIsRemadeFromItsEnd() {
+        Link end = new Link();
+        Pointing head = new Pointing("none", end);
+        for (int i = 0; i < 30_000; i++) {
+            head = new Pointing(head, new Link());
+        }
+        SharedValue<Pointing> shared = new SharedValue<>(head);
+        end.amount++;
+
+        Pointing remade = shared.asItWas();
+
+        while (remade.table instanceof Pointing next) {
+            remade = next;
+        }
+        assertThat(remade.own.amount).isEqualTo(1000);
+    }
+
+    @Test
+    @KnownBug(id = "jobs-28", failsWith = "the iterator")
+    void anIteratorIsAtItsStartForEachReader() {
+        var shared = new SharedValue<>(List.of("a", "b").iterator());
+        shared.asItWas().next();
+        assertThat(shared.asItWas().next()).as("the iterator").isEqualTo("a");
+    }
+
+    @Test
+    @KnownBug(id = "jobs-28", failsWith = "what the lambda captured")
+    void whatALambdaCapturedIsKeptApart() {
+        Link link = new Link();
+        var shared = new SharedValue<LongSupplier>(() -> link.amount++);
+        assertThat(shared.asItWas().getAsLong()).isEqualTo(1000);
+        assertThat(shared.asItWas().getAsLong()).as("what the lambda captured").isEqualTo(1000);
+    }
+
+    @Test
+    @KnownBug(id = "jobs-28", failsWith = "the vast array")
+    void aVastValueIsKeptApart() {
+        var shared = new SharedValue<>(new int[2_000_000]);
+        shared.asItWas()[0]++;
+        assertThat(shared.asItWas()[0]).as("the vast array").isZero();
+    }
+
+    private static void checkInOwnCall(Object table) {
+        assertThat(Guard.ofThisThread().run(() -> {
+                    Link own = new Link();
+                    var shared = new SharedValue<>(List.of(table, List.of(List.of(List.of(own)))));
+                    own.amount++;
+                    List<Object> remade = shared.asItWas();
+                    assertThat(remade.getLast()).hasToString("[[[link 1000]]]");
+                    assertThat(System.identityHashCode(remade.getFirst())).isEqualTo(System.identityHashCode(table));
+                }))
+                .isNull();
     }
 
     record Doubled(int number, Link link) {
