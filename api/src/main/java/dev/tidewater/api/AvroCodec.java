@@ -18,13 +18,10 @@ import org.apache.avro.io.DatumReader;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.avro.io.EncoderFactory;
 import org.apache.avro.specific.SpecificData;
-import org.apache.avro.util.ClassSecurityValidator;
 
 /// Avro's binary encoding, with map entries in order. The bytes mean nothing under another schema, so the type
 /// carries the schema's fingerprint, and the logical types that this leaves out.
 final class AvroCodec<T> implements Codec<T> {
-    private static final Set<String> TRUSTED = new HashSet<>();
-
     private final String type;
     private final String logicalTypes;
     private final DatumReader<T> reader;
@@ -36,6 +33,7 @@ final class AvroCodec<T> implements Codec<T> {
     /// A job of the first edition may have stored what an exact reader refuses.
     private final boolean readsExactly;
     private final AvroNesting nesting;
+    private final Set<String> textClasses;
 
     AvroCodec(Schema schema, GenericData model) {
         this(schema, model, Edition.ofCaller(), Rules.ofCaller(), false);
@@ -56,6 +54,8 @@ final class AvroCodec<T> implements Codec<T> {
                         SchemaNormalization.parsingFingerprint64(schema),
                         edition != Edition.FIRST ? logical : "");
         nesting = new AvroNesting(schema);
+        textClasses =
+                model instanceof SpecificData && rules >= Rules.FOURTH ? AvroTrust.textClassesOf(schema) : Set.of();
         reader = Erasure.erase(model.createDatumReader(schema));
         writing = model instanceof SpecificData specific ? specific : SpecificData.get();
     }
@@ -83,33 +83,11 @@ final class AvroCodec<T> implements Codec<T> {
         }
     }
 
-    /// Avro makes instances only of classes that the program says it trusts. These are the types that the job's own
-    /// compiled schema names; no input can add to them.
-    static synchronized <T> AvroCodec<T> generated(Class<T> type) {
+    static <T> AvroCodec<T> generated(Class<T> type) {
         SpecificData model = SpecificData.getForClass(type);
         Schema schema = model.getSchema(type);
-        Set<String> names = new HashSet<>();
-        collectClassNames(schema, names);
-        if (TRUSTED.addAll(names)) {
-            ClassSecurityValidator.setGlobal(ClassSecurityValidator.composite(
-                    ClassSecurityValidator.getGlobal(), candidate -> names.contains(candidate.getName())));
-        }
+        AvroTrust.addGeneratedClassesOf(schema);
         return new AvroCodec<>(schema, model);
-    }
-
-    private static void collectClassNames(Schema schema, Set<String> names) {
-        switch (schema.getType()) {
-            case RECORD -> {
-                if (names.add(SpecificData.getClassName(schema))) {
-                    schema.getFields().forEach(field -> collectClassNames(field.schema(), names));
-                }
-            }
-            case ENUM, FIXED -> names.add(SpecificData.getClassName(schema));
-            case ARRAY -> collectClassNames(schema.getElementType(), names);
-            case MAP -> collectClassNames(schema.getValueType(), names);
-            case UNION -> schema.getTypes().forEach(branch -> collectClassNames(branch, names));
-            default -> {}
-        }
     }
 
     @Override
@@ -164,7 +142,7 @@ final class AvroCodec<T> implements Codec<T> {
         if (!readsExactly) {
             nesting.check(bytes, offset, length);
         }
-        return AvroNesting.withStack(() -> read(bytes, offset, length));
+        return AvroNesting.withStack(() -> AvroTrust.with(textClasses, () -> read(bytes, offset, length)));
     }
 
     private T read(byte[] bytes, int offset, int length) {

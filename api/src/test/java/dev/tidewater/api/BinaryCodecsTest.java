@@ -11,6 +11,8 @@ import com.google.protobuf.StringValue;
 import com.google.protobuf.Timestamp;
 import com.google.protobuf.Value;
 import dev.tidewater.api.graph.Rules;
+import java.io.File;
+import java.net.URI;
 import java.nio.CharBuffer;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -19,6 +21,7 @@ import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.util.ClassSecurityValidator;
 import org.apache.avro.util.Utf8;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +73,22 @@ class BinaryCodecsTest {
         refused(() -> written("\"string\"", CharBuffer.wrap("a\ud800")), "surrogate");
         assertThat(Rules.during(3, () -> written(map, Map.of("a", 1, new Utf8("a"), 2))))
                 .hasSize(8);
+    }
+
+    @Test
+    void avroReadsTheClassesThatAGeneratedSchemaNamesForItsTexts() {
+        Linked linked = new Linked();
+        linked.put(0, URI.create("urn:a"));
+        linked.put(1, Map.of(new File("b"), 1));
+        Codec<Linked> codec = Codecs.avro(Linked.class);
+        byte[] bytes = Codecs.encode(codec, linked);
+
+        Linked back = Codecs.decode(codec, bytes);
+
+        assertThat(back.get(0)).isEqualTo(URI.create("urn:a"));
+        assertThat(back.get(1)).isEqualTo(Map.of(new File("b"), 1));
+        assertThat(Codecs.encode(codec, back)).isEqualTo(bytes);
+        assertThat(ClassSecurityValidator.getGlobal().isTrusted(URI.class)).isFalse();
     }
 
     @Test
