@@ -13,6 +13,7 @@ import dev.tidewater.testing.KnownBug;
 import java.util.Calendar;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /// With the fourth rules a job of 0.1.0 leaves its lossy codecs, and keeps what it has stored.
@@ -102,15 +103,36 @@ class FirstEditionTest {
         private long count;
     }
 
+    record Diary(Map<String, List<Dated>> pages) {}
+
     @Test
-    @KnownBug(id = "K1-9", failsWith = "the private count")
-    void aClassThatHasToStayJsonLosesNothing() {
-        Codec<Dated> codec = codec(Rules.FOURTH, Dated.class, Use.STORED);
+    void aClassThatHasToStayJsonRejectsAPutThatWouldLoseAField() {
         Dated dated = new Dated();
+        dated.since = Calendar.getInstance();
+        Diary diary = new Diary(Map.of("a", List.of(dated)));
+        Codec<Diary> before = codec(3, Diary.class, Use.STORED);
+        Codec<Diary> after = codec(Rules.FOURTH, Diary.class, Use.STORED);
+        assertThat(Codecs.encode(after, diary)).isEqualTo(Codecs.encode(before, diary));
+
         dated.count = 3;
-        assertThat(Codecs.decode(codec, Codecs.encode(codec, dated)).count)
-                .as("the private count")
-                .isEqualTo(3);
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Codecs.encode(after, diary))
+                .withMessageContaining("field 'count' of Dated");
+        assertThat(Codecs.decode(after, Codecs.encode(before, diary)).pages.get("a"))
+                .allMatch(back -> back.count == 0);
+    }
+
+    record Visits(Calendar since, LinkedHashSet<String> recent) {}
+
+    @Test
+    @KnownBug(id = "K1-9", failsWith = "the order of the linked set")
+    void aClassThatHasToStayJsonKeepsItsOrder() {
+        Codec<Visits> codec = codec(Rules.FOURTH, Visits.class, Use.STORED);
+        Visits visits = new Visits(null, new LinkedHashSet<>(List.of("b", "a")));
+        assertThat(Codecs.decode(codec, Codecs.encode(codec, visits)).recent)
+                .as("the order of the linked set")
+                .containsExactly("b", "a");
     }
 
     private static <T> Codec<T> codec(int rules, Class<T> type, Use use) {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidewater.api.Samples.Box;
 import dev.tidewater.api.Samples.Color;
+import dev.tidewater.api.graph.Rules;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -90,7 +91,9 @@ class StoredObjectsTest {
     @Test
     void everyFieldIsKept() {
         assertThat(stored(new Mean(60, 3)).getMean()).isEqualTo(20);
-        assertThat(stored(new Hidden(7, () -> {}))).isEqualTo(new Hidden(7, null));
+        assertThat(stored(new Hidden(7, null))).isEqualTo(new Hidden(7, null));
+        assertThatIllegalArgumentException().isThrownBy(() -> stored(new Hidden(7, () -> {})));
+        assertThat(Rules.during(3, () -> stored(new Hidden(7, () -> {})))).isEqualTo(new Hidden(7, null));
         for (Object value : List.of(
                 new Counts(Map.of("\ud800", 1)),
                 new Top(List.of(Map.entry("a", 1L))),

@@ -104,8 +104,7 @@ final class ObjectStorer implements Storer {
     }
 
     /// The earlier rules took a field of such a type with `@JsonIgnore` for a logger or a lock. A job that has one
-    /// which
-    /// cannot be stored goes on without it.
+    /// which cannot be stored goes on without it, as long as that loses nothing.
     private static boolean wasDropped(JavaType type) {
         Class<?> raw = type.getRawClass();
         boolean isData = Scalar.of(raw) != null || raw.isEnum() || type.isContainerType() || raw == Optional.class;
@@ -121,8 +120,27 @@ final class ObjectStorer implements Storer {
                 Wire.putText(member.getKey(), out);
                 member.getValue().slot.write(member.getValue().field.get(value), out, inside);
             }
+            if (!dropped.isEmpty()) {
+                checkLosesNothing(value);
+            }
         } catch (IllegalAccessException e) {
             throw new IllegalStateException(e);
+        }
+    }
+
+    /// A field that is left out comes back as the constructor makes it.
+    private void checkLosesNothing(Object value) throws IllegalAccessException {
+        @Nullable Object[] arguments = Instances.absentArguments(constructor);
+        if (type.isRecord()) {
+            for (Member member : members.values()) {
+                arguments[member.component] = member.field.get(value);
+            }
+        }
+        Object back = Instances.make(constructor, arguments);
+        for (Field field : dropped) {
+            if (!Losses.isAsGoodAs(field.get(back), field.get(value))) {
+                throw new IllegalArgumentException(flawOfDropped(field).text());
+            }
         }
     }
 

@@ -11,6 +11,7 @@ import dev.tidewater.api.Form;
 import dev.tidewater.api.Unreadable;
 import dev.tidewater.api.Use;
 import dev.tidewater.api.fields.Fields;
+import dev.tidewater.api.fields.Losses;
 import dev.tidewater.api.graph.Edition;
 import dev.tidewater.api.graph.Rules;
 import java.io.IOException;
@@ -40,6 +41,9 @@ public final class JsonCodec<T> implements Codec<T> {
     private final Class<T> valueClass;
     private final Variant variant;
     private final boolean hasFirstWords;
+    /// Whether it is state or a value between stages, and rejects what would come back without a field.
+    private final boolean checksFields;
+
     private final Form form;
     private final ObjectReader reader;
     private final ObjectWriter writer;
@@ -86,6 +90,7 @@ public final class JsonCodec<T> implements Codec<T> {
         boolean isFourth = variant.rules >= Rules.FOURTH && (!isFirst || mayLeaveFirst(valueClass, variant));
         ObjectMapper mapper = isFourth ? Mappers.FOURTH : original;
         hasFirstWords = isFirst && !isFourth;
+        checksFields = variant.use == Use.STORED && variant.rules >= Rules.FOURTH;
         reader = mapper.readerFor(valueClass);
         writer = mapper.writerFor(valueClass);
     }
@@ -120,7 +125,11 @@ public final class JsonCodec<T> implements Codec<T> {
             throw new IllegalArgumentException(String.join("; ", losses));
         }
         try {
-            out.putBytes(writer.writeValueAsBytes(value));
+            byte[] bytes = writer.writeValueAsBytes(value);
+            if (checksFields) {
+                Losses.checkNone(requireNonNull(value), requireNonNull(decode(bytes, 0, bytes.length)));
+            }
+            out.putBytes(bytes);
         } catch (IOException e) {
             if (hasFirstWords) {
                 throw new UncheckedIOException(e);
