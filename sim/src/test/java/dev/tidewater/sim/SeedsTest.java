@@ -3,6 +3,7 @@ package dev.tidewater.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.testing.KnownBug;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,12 @@ class SeedsTest {
     @ValueSource(longs = {7674, 20012996, 505303})
     void aSeedThatFoundABugPasses(long seed) {
         assertThat(Seeds.run(seed, 1, 1, 1).failures()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "seeds-4", failsWith = "bin 2 of lane 0/0 missed the time")
+    void aMoveKeepsItsNamedTimeThoughARebalanceWantsItsBinJustBefore() {
+        assertThat(Seeds.run(543779, 1, 1, 1).failures()).isEmpty();
     }
 
     @ParameterizedTest
