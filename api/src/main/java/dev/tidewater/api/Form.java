@@ -47,7 +47,12 @@ public record Form(
     /// A value that a codec has read.
     ///
     /// @param isWrittenSo whether the codec writes the same bytes for it. If not, they may mean something else.
-    public record Reading(String type, String text, boolean isWrittenSo) {}
+    /// @param number the one number that it is or wraps, or null
+    public record Reading(
+            String type,
+            String text,
+            boolean isWrittenSo,
+            @Nullable Double number) {}
 
     public Form(String kind, Map<String, Part> parts, @Nullable String id, List<Flaw> flaws) {
         this(kind, parts, id, flaws, Map.of());

@@ -27,6 +27,7 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.testing.KnownBug;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -316,13 +317,34 @@ class UpgradeMeaningTest {
     }
 
     @Test
-    @KnownBug(id = "K1-13", failsWith = "reads 450 cents as 45000")
     void functionsThatGiveAnotherTypeAndUnitAreRefused() {
         Codec<Cents> next = Codecs.mapped(Codecs.longs(), euros -> new Cents(euros * 100), cents -> cents.amount / 100);
         assertThat(obstacles(holding(Codecs.longs()), holding(next)))
                 .as(
                         "obstacles to a version that reads 450 cents as %d",
                         Codecs.decode(next, Codecs.encode(Codecs.longs(), 450L)).amount)
+                .isNotEmpty();
+    }
+
+    @Test
+    void oneNumberMayTakeAnotherClassButNoOtherValue() {
+        Codec<BigDecimal> same = Codecs.mapped(
+                Codecs.longs(), stored -> BigDecimal.valueOf(stored * 100, 2), BigDecimal::longValueExact);
+        Codec<Double> scaled =
+                Codecs.mapped(Codecs.longs(), stored -> stored / 100.0, value -> Math.round(value * 100));
+        assertThat(obstacles(holding(Codecs.longs()), holding(same))).isEmpty();
+        assertThat(obstacles(holding(same), holding(scaled)))
+                .singleElement()
+                .asString()
+                .contains("a stored -450 as -4.5,");
+    }
+
+    @Test
+    @KnownBug(id = "K1-13", failsWith = "reads large amounts as others")
+    void functionsThatDifferOnlyAwayFromTheSamplesAreRefused() {
+        Codec<Long> next = Codecs.mapped(Codecs.longs(), stored -> Math.min(stored, 1_000_000), value -> value);
+        assertThat(obstacles(holding(Codecs.longs()), holding(next)))
+                .as("obstacles to a version that reads large amounts as others")
                 .isNotEmpty();
     }
 

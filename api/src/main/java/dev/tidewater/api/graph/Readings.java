@@ -21,6 +21,7 @@ public final class Readings {
 
     private static final List<Integer> NUMBERS = List.of(0, 1, 2, 3, 4, 5, 6, 7, 450, -450, 86_400);
     private static final List<String> TEXTS = List.of("1", "450", "4.5", "Ab", "1,2", "1:2", "1 2", "2020-01-02");
+    private static final Form.Reading UNKNOWN = new Form.Reading("", "", false, null);
 
     private Readings() {}
 
@@ -39,15 +40,19 @@ public final class Readings {
         return new Form(stored.kind(), stored.parts(), stored.id(), stored.flaws(), readings);
     }
 
-    /// Says how one sample reads differently, or gives null. Values of different types cannot be compared.
+    /// Says how one sample reads differently, or gives null. Values of different types can be compared only if each
+    /// is one number.
     static @Nullable String difference(Form old, Form next) {
         for (Object sample : samplesOf(old.kind()).keySet()) {
             Form.Reading plain = describe(sample, true);
             Form.Reading before = old.readings().getOrDefault(sample.toString(), plain);
             Form.Reading after = next.readings().getOrDefault(sample.toString(), plain);
-            if (before.isWrittenSo()
-                    && before.type().equals(after.type())
-                    && !before.text().equals(after.text())) {
+            boolean differs = before.type().equals(after.type())
+                    ? !before.text().equals(after.text())
+                    : before.number() != null
+                            && after.number() != null
+                            && !before.number().equals(after.number());
+            if (before.isWrittenSo() && differs) {
                 return "would read a stored %s as %s, which was %s".formatted(sample, after.text(), before.text());
             }
         }
@@ -70,14 +75,14 @@ public final class Readings {
             T value = Codecs.decode(codec, bytes);
             return describe(value, Arrays.equals(Codecs.encode(codec, value), bytes));
         } catch (RuntimeException | AssertionError | LinkageError _) {
-            return new Form.Reading("", "", false);
+            return UNKNOWN;
         }
     }
 
     /// Only what is known to have a fixed text shows. A record goes by its components' names, in any order.
     private static Form.Reading describe(@Nullable Object value, boolean isWrittenSo) {
         if (value instanceof Enum<?> constant) {
-            return new Form.Reading("enum", constant.name(), isWrittenSo);
+            return new Form.Reading("enum", constant.name(), isWrittenSo, null);
         } else if (value instanceof Record) {
             Map<String, Form.Reading> parts = new TreeMap<>();
             for (RecordComponent component : value.getClass().getRecordComponents()) {
@@ -89,7 +94,8 @@ public final class Readings {
                 types.add(name + " " + part.type());
                 texts.add(name + "=" + part.text());
             });
-            return new Form.Reading(types.toString(), texts.toString(), isWrittenSo);
+            Double number = parts.size() == 1 ? parts.values().iterator().next().number() : null;
+            return new Form.Reading(types.toString(), texts.toString(), isWrittenSo, number);
         }
         boolean isKnown = value instanceof Number
                 || value instanceof String
@@ -97,8 +103,12 @@ public final class Readings {
                 || value instanceof Temporal
                 || value instanceof TemporalAmount;
         return value != null && isKnown && value.getClass().getModule().isNamed()
-                ? new Form.Reading(value.getClass().getName(), value.toString(), isWrittenSo)
-                : new Form.Reading("", "", false);
+                ? new Form.Reading(
+                        value.getClass().getName(),
+                        value.toString(),
+                        isWrittenSo,
+                        value instanceof Number number ? Double.valueOf(number.toString()) : null)
+                : UNKNOWN;
     }
 
     private static @Nullable Object get(Method accessor, Object record) {
