@@ -111,19 +111,19 @@ class ForgetfulBrokerTest {
 
     @Test
     void aLateRequestLandsOnceThoughTheExpiryWasLoweredUnderItsWriter() throws IOException {
-        assertThat(sinkAfterALateRequest(Duration.ofMinutes(5))).containsExactly("first", "held up");
+        assertThat(sinkAfterALateRequest(Duration.ofMinutes(5), false)).containsExactly("first", "held up");
     }
 
     @Test
     @KnownBug(id = "history-4", failsWith = "the sink after the late request")
     void aLateRequestLandsOnceThoughTheExpiryIsLoweredWhileItIsUnderWay() throws IOException {
-        assertThat(sinkAfterALateRequest(Duration.ofDays(1)))
+        assertThat(sinkAfterALateRequest(Duration.ofDays(1), true))
                 .as("the sink after the late request")
                 .containsExactly("first", "held up");
     }
 
     /// @param expiry the brokers' while the writer decides whether to send the batch again
-    private List<String> sinkAfterALateRequest(Duration expiry) throws IOException {
+    private List<String> sinkAfterALateRequest(Duration expiry, boolean isSentAgain) throws IOException {
         Partition partition = rig.partition();
         try (LossyLink link = new LossyLink(brokers.config)) {
             KafkaLog writer = rig.open(link.config);
@@ -134,9 +134,12 @@ class ForgetfulBrokerTest {
             Rig.append(writer.appender(partition), "held up");
             rig.await(() -> link.hasLost("held up"));
             link.mend();
-            var _ = rig.tryWrite(writer, partition);
+            assertThat(rig.tryWrite(writer, partition))
+                    .as("whether it is sent again")
+                    .isEqualTo(isSentAgain);
             rig.freeze(writer);
             KafkaLog reader = rig.open();
+            assertThat(rig.readAll(reader, partition, 0)).hasSize(isSentAgain ? 2 : 1);
 
             rig.forgetProducers(partition, Duration.ofMillis(100));
             link.deliverLate("held up");
