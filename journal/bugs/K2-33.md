@@ -9,4 +9,5 @@
 
 ## Still open
 
-If only the leader is throttled, the first throttle costs an election. No fix was tried, and it has no test. No vendor's service was tried, and the simulator has no quotas.
+If only the leader is throttled, the first throttle costs an election. No fix was tried: the leader would have to tell the standby through the workers, since its pulse is what is held back.
+`ShortfallsTest.aLeaderThatAloneIsThrottledStays` is expected to fail. No vendor's service was tried, and the simulator has no quotas.

@@ -1,9 +1,15 @@
 # K2-47: Smaller faults of placement and clean-up
 
-**Open.**
-
 - **Found by** reading the manual and the journal.
-- **How it shows.** One worker can get all bins if a leader takes over [just after `accept-loss`](../gone-back.md). A new leader's drain can go to one worker. The autopilot undoes manual placement. Files of `tidewater seed` are never collected, and `verify` refuses a seed with timers, windows or output.
-- **Cause.** That leader does not wait for writers, and a new leader's first plans are rough. The others were not looked into.
-- **What was tried.** No fix was tried.
-- **Test.** None yet.
+- **How it showed.** A leader that took over [just after `accept-loss`](../gone-back.md) gave all 248 bins of a rig to one of three workers.
+- **Cause.** Every writer ends at an acceptance, and only the leader that made it knew to wait for their successors.
+- **Fix.** A new leader finds the acceptance in the logbook. If that is under a minute old, it waits for the successors of the writers that it had heard before then.
+  The rig's workers now get 43, 103 and 102 bins, as they do with no change of leader. It was not run on a cluster.
+- **Cost.** Such a leader places and evicts nothing for up to 5 s.
+- **Test.** `PlacementAfterLossTest`
+
+## Still open
+
+- Files of `tidewater seed` are never collected, since `verify` starts from them. `BackendTest.aSeedThatHasBeenReplacedIsCollected` is expected to fail.
+- A new leader has no history of load, so its first drain can go mostly to one worker. That takes the noise of real load, and has no test.
+- The autopilot undoes manual placement, as the manual says. `verify` refuses a seed with timers, windows or output, which `seed` does not write.

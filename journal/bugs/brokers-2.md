@@ -26,4 +26,6 @@ Records are lost if two brokers get bad disks, and the two latest of the three d
 Every byte is then as after a power cut at T that destroyed B's disk, which must heal. With a copy from T on B too, it is as after a plain power cut. No rule on the disks can tell these apart, short of waiting at every start.
 `CatchUpTest.anOldDiskAndAnEmptyOneLoseNothingBesideALaggingThird` has that state, and is expected to fail.
 
-The new rule also does not apply while a quorum runs. An old disk that joins it unseen, and has not caught up when a second disk is lost, still counts as a witness. That was not run.
+The new rule also does not apply while a quorum runs. An old disk that joins it unseen, and has not caught up when a second disk is lost, still counts as a witness. That was not run on brokers.
+`CatchUpTest.anOldDiskThatHasJoinedAQuorumIsNoWitnessUntilItHasCaughtUp` puts that state to the rules, and is expected to fail.
+Marking every disk that joins as bad until it is in sync would close it, and was not built. The third controller joins at every start of a cluster, so one empty disk would then count as two bad ones, and no longer heal.

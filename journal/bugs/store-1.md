@@ -7,3 +7,7 @@
 - **Ruled out.** Dropping a bin's spare files when it is restored again: that restore may be of an older checkpoint, because the store has lost the newer one.
 - **Cost.** More sweeps while a disk is crowded. While any lane is damaged, spare files still stay on purpose, since they may be what repairs it.
 - **Test.** `BackendTest.soTheyDoBetweenRareSweepsOfTheStore`. It and its sibling now take their notices from a real `StoreHealth`, with the bounds unchanged.
+
+## Still open
+
+One damaged lane keeps the spare files of all lanes, since the leader's notice calls only the whole store sound. No fix was tried. `BackendTest.soTheyDoWhileAnotherLaneStaysDamaged` is expected to fail.

@@ -208,6 +208,26 @@ class CatchUpTest {
         assertThat(own()).as("the log with which the broker goes on").containsExactly("0=1a", "1=1b");
     }
 
+    /// Broker 0 acknowledged "1b" with broker 1, and came back on a copy of its disk from second 10. It joined the
+    /// quorum at second 100, and has caught up on the metadata alone when broker 1 loses its disk.
+    @Test
+    @KnownBug(id = "brokers-2", failsWith = "the log of the broker that had joined")
+    void anOldDiskThatHasJoinedAQuorumIsNoWitnessUntilItHasCaughtUp() throws Exception {
+        segment(0, 0, "1a");
+        segment(2, 0, "1a");
+        Report old = new Report("ours", false, null, new LogEnd(20, 1, 1, 10_000), 1, Set.of());
+        String lack = new Reached(Map.of(0, 5L, 1, 6L, 2, 7L)).judge(0, 3, old).lack();
+        LogEnd now = new LogEnd(200, 1, 1, 100_000);
+        Report joined = new Report("ours", true, lack, now, 1, Set.of());
+        Report lagging = new Report("ours", true, null, now, 1, Set.of());
+        try {
+            catchUp(Map.of(0, joined, 1, EMPTY, 2, lagging));
+        } catch (NotYet _) {
+            return;
+        }
+        assertThat(own()).as("the log of the broker that had joined").containsExactly("0=1a", "1=1b");
+    }
+
     private static Report waiving(int broker) {
         return new Report("ours", false, null, LogEnd.NOTHING, 0, Set.of(broker));
     }

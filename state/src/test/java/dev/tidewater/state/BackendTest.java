@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.coordinator.retention.StoreHealth;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.BinState.Lookup;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;
+import dev.tidewater.core.state.DamagedFile;
 import dev.tidewater.core.state.Retained;
 import dev.tidewater.core.state.StateBackend.Capture;
 import dev.tidewater.core.state.StateBackend.Restored;
@@ -19,6 +21,7 @@ import dev.tidewater.core.state.StoreFindings;
 import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.memory.Cell;
 import dev.tidewater.state.upkeep.Collector;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -37,6 +40,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /// What the backend promises about cost, faults and clean-up, on fake time.
 class BackendTest extends OnFakeTime {
+    private static final LaneId OTHER_LANE = new LaneId(0, 99);
+
     @Test
     void aFollowerSpillsWithinItsBudgetWhileTheStoreIsAway() throws IOException {
         store.away = true;
@@ -215,17 +220,41 @@ class BackendTest extends OnFakeTime {
 
     @Test
     void diskMemoryAndStoreLevelOffAsABinMovesBackAndForth() throws IOException {
-        moveBackAndForth(15_000);
+        moveBackAndForth(15_000, List.of());
     }
 
     @Test
     void soTheyDoBetweenRareSweepsOfTheStore() throws IOException {
-        moveBackAndForth(3_600_000);
+        moveBackAndForth(3_600_000, List.of());
+    }
+
+    @Test
+    @KnownBug(id = "store-1", failsWith = "the bytes on each disk")
+    void soTheyDoWhileAnotherLaneStaysDamaged() throws IOException {
+        moveBackAndForth(15_000, List.of(new DamagedFile(OTHER_LANE, "lost", List.of(new CheckpointId(99, 1)))));
+    }
+
+    /// A seed's writer has this id, and is in no ledger.
+    @Test
+    @KnownBug(id = "K2-47", failsWith = "the seed's manifest")
+    void aSeedThatHasBeenReplacedIsCollected() throws IOException {
+        Driver a = boot(disk, 2 * MIB);
+        BinState bin = a.filled(0, 50, 1_000);
+        store.put(StoreFile.folder(Driver.LANE), StoreFile.manifestName(new CheckpointId(-2, 1)), out -> out.write(1));
+        CheckpointId id = a.checkpoint(List.of(bin));
+        Collector.collect(
+                store,
+                Driver.LANE,
+                new Retained(Map.of(id, BinSet.of(0)), Map.of(id.writer(), id.sequence()), Set.of()));
+
+        assertThat(store.files.keySet().stream().filter(name -> name.endsWith(".manifest")))
+                .as("the seed's manifest, beside the live one")
+                .hasSize(1);
     }
 
     /// The notices are those of a leader with this `cleanup-interval`.
-    private void moveBackAndForth(long cleanupMs) throws IOException {
-        StoreHealth leader = new StoreHealth(1, time);
+    private void moveBackAndForth(long cleanupMs, List<DamagedFile> inOtherLane) throws IOException {
+        StoreHealth leader = new StoreHealth(2, time);
         List<Driver> both = List.of(boot(disk, 64 * MIB), boot(otherDisk, 64 * MIB));
         Map<Long, Long> published = new HashMap<>();
         Random random = new Random(1);
@@ -244,6 +273,7 @@ class BackendTest extends OnFakeTime {
             both.forEach(worker -> leader.suspect(worker.backend.suspects()));
             if (leader.takeRound(cleanupMs)) {
                 leader.onSwept(Driver.LANE, new StoreFindings(List.of(), 0, 0, null, null));
+                leader.onSwept(OTHER_LANE, new StoreFindings(inOtherLane, 0, 0, null, null));
             }
             both.forEach(worker -> worker.backend.heed(leader.notice()));
             bin = to.restore(id, 0, Urgency.PACED);

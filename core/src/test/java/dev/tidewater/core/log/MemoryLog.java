@@ -47,6 +47,7 @@ public final class MemoryLog implements Log {
     public boolean fencesHang;
     public boolean knowsClock = true;
     public long clockOffsetMs;
+    public long throttledMs;
     /// One for each reader that has been opened.
     public final List<Partition> reads = new ArrayList<>();
 
@@ -237,6 +238,11 @@ public final class MemoryLog implements Log {
     @Override
     public String failure() {
         return null;
+    }
+
+    @Override
+    public long throttledMs() {
+        return throttledMs;
     }
 
     @Override

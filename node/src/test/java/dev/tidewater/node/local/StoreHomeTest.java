@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidewater.node.config.ConfigFile;
 import dev.tidewater.state.store.CheckpointStore;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,13 +81,7 @@ class StoreHomeTest {
 
     @Test
     void aCopyOfAFolderThatOnlyAnEarlierReleaseRanIsRefusedWhileTheOriginalIsThere() throws IOException {
-        Directory live = new Directory(dir.resolve("live"));
-        found(live.root(), dir.resolve("store").toString());
-        Directory.Node node = new Directory.Node(
-                "worker-0", "worker", 0, live.data("worker-0").toString(), "log");
-        live.write(new Directory.Listing(Directory.Listing.VERSION, "kafka", "api", List.of(node)));
-        Files.delete(live.root().resolve(".home"));
-        Files.delete(dir.resolve("store/home/folder"));
+        Directory live = foundAsAnEarlierRelease();
         copy(live.root(), dir.resolve("copy"));
         Directory copy = new Directory(dir.resolve("copy"));
 
@@ -96,6 +91,53 @@ class StoreHomeTest {
         StoreHome.refuseUnnotedCopy(copy, copy.readConfig().with(ConfigFile.ALL, "store-route", "own"));
         Directory.delete(live.root());
         StoreHome.refuseUnnotedCopy(copy, copy.readConfig());
+    }
+
+    /// Each machine has its disk at `live` in turn. The original is started again after it was cloned.
+    @Test
+    @KnownBug(id = "tools-2", failsWith = "the refusal of the twin")
+    void aCloneWithTheSamePathAndHostNameIsRefused() throws IOException {
+        Directory live = new Directory(dir.resolve("live"));
+        found(live.root(), dir.resolve("store").toString());
+        Directory clone = new Directory(dir.resolve("clone"));
+        copy(live.root(), clone.root());
+        Files.delete(clone.lockFile());
+        Files.createLink(clone.lockFile(), live.lockFile());
+        claim(live.root());
+        Directory.delete(live.root());
+        Files.move(clone.root(), live.root());
+
+        assertThat(catchThrowable(() -> claim(live.root())))
+                .as("the refusal of the twin")
+                .isNotNull();
+    }
+
+    /// The original is out of sight, as it is from another machine.
+    @Test
+    @KnownBug(id = "tools-2", failsWith = "the refusal of the distant copy")
+    void soIsACopyOnAnotherMachineOfAFolderThatOnlyAnEarlierReleaseRan() throws IOException {
+        Directory live = foundAsAnEarlierRelease();
+        Directory copy = new Directory(dir.resolve("copy"));
+        copy(live.root(), copy.root());
+        Files.move(live.root(), dir.resolve("out-of-sight"));
+
+        assertThat(catchThrowable(() -> {
+                    StoreHome.refuseUnnotedCopy(copy, copy.readConfig());
+                    claim(copy.root());
+                }))
+                .as("the refusal of the distant copy")
+                .isNotNull();
+    }
+
+    private Directory foundAsAnEarlierRelease() throws IOException {
+        Directory live = new Directory(dir.resolve("live"));
+        found(live.root(), dir.resolve("store").toString());
+        Directory.Node node = new Directory.Node(
+                "worker-0", "worker", 0, live.data("worker-0").toString(), "log");
+        live.write(new Directory.Listing(Directory.Listing.VERSION, "kafka", "api", List.of(node)));
+        Files.delete(live.root().resolve(".home"));
+        Files.delete(dir.resolve("store/home/folder"));
+        return live;
     }
 
     private static void found(Path root, String store) throws IOException {
