@@ -72,7 +72,7 @@ checkpoint is moved to the offset at which its input grew again. Three things be
   counts it once, but its first output was already out. The invariant now leaves copies out.
 - **Placing bins as soon as the loss was accepted.** Every writer ends at that news, and on a real cluster the first one back got all the bins. Waiting
   only for the writers that the acceptance evicts was not enough, since the others resign a moment later. Placement now waits for all, for 5 s at most.
-  A leader that takes over in that moment does not know to wait, and the empty workers then get their shares as any that has restarted does.
+  A leader that takes over in that moment [learns from the logbook to wait too](bugs/K2-47.md).
 - `up` would have waited for owners that never come, and then stopped the nodes that accepting needs.
 
 ## Runs

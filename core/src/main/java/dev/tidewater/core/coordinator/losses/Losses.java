@@ -63,6 +63,10 @@ public final class Losses {
             copies = new AcceptanceCopies(context, entries.join());
             lookout = new Lookout(context, lanes, copies.logbook(), onHoldChanged);
             salvages = new Salvages(context, lookout);
+            lookout.logbook()
+                    .accepted()
+                    .forEach(each ->
+                            context.roster().expectRestartsSince(context.clock().wallMs() - each.wallMs()));
         }
         if (command != null && isOver(command)) {
             command = null;

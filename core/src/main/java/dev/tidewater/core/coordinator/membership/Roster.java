@@ -206,6 +206,17 @@ public final class Roster {
         }
     }
 
+    /// For a new leader, which finds that all writers had to end so long ago. Some have, and others are yet to hear of
+    /// it.
+    public void expectRestartsSince(long agoMs) {
+        if (agoMs < LATELY_MS) {
+            slots.values().stream()
+                    .filter(member -> member.firstHeardMs() <= clock.nowMs() - agoMs
+                            && !member.heartbeat().leaving())
+                    .forEach(member -> restartingMs.put(member, member.lastHeardMs()));
+        }
+    }
+
     boolean awaitsRestarts() {
         restartingMs
                 .entrySet()

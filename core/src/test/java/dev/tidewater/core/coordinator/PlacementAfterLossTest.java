@@ -1,0 +1,82 @@
+package dev.tidewater.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.model.BinSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/// Every writer ends when it hears that a loss has been accepted.
+class PlacementAfterLossTest {
+    private static final int HALF_A_SHARE = 248 / 3 / 2;
+
+    private final Rig rig = Rig.running(3, 0);
+
+    @Test
+    void aLeaderThatTakesOverJustThenWaitsForThemAll() {
+        acceptALoss();
+        replaceLeader();
+        rig.run(300);
+        List.of("w0", "w1", "w2").forEach(rig::kill);
+        for (String worker : List.of("w1", "w2", "w0")) {
+            rig.startWriter(worker);
+            rig.run(1_200);
+        }
+        rig.run(2_000);
+
+        assertThat(rig.bins()).hasSize(3).allMatch(bins -> bins >= HALF_A_SHARE);
+    }
+
+    @Test
+    void soDoesOneThatFindsSomeOfThemBack() {
+        acceptALoss();
+        List.of("w0", "w1", "w2").forEach(rig::kill);
+        rig.startWriter("w1");
+        replaceLeader();
+        for (String worker : List.of("w2", "w0")) {
+            rig.run(1_200);
+            rig.startWriter(worker);
+        }
+        rig.run(3_000);
+
+        assertThat(rig.bins()).hasSize(3).allMatch(bins -> bins >= HALF_A_SHARE);
+    }
+
+    @Test
+    void aLaterOneWaitsForNobody() {
+        acceptALoss();
+        List.of("w0", "w1", "w2").forEach(rig::kill);
+        rig.run(200);
+        List.of("w0", "w1", "w2").forEach(rig::startWriter);
+        rig.run(2_000);
+        replaceLeader();
+        rig.run(300);
+
+        assertThat(rig.leader().status().problems()).isEmpty();
+    }
+
+    private void acceptALoss() {
+        Sighting lost = Sighting.divergedFrom(rig.layout.stage(0).partition(0), 0, BinSet.of(0));
+        var _ = rig.logbook.write(new Logbook.Found(0, rig.clock.wallMs(), lost));
+        replaceLeader();
+        rig.run(1_000);
+        var accepted = rig.leader().acceptLosses();
+        for (int step = 0; step < 4_000 && !accepted.isDone(); step++) {
+            rig.run(10);
+        }
+        assertThat(accepted.resultNow()).hasSize(1);
+    }
+
+    private void replaceLeader() {
+        long term = rig.leader().status().term();
+        rig.coordinators.remove(rig.leader());
+        for (int step = 0;
+                step < 1_000 && rig.coordinators.keySet().stream().noneMatch(Coordinator::isLeader);
+                step++) {
+            rig.run(10);
+        }
+        rig.startCoordinator("c" + (term + 1));
+    }
+}
