@@ -12,6 +12,6 @@
 - **Fix.** With the others already paused, the check first demands that the worker catches up with its sources, within the 90 s that settling may take.
   Seed 30001797 then showed the same fault of the check in another form: a worker with an output budget of one byte was still sending, one record a trip, when the 3 s were over.
   So the check now also waits for the worker's first pause of 200 ms. The others stay paused throughout, so a bin that needs one of them still fails it.
-- **The two seeds, run again.** 50070130 passes. 50052216 is another run by now, and fails `Progress` before the probe: a bin waits at an input that fails by chance and has succeeded before ([K1-23](K1-23.md)).
+- **The two seeds, run again.** 50070130 passes. 50052216 is another run by now. It failed `Progress` before the probe, and passes since [seeds-5](seeds-5.md).
 - **Cost.** None.
 - **Test.** The simulator's seeds.

@@ -12,6 +12,8 @@
 - **Misplaced events, and an exchange's records.** Those that a bin had read stay in the last checkpoint of [late-3](late-3.md).
 - **What is left.** If the owner has ended too, or had yet to read the copy, nothing forwards a misplaced event again. An exchange's lost records are alike.
   The sender's checkpoints may have passed it, and later copies make it look like a repeat. It would take a halt of the whole source and a reading of all its lanes, which was not built.
-  If that event had had its output, the bin's replay can differ, so that it stops until a second `accept-loss`. One of 556 runs of `Rewinding` stopped so, apparently for this reason (seed 6913, at 0a21a13).
+  If that event had had its output, the bin's replay can differ, so that it stops until a second `accept-loss`. One of 556 runs of `Rewinding` stopped so (seed 6913, at 0a21a13).
+  There the lane lost three copies whose events were older than its last surviving record, and its ledger and exchange went back too, so no last checkpoint was taken.
+  Output before that record's time is taken to follow from the survivors, and the replay gave 22 of those 25 outputs. Not comparing them would hide the three missing events, so the stop stays.
   `AcceptedLossTest.aMisplacedEventWhoseCopyIsLostCountsOnceThoughItsOwnerHasEnded` is expected to fail.
 - **Tests.** `AcceptedLossTest.aBridgeCopiesAgainWhatItsHomeLaneHasLost`, `aMisplacedEventWhoseCopyIsLostCountsOnce` and `aBridgesLostCopiesCountThoughALaterOneHasReachedTheirLane`

@@ -1,9 +1,8 @@
-# seeds-4: a move misses its named time when another takes its bin just before
+# seeds-4: a timed move missed its time, since another move took its bin away just before
 
-**Open.**
-
-- **Found by** the simulator: `AgreedTimeHolds` fails in seed 543779, which has no faults. It and [seeds-3](seeds-3.md) were the two failures among 4,231 such seeds.
-- **How it shows.** At 2.05 s a move of a bin to `w3` is planned for 3.595 s. Another move takes it there at 2.47 s, and a rebalance takes it away again at 3.554 s. The first move is committed at 3.648 s, falls back, and cuts 54 ms late.
-- **Cause.** As far as the ledger shows, a step with no time may be committed so shortly before another's named time that the other cannot meet it. That was not traced further.
-- **Not tried,** for lack of time. Such a step could wait until the named time has passed.
-- **Test.** `SeedsTest.aMoveKeepsItsNamedTimeThoughARebalanceWantsItsBinJustBefore` is expected to fail.
+- **Found by** the simulator: seeds 543779 and 2004083 (at 9cea8659) broke `AgreedTimeHolds`.
+- **How it showed.** Another plan had brought a timed move's bin to its destination early. A third took it away as the time came, and the timed move then fetched it back, late. Output was right.
+- **Cause.** A timed move assigns its bins half a second or more ahead, which keeps other steps off them. Since [trace-1](trace-1.md), one whose bins are there already waits for its time, and kept nobody off.
+- **Fix.** From when it would have assigned them, other steps for those bins wait until it has ended, unless they name a time that is no later. The invariant is unchanged, and both seeds pass.
+- **Cost.** Such a step waits for up to 0.5 s, or 1.5 s in a job with a bridge.
+- **Tests.** `MoveTest.binsThatHaveArrivedEarlyAreNotTakenAwayJustBeforeTheirTime`, `SeedsTest.aMoveKeepsItsNamedTimeThoughARebalanceWantsItsBinJustBefore`

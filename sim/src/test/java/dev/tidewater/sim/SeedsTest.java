@@ -3,7 +3,6 @@ package dev.tidewater.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.testing.KnownBug;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import org.junit.jupiter.api.Test;
@@ -32,7 +31,6 @@ class SeedsTest {
     }
 
     @Test
-    @KnownBug(id = "seeds-4", failsWith = "bin 2 of lane 0/0 missed the time")
     void aMoveKeepsItsNamedTimeThoughARebalanceWantsItsBinJustBefore() {
         assertThat(Seeds.run(543779, 1, 1, 1).failures()).isEmpty();
     }

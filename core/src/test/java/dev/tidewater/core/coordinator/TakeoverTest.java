@@ -211,6 +211,31 @@ class TakeoverTest {
     }
 
     @Test
+    void andAlsoToAWorkerOnWhichAnEarlierInputHadHung() {
+        Rig rig = Rig.running(2, 0);
+        Assign first = rig.records(Assign.class).getFirst();
+        Writer owner = first.tenure().writer();
+        Writer other = new Writer(98, owner.worker().equals("w0") ? "w1" : "w0", 0);
+        int bin = first.bins().firstFrom(0);
+        Hang hang = new Hang("it waited", "read", "", false);
+        long timeMs = 5;
+        for (Writer hung : List.of(other, owner)) {
+            InputId input = InputId.of(++timeMs, new byte[0]);
+            LedgerCodec.append(
+                    new MemoryLog(rig.topics, 99, rig.clock).appender(rig.layout.ledger(new LaneId(0, 0))),
+                    new LedgerRecord.Hung(new HungCall(hung, 0, bin, timeMs, input, 0, null, hang)));
+        }
+        rig.writer(owner.worker()).running = false;
+        rig.startWriter(owner.worker());
+        rig.run(2_000);
+
+        assertThat(rig.records(Assign.class))
+                .filteredOn(assign -> assign.bins().equals(BinSet.of(bin)))
+                .extracting(assign -> assign.tenure().writer().worker())
+                .containsExactly(other.worker());
+    }
+
+    @Test
     void aFenceIsRecordedOnlyOnceTheAggregatorHasForgottenItsWritersReports() {
         Rig rig = Rig.running(2, 0);
         Aggregator aggregator = rig.aggregator;

@@ -70,6 +70,9 @@ public final class Move {
     private Phase phase = Phase.QUEUED;
     /// Whether its plan's time has come for it. Until then it only copies ahead.
     private boolean mayCommit;
+    /// Whether its bins have reached the destination in another way, so that it only waits for its time.
+    private boolean isEarly;
+
     private long phaseSinceMs;
     private long advancedMs;
     private String waitingFor = "its turn";
@@ -214,9 +217,10 @@ public final class Move {
         StepProgress progress = progress();
         BinSet awaited = progress.awaited();
         BinSet remaining = progress.cause() == null ? remaining(awaited.union(progress.arrived())) : BinSet.EMPTY;
+        isEarly = remaining.isEmpty() && progress.cause() == null && isOrderedForLater();
         if (!remaining.isEmpty()) {
             prepare(remaining, mayAssign, rivals);
-        } else if (progress.cause() == null && isOrderedForLater()) {
+        } else if (isEarly) {
             enter(Phase.READY, "its time, in case its bins leave " + step.to().worker() + " before then");
         } else if (!awaited.isEmpty()) {
             await(awaited, mayEvict);
@@ -279,11 +283,11 @@ public final class Move {
             enter(Phase.COPYING, to.worker() + (missingMb > 0 ? " to copy " + missingMb + " MiB" : " to catch up"));
         } else if (!mayCommit || isPausedBeforeItsTime()) {
             enter(Phase.READY, whyNotDue() + ", with its bins copied");
-        } else if (clock.wallMs() < plan.plannedMs() - LEAD_MS - mostAheadMs) {
+        } else if (!isTimeToAssign()) {
             enter(Phase.READY, "its planned time, " + Instant.ofEpochMilli(plan.plannedMs()));
         } else if (bins.stream().anyMatch(this::isChangingHands)) {
             enter(Phase.READY, "an earlier handoff or takeover of its bins");
-        } else if (plan.plannedMs() != Tenure.AT_ONCE && rivals.stream().anyMatch(this::comesAfter)) {
+        } else if (rivals.stream().anyMatch(this::comesAfter)) {
             enter(Phase.READY, "a move of its bins at an earlier time");
         } else if (!mayAssign && plan.plannedMs() == Tenure.AT_ONCE && sourceLagMs() == 0) {
             enter(Phase.READY, "earlier handoffs to the same worker");
@@ -310,13 +314,24 @@ public final class Move {
         return plan.plannedMs() != Tenure.AT_ONCE && cluster.plan(planId).state() == Plan.State.PAUSED;
     }
 
+    private boolean isTimeToAssign() {
+        return clock.wallMs() >= plan.plannedMs() - LEAD_MS - mostAheadMs;
+    }
+
     /// A step whose time has passed, perhaps because it is stuck, holds up no other.
     private boolean comesAfter(Move other) {
-        return other.plan.plannedMs() < plan.plannedMs()
-                && other.lane == lane
+        boolean isAtOnce = plan.plannedMs() == Tenure.AT_ONCE;
+        boolean isEarlier = other.plan.plannedMs() < plan.plannedMs();
+        return other.lane == lane
                 && (other.phase == Phase.COPYING || other.phase == Phase.READY)
-                && clock.wallMs() < other.plan.plannedMs()
+                && ((isEarlier && clock.wallMs() < other.plan.plannedMs())
+                        || ((isEarlier || isAtOnce) && other.keepsItsBins()))
                 && !other.step.bins().intersect(step.bins()).isEmpty();
+    }
+
+    /// From when it would have assigned them, there is no time to bring them back.
+    private boolean keepsItsBins() {
+        return isEarly && mayCommit && isTimeToAssign();
     }
 
     /// An overloaded owner releases where it stands, so a follower that went on to the lane's end would compute output

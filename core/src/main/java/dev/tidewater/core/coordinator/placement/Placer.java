@@ -206,11 +206,11 @@ public final class Placer {
     }
 
     /// Gives each bin that has a hang ahead of it to another worker, since only that can tell whether the input or the
-    /// machine is at fault. Returns the rest.
+    /// machine is at fault. Its latest hang decides, as it has got past the others. Returns the rest.
     private BinSet toWitnesses(Lane lane, BinSet orphans, List<Member> takers) {
         BinSet rest = orphans;
         HungCalls hung = lane.ledger().hung();
-        for (HungCall call : hung.all()) {
+        for (HungCall call : hung.all().reversed()) {
             boolean isAhead =
                     call.timeMs() >= lane.ledger().status(call.bin()).current().timeMs();
             if (rest.contains(call.bin()) && isAhead && !hung.isProven(call)) {

@@ -222,6 +222,27 @@ class MoveTest {
     }
 
     @Test
+    void binsThatHaveArrivedEarlyAreNotTakenAwayJustBeforeTheirTime() {
+        Rig rig = Rig.running(3, 0);
+        long timeMs = rig.clock.wallMs() + 8_000;
+        rig.await(rig.leader().move(0, BinSet.of(0), "w1", timeMs, Start.NOW));
+        rig.await(rig.leader().move(0, BinSet.of(0), "w1", Tenure.AT_ONCE, Start.NOW));
+        rig.run(2_000);
+        rig.startWriter("w3").copies = false;
+        rig.run(2_000);
+        rig.await(rig.leader().move(0, BinSet.of(0), "w3", Tenure.AT_ONCE, Start.NOW));
+        rig.run(timeMs - 400 - rig.clock.wallMs());
+
+        rig.writer("w3").copies = true;
+        rig.run(3_000);
+
+        assertThat(rig.records(Assign.class))
+                .filteredOn(assign -> assign.cause() != null)
+                .extracting(assign -> assign.tenure().writer().worker())
+                .containsExactly("w1", "w3");
+    }
+
+    @Test
     void aTimedMoveGoesByTheBrokersClock() {
         Rig rig = Rig.running(2, 0);
         rig.coordinators.values().forEach(log -> log.clockOffsetMs = -90_000);
