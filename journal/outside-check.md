@@ -514,3 +514,8 @@ infer SIGHUP. The same seed passed under `setsid`, which the manual now says to 
 `up` now refuses a new directory while the job has a leader.
 
 **`drain --wait` showed a rolled-back plan as finished.** Its bar now counts the steps that rolled back.
+
+## The model for 0.4.0
+
+The model dated a misplaced event by its copy, which is [core-1](bugs/core-1.md), so it failed a right run 11,598 times. It now takes the time of the original's place if the copy
+is of the fourth rules. The same record, of 1,171,402 outputs, then had no fault. `run.py` no longer demands totals, since the fleet job combines none. `own-jobs/totals.py` checks those.

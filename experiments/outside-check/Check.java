@@ -92,7 +92,7 @@ final class Check {
         var repeats = new HashSet<Row.Place>();
         for (Row copy : input) {
             if (copy.header() == null) continue;
-            long[] origin = numbers(copy.header(), copy.header()[0] == 2 ? 2 : 1, 3);
+            long[] origin = numbers(copy.header(), Math.clamp(copy.header()[0], 1, 3), 3);
             Row original = originals.get(new Row.Place((int) origin[1], origin[2]));
             if (original == null || !original.sameContent(copy) || !misplaced(original, lanes)
                     || misplaced(copy, lanes)) fail(Claim.SAVED_ONCE, copy + " is no copy of " + original);

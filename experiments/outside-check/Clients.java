@@ -16,7 +16,6 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /// `Clients KAFKA FOLDER RATE SEED` sends with Kafka's own producer until `FOLDER/stop` exists. It writes `sent`
 /// (acknowledgements), `live` (what a consumer got at the time) and `log` (every topic, read again at the end).
-/// `totals` says how many combined totals the fleets' exchange holds.
 /// With the further word `trimmed`, the input is copied to `log` as it comes, and `starts` has the first offset of each
 /// ledger and input lane, once a second. With `transactions`, a second producer commits, aborts and abandons some.
 /// Each further `NAME=VALUE` is a setting of the producers, which start from the manual's conditions.
@@ -61,17 +60,6 @@ class Clients {
                 readToEnd(consumer, record -> row(record).write(log));
             }
         }
-        countTotals();
-    }
-
-    /// A value that begins with 2 is a total of several vehicle windows.
-    void countTotals() throws IOException {
-        var totals = new AtomicLong();
-        try (var consumer = consumer(List.of("fleet.exchange.fleets"))) {
-            consumer.seekToBeginning(consumer.assignment());
-            readToEnd(consumer, record -> totals.addAndGet(record.key() != null && record.value()[0] == 2 ? 1 : 0));
-        }
-        Files.writeString(folder.resolve("totals"), totals.toString());
     }
 
     static Future<?> start(Callable<?> work) {

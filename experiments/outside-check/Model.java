@@ -12,7 +12,7 @@ final class Model {
     final Map<Output, List<String>> outputs = new HashMap<>();
     final List<String> rejects = new ArrayList<>();
 
-    private record Event(long timeMs, Row row) {}
+    private record Event(long timeMs, Row.Place place, Row row) {}
 
     private record Cell(String vehicle, int row, int column) {}
 
@@ -66,15 +66,30 @@ final class Model {
     Model(List<Row> input, int lanes, Predicate<Row> skipped, Versions versions) {
         this.versions = versions;
         long[] timesMs = new long[lanes];
+        var logged = new HashMap<Row.Place, Long>();
         var events = new ArrayList<Event>();
         for (Row row : input) {
             timesMs[row.partition()] = Math.max(timesMs[row.partition()], row.timestampMs());
-            if (!row.control() && !skipped.test(row)) events.add(new Event(timesMs[row.partition()], row));
+            logged.put(row.place(), timesMs[row.partition()]);
         }
-        events.sort(Comparator.comparingLong(Event::timeMs).thenComparingInt(event -> event.row.partition()));
+        for (Row row : input) {
+            if (row.control() || skipped.test(row)) continue;
+            Row.Place place = datedBy(row);
+            events.add(new Event(logged.get(place), place, row));
+        }
+        events.sort(Comparator.comparingLong(Event::timeMs)
+                .thenComparingInt(event -> event.place.partition())
+                .thenComparingLong(event -> event.place.offset()));
         events.forEach(event -> apply(event.timeMs, event.row));
         vehicleWindows.closeThrough(Long.MAX_VALUE, this::closeVehicleWindow);
         fleetWindows.closeThrough(Long.MAX_VALUE, this::closeFleetWindow);
+    }
+
+    /// A misplaced event counts where its producer put it. Under earlier rules it counted where its copy lies.
+    private static Row.Place datedBy(Row row) {
+        if (row.header() == null || row.header()[0] != 3) return row.place();
+        long[] origin = Check.numbers(row.header(), 3, 3);
+        return new Row.Place((int) origin[1], origin[2]);
     }
 
     private void apply(long timeMs, Row row) {

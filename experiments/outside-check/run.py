@@ -481,8 +481,6 @@ def record():
     (args.folder / "stop").touch()
     if clients.wait():
         problems.append("the clients failed")
-    elif not counts.setdefault("totals", int((args.folder / "totals").read_text())):
-        problems.append("no totals were combined")
     moves, owners = last_look()
     (args.folder / "moves").write_text(moves)
     (args.folder / "owners").write_text(owners)
