@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.OptBoolean;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonPOJOBuilder;
 import dev.tidewater.api.graph.Rules;
@@ -273,6 +275,20 @@ class JsonExactlyTest {
         assertThat(read(Stamp.class, "{'at':1123}")).isEqualTo(whole);
         whole.at.setNanos(123_456_000);
         refused(() -> Codecs.encode(sink, whole), "whole milliseconds");
+    }
+
+    record Padded(
+            @JsonFormat(pattern = "yyyy-MM-dd HH:mm:ss.SSSSSS", lenient = OptBoolean.TRUE)
+            Timestamp at) {}
+
+    @Test
+    void aPatternOfSixDigitsReadsWhatItWrites() {
+        Padded padded = new Padded(new Timestamp(1123));
+        assertThat(Codecs.encode(Codecs.json(Padded.class).forUse(Use.SINK), padded))
+                .asString(UTF_8)
+                .contains("00:00:01.000123");
+        assertThat(read(Padded.class, "{'at':'1970-01-01 00:00:01.000123'}")).isEqualTo(padded);
+        refused(() -> read(Padded.class, "{'at':'1970-01-01 00:00:01.123000'}"), "is no Timestamp");
     }
 
     static final class Real {

@@ -90,16 +90,25 @@ final class ExactInput extends SimpleModule {
     private static final class Checked extends DelegatingDeserializer {
         private static final Pattern BELOW_MILLISECONDS = Pattern.compile(":\\d\\d\\.\\d{3}0*[1-9]");
 
+        /// In a date's pattern `SSSSSS` is a count of milliseconds with zeros in front, and no fraction.
+        private static final Pattern OVER_A_SECOND = Pattern.compile(":\\d\\d\\.0*[1-9]\\d{3}");
+
         private final boolean isThorough;
+        private final Pattern unfitTime;
 
         Checked(JsonDeserializer<?> standard, boolean isThorough) {
+            this(standard, isThorough, BELOW_MILLISECONDS);
+        }
+
+        private Checked(JsonDeserializer<?> standard, boolean isThorough, Pattern unfitTime) {
             super(standard);
             this.isThorough = isThorough;
+            this.unfitTime = unfitTime;
         }
 
         @Override
         protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
-            return new Checked(standard, isThorough);
+            return new Checked(standard, isThorough, unfitTime);
         }
 
         @Override
@@ -107,6 +116,9 @@ final class ExactInput extends SimpleModule {
                 throws JsonMappingException {
             JsonFormat.Value format = findFormatOverrides(context, property, handledType());
             Checked checked = (Checked) super.createContextual(context, property);
+            if (format.getPattern().contains("SSSS")) {
+                return new Checked(checked.getDelegatee(), isThorough, OVER_A_SECOND);
+            }
             return handledType().isEnum() && format.getShape().isNumeric() ? checked.getDelegatee() : checked;
         }
 
@@ -127,8 +139,7 @@ final class ExactInput extends SimpleModule {
                                     && (text.equals(nameOf(constant))
                                             || json.getText().equals(nameOf(constant))));
                 }
-                case Date _, Calendar _ ->
-                    !BELOW_MILLISECONDS.matcher(json.getText()).find();
+                case Date _, Calendar _ -> !unfitTime.matcher(json.getText()).find();
                 case null, default -> true;
             };
             return fits
