@@ -7,6 +7,7 @@ import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.guard.Guard;
+import dev.tidewater.api.sharing.Trials;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -164,8 +165,13 @@ final class StageRun {
             return tried;
         };
         Step[] step = new Step[1];
+        Supplier<Step> settled = () -> {
+            Step[] last = new Step[1];
+            Trials.run(() -> last[0] = call.get(), () -> true);
+            return last[0];
+        };
         Runnable whole = () -> inheritance.call(
-                () -> step[0] = JobEnvironment.callWith(version.graph().loader(), () -> cold.untilWarm(call)));
+                () -> step[0] = JobEnvironment.callWith(version.graph().loader(), () -> cold.untilWarm(settled)));
         String rejection = decisions.attempt(lane.stage(), timeMs, cause, whole);
         if (isRehearsing) {
             return;

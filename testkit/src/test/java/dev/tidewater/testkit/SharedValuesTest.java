@@ -18,6 +18,7 @@ import dev.tidewater.api.Windows;
 import dev.tidewater.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /// A function that changes a value changes it for no other window, pair or reader.
@@ -115,6 +116,33 @@ class SharedValuesTest {
         assertThat(seen(tester, "out"))
                 .as("what the function emits again")
                 .containsExactly("[a, seen]@0", "[a, seen]@0");
+    }
+
+    static final class Tariff {
+        private String label = "";
+
+        String label() {
+            if (label.isEmpty()) {
+                label = "peak";
+            }
+            return label;
+        }
+    }
+
+    record Trip(String id, Tariff tariff) {}
+
+    @Test
+    void aConstantThatFillsAFieldOnDemandIsTheSameInEachWindow() {
+        Tariff peak = new Tariff();
+        Map<Tariff, String> rates = Map.of(peak, "30");
+        Aggregate<Trip, String> bills =
+                Aggregate.merging(TEXT, trip -> trip.tariff.label() + rates.get(trip.tariff), String::concat);
+        JobTester tester = tester(in -> in.map(id -> new Trip(id, peak))
+                .window("w", Windows.sliding(ofMillis(20), ofMillis(10)), bills)
+                .map(Windowed::value));
+        tester.send("in", "k", "a");
+        tester.advanceTo(40);
+        assertThat(seen(tester, "out")).containsExactly("peak30@10", "peak30@20");
     }
 
     private static List<String> listOf(String word) {

@@ -6,6 +6,7 @@ import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.sharing.Trials;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.SortedMap;
@@ -97,7 +98,10 @@ public final class Subtotals {
                 return;
             }
         }
-        combination.operator().add(value, timeMs, new Unopened(this, value, timeMs));
+        Unopened open = new Unopened(this, value, timeMs);
+        Trials.run(() -> combination.operator().add(open.value, timeMs, open), () -> {
+            throw new IllegalArgumentException("a window changed a value that others share");
+        });
     }
 
     private void add(long startMs, Object value, Object alone) {

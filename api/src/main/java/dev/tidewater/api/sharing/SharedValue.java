@@ -68,6 +68,7 @@ public final class SharedValue<T> {
         if (changed.isEmpty()) {
             return value;
         }
+        Trials.ofThisThread().onChangeIn(all);
         try {
             return (T) remake(withHolders(changed));
         } catch (ReflectiveOperationException | RuntimeException e) {

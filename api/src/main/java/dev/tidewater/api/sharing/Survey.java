@@ -33,6 +33,7 @@ final class Survey {
     private final Set<Object> met = Collections.newSetFromMap(new IdentityHashMap<>(4));
     private final Queue<Found> waiting = new PriorityQueue<>(4, NARROW_FIRST);
     private final List<Noted> all = new ArrayList<>();
+    private final Trials trials = Trials.ofThisThread();
     private long parts;
 
     private Survey() {}
@@ -54,6 +55,7 @@ final class Survey {
         if (object != null
                 && anatomy != null
                 && met.size() < MOST_OBJECTS
+                && !trials.isConstant(object)
                 && !Constants.include(object)
                 && met.add(object)) {
             try {

@@ -13,6 +13,7 @@ import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.guard.Failure;
 import dev.tidewater.api.sharing.SharedValue;
+import dev.tidewater.api.sharing.Trials;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Layout;
@@ -58,6 +59,8 @@ final class Program {
     private final BitSet timedChannels = new BitSet();
     private boolean isSealing = true;
     private boolean isInTimer;
+    /// Whether it has a fork or windows, whose calls go through [Trials].
+    private boolean sharesValues;
 
     Program(int version, Layout layout, Stage stage, Step step, Suspects suspects) {
         this.version = version;
@@ -128,6 +131,7 @@ final class Program {
             return readers.getFirst();
         }
         boolean keepsApart = readers.size() > 1 && layout.graph().rules() >= Rules.FOURTH;
+        sharesValues |= keepsApart;
         return value -> {
             SharedValue<Object> shared = keepsApart ? new SharedValue<>(value) : null;
             for (int i = 0; i < readers.size(); i++) {
@@ -154,6 +158,7 @@ final class Program {
         int state = operator.numberOf(node.function().states().getFirst());
         WindowOperator rows = new WindowOperator(function, node.id(), state, feedsNoFunction, step, next);
         windows[node.id()] = rows;
+        sharesValues |= layout.graph().rules() >= Rules.FOURTH;
         return rows;
     }
 
@@ -224,6 +229,23 @@ final class Program {
     }
 
     private void applyRecord(Slice value) {
+        if (sharesValues) {
+            Trials.run(() -> passRecord(value), this::undoTrial);
+        } else {
+            passRecord(value);
+        }
+    }
+
+    /// A call that was abandoned stays so, also if the job's code caught that.
+    private boolean undoTrial() {
+        if (step.isCold || step.failure != null) {
+            return false;
+        }
+        step.undo();
+        return true;
+    }
+
+    private void passRecord(Slice value) {
         isInTimer = false;
         decodeKey();
         first.accept(requireNonNull(decodeValue(value), "a value is null"));
@@ -291,10 +313,11 @@ final class Program {
     }
 
     private @Nullable String guarded(Runnable work) {
-        Runnable call = () -> {
+        Runnable once = () -> {
             decodeKey();
             work.run();
         };
+        Runnable call = sharesValues ? () -> Trials.run(once, this::undoTrial) : once;
         return suspects.mayInclude() ? suspects.run(call) : suspects.judge(step.guard.run(call), call);
     }
 
