@@ -64,12 +64,17 @@ final class Dating implements AutoCloseable {
 
     /// A record that is read late cannot be held against the clock. It is taken for one from a fast clock if it
     /// would make most of its next ones late, although those are in order without it.
+    ///
+    /// Even a fast clock shows how much time passes between its records. A later record that has not moved on by as
+    /// much is late either way, and speaks for a slow source.
     private long unlessOvertaking(long stampMs, List<Long> following) {
         int overtaken = 0;
         int agreeing = 1;
         long leastMs = stampMs;
+        long passedMs = 0;
         for (long each : following) {
-            if (each >= stampMs - SourceTime.SKEW_MS) {
+            passedMs = Math.max(passedMs, each - stampMs);
+            if (each >= stampMs - SourceTime.SKEW_MS || each < timeMs + passedMs - SourceTime.SKEW_MS) {
                 agreeing++;
             } else if (each >= timeMs) {
                 overtaken++;

@@ -401,6 +401,28 @@ class FerryTest {
         assertThat(copies()).startsWith(first, early);
     }
 
+    @ParameterizedTest
+    @CsvSource({"6, 120000", "4, 120000", "6, 20000", "30, 20000"})
+    void norDoesAnUploadOfBufferedRecords(int count, long gapMs) {
+        List<Copy> right = IntStream.range(0, count)
+                .mapToObj(i -> write(0, "right", OLD_MS + i * gapMs))
+                .toList();
+        for (long stampMs = OLD_MS; stampMs < right.getLast().timeMs(); stampMs += gapMs / 10) {
+            write(0, "buffered", stampMs);
+        }
+        run(1_000);
+        assertThat(copies().subList(0, count)).isEqualTo(right);
+    }
+
+    @Test
+    @KnownBug(id = "dated-2", failsWith = "the right records")
+    void notEvenOneThatCoversOnlyTheTimeSinceTheRecordBefore() {
+        List<Copy> right = List.of(write(0, "right", OLD_MS), write(0, "right", OLD_MS + 120_000));
+        IntStream.range(0, 12).forEach(i -> write(0, "buffered", OLD_MS + i * 10_000L));
+        run(1_000);
+        assertThat(copies().subList(0, 2)).as("the right records").isEqualTo(right);
+    }
+
     @Test
     void aMirrorDoesNotLeapWhileItsRecordsAreOlderThanAnOddOne() {
         mirror(HOUR_MS, 3_000, this::run);
