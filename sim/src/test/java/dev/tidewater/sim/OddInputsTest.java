@@ -28,6 +28,7 @@ import dev.tidewater.sim.log.Stored.Payload;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.testing.KnownBug;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -131,10 +132,21 @@ class OddInputsTest {
     }
 
     @Test
-    @KnownBug(id = "K1-8", failsWith = "the key's last output")
     void aJobOfTheFirstFormatKeepsAKeysOrderAcrossAnAddedPartition() {
+        demandOrderInTheFirstFormat(1);
+    }
+
+    @Test
+    @KnownBug(id = "K1-8", failsWith = "the key's last output")
+    void alsoIfTheKeyMovesBetweenTwoOfTheFirstPartitions() {
+        demandOrderInTheFirstFormat(2);
+    }
+
+    /// A key has a backlog in partition 0 when it moves to partition 1.
+    private static void demandOrderInTheFirstFormat(int firstPartitions) {
         try (Run run = new Run(
-                new JobSpec(1, 1, 1, 1, "secret", Map.of("in", List.of(0L)), Formats.FIRST),
+                new JobSpec(
+                        1, 1, 1, 1, "secret", Map.of("in", Collections.nCopies(firstPartitions, 0L)), Formats.FIRST),
                 flow -> flow.bridge("in", TEXT, TEXT).sink("out", TEXT))) {
             run.pass(20);
             run.cluster.workers().forEach(WorkerNode::kill);

@@ -42,6 +42,7 @@ public final class Ferry implements AutoCloseable {
     private final Rewinds rewinds;
     private final Consumer<Skip> onSkip;
     private final Merge merge;
+    private final AddedPartitions added;
     private final Appender[] homes;
     /// For each home lane, the latest time that it has been sent.
     private final long[] toldMs;
@@ -80,6 +81,7 @@ public final class Ferry implements AutoCloseable {
         if (start.recopy() != null) {
             merge.beginWith(start.recopy());
         }
+        this.added = new AddedPartitions(log, share.stage().partition(lane.index()));
         this.homes = new Appender[share.home().lanes()];
         Arrays.setAll(homes, home -> log.appender(share.home().partition(home)));
         this.toldMs = new long[homes.length];
@@ -94,6 +96,11 @@ public final class Ferry implements AutoCloseable {
                                 each.getValue() > spec.startOffset(share.stage().partition(each.getKey())));
     }
 
+    /// Hears that the lane's bin has sent its copies of all records before an offset of its own partition.
+    public void onOwnSent(long offset) {
+        added.advance(offset);
+    }
+
     /// Takes up to `limit` records, and returns how many.
     ///
     /// @throws LogGapException if the topic is no longer the one that was being read
@@ -102,6 +109,7 @@ public final class Ferry implements AutoCloseable {
             probedMs = nowMs;
             openNewPartitions(presentMs);
             merge.probe(presentMs);
+            added.probe();
         }
         int taken = merge.take(limit, presentMs, this::copy);
         if (share.hasSourceTime() && nowMs - announcedMs >= ANNOUNCE_MS) {
@@ -118,7 +126,11 @@ public final class Ferry implements AutoCloseable {
             if (share.merges(partitions)) {
                 Partition partition = share.stage().partition(partitions);
                 long offset = start.offsets().getOrDefault(partitions, spec.startOffset(partition));
-                merge.add(new Inflow(log, partition, offset, merge.timeMs(), wasUnwatched, onSkip));
+                Inflow inflow = new Inflow(log, partition, offset, merge.timeMs(), wasUnwatched, onSkip);
+                merge.add(inflow);
+                if (!share.hasSourceTime()) {
+                    added.add(inflow);
+                }
             }
         }
     }

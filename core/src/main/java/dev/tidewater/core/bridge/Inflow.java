@@ -24,6 +24,8 @@ final class Inflow implements AutoCloseable {
     private @Nullable LogRecord head;
     private long headMs;
     private long arrivedMs;
+    private long heldFrom = Long.MAX_VALUE;
+    private boolean isHeldBack;
 
     /// @param mayHaveBeenOut whether nobody has watched the partition lately
     Inflow(Log log, Partition partition, long offset, long timeMs, boolean mayHaveBeenOut, Consumer<Skip> onSkip) {
@@ -41,10 +43,20 @@ final class Inflow implements AutoCloseable {
     boolean findHead(long presentMs) {
         LogRecord record = records.peek();
         drainage.onPosition(records.position(), record != null, presentMs);
-        headMs = record == null ? Dating.NONE : dating.next(record, presentMs, drainage.drainedMs());
+        isHeldBack = record != null && record.offset() >= heldFrom;
+        headMs = record == null || isHeldBack ? Dating.NONE : dating.next(record, presentMs, drainage.drainedMs());
         arrivedMs = Math.max(headMs, drainage.drainedMs());
         head = headMs == Dating.NONE ? null : record;
         return head != null;
+    }
+
+    /// Lets no record from this offset on become its head.
+    void holdBackFrom(long offset) {
+        heldFrom = offset;
+    }
+
+    boolean isHeldBack() {
+        return isHeldBack;
     }
 
     LogRecord head() {

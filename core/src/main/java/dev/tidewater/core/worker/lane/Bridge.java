@@ -86,7 +86,11 @@ final class Bridge implements AutoCloseable {
                     this::onSkip);
             savedMs = nowMs;
         }
-        Skip skip = holding.copy() == null ? null : holding.copy().cursor.takeSkip();
+        Holding.Copy copy = holding.copy();
+        if (copy != null && holding.sendsThrough(copy.timeMs())) {
+            ferry.onOwnSent(copy.cursor.position());
+        }
+        Skip skip = copy == null ? null : copy.cursor.takeSkip();
         if (skip != null && skip.to() > holding.checkpointOffset()) {
             onSkip(skip);
         }
