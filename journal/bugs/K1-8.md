@@ -1,10 +1,13 @@
 # K1-8: A bridge of a 0.1.0 job can leave out rejects, or reorder a key
 
-**Open.**
+**Open** for rejects, and for a topic whose partitions do not grow to a multiple of their first number.
 
 - **Found by** reading the manual and the journal.
-- **How it shows.** If the originals of a 0.1.0 worker's last rejects are removed, as many later rejects are never sent. And while such a job's bridge is behind, a key's records in an added partition can overtake its older ones.
-- **Cause.** Those rejects have no offset, so [a successor only counts them](../source-time.md). Such a job's partitions are copied each by itself, and are not merged.
-- **What was tried.** Only reading. More partitions also move keys between the first ones, so holding back the added ones would not be enough. It takes a merge across lanes that have different owners,
-  which is the bridge of format 2, and would change the job's times. A job that is created anew has it.
-- **Test.** `OddInputsTest.aJobOfTheFirstFormatKeepsAKeysOrderAcrossAnAddedPartition` is expected to fail. It shows the order. The rejects that are left out have no test.
+- **How it showed.** While such a job's bridge was behind, a key's records in an added partition overtook its older ones. And if the originals of a 0.1.0 worker's last rejects are removed, as many later rejects are never sent.
+- **Cause.** Such a job's first partitions are each copied by a lane's bin, and no merge sees them. Those rejects have no offset, so [a successor only counts them](../source-time.md).
+- **Fix.** A lane copies a record of an added partition only after all that its own partition held once that record was there (`AddedPartitions`). If the number of partitions becomes a multiple of the first,
+  a partitioner that takes a hash's remainder keeps each key in its lane, so that is enough.
+- **Cost.** Records of added partitions wait for two requests to the brokers, which begin within 100 ms, and for any backlog or stop of the lane's own partition.
+- **What is left.** Any other number moves keys between the first partitions, which have different owners. That takes the merge of format 2, which would change the job's times. A job that is created anew has it.
+  Nothing was tried for the rejects, which have no test.
+- **Tests.** `OddInputsTest.aJobOfTheFirstFormatKeepsAKeysOrderAcrossAnAddedPartition`. `alsoIfTheKeyMovesBetweenTwoOfTheFirstPartitions` is expected to fail.
