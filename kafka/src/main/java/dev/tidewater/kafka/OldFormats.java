@@ -50,7 +50,8 @@ final class OldFormats {
                     TimestampType.CREATE_TIME,
                     batch.baseOffset())) {
                 for (Record record : batch) {
-                    builder.appendWithOffset(record.offset(), record.timestamp(), record.key(), record.value());
+                    long stampMs = Math.max(RecordBatch.NO_TIMESTAMP, record.timestamp());
+                    builder.appendWithOffset(record.offset(), stampMs, record.key(), record.value());
                 }
                 out.putBytes(Utils.toArray(builder.build().buffer()));
             }

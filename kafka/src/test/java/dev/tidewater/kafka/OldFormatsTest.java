@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.LegacyRecord;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
@@ -23,6 +25,17 @@ class OldFormatsTest {
     @CsvSource({"0, none, -1", "0, gzip, -1", "1, none, 1000", "1, gzip, 1000"})
     void theirRecordsKeepTheirOffsetsAndStamps(byte format, String codec, long stampMs) {
         assertThat(read(three(format, codec))).containsExactly("6 " + stampMs + " b", "7 " + stampMs + " c");
+    }
+
+    @Test
+    void aNegativeStampCountsAsNone() {
+        ByteBuffer bytes = ByteBuffer.wrap(three((byte) 1, "none"));
+        int size = bytes.limit() / 3;
+        int crcAt = size + Records.LOG_OVERHEAD;
+        bytes.putLong(crcAt + LegacyRecord.TIMESTAMP_OFFSET, -5);
+        bytes.putInt(crcAt, (int) new LegacyRecord(bytes.slice(crcAt, size - Records.LOG_OVERHEAD)).computeChecksum());
+
+        assertThat(read(bytes.array())).containsExactly("6 -1 b", "7 1000 c");
     }
 
     @Test

@@ -284,16 +284,20 @@ public final class Leader {
                 !context.layout().exchangesFedBy(lane.id().stage()).isEmpty();
         return () -> hasNoLoss.getAsBoolean()
                 && !reporters.isOutdated(lane.id())
-                && !(feedsExchanges && reporters.isTermUntold());
+                && !(feedsExchanges && signsFrontiers() && reporters.isTermUntold());
     }
 
     /// Has frontiers name its term, once every node can read that.
     private void signFrontiers() {
         Reporters reporters = context.board().reporters;
-        if (reporters.term() < term && context.ledger().state().format() >= Formats.FOURTH) {
+        if (reporters.term() < term && signsFrontiers()) {
             reporters.beginTerm(term);
             lanes.values().stream().filter(Lane::isOpen).forEach(this::distrustEvicted);
         }
+    }
+
+    private boolean signsFrontiers() {
+        return context.ledger().state().format() >= Formats.FOURTH;
     }
 
     private void onHoldChanged(Lane lane) {

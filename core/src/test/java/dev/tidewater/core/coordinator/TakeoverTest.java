@@ -26,7 +26,10 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Site;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.CheckpointId;
@@ -34,6 +37,7 @@ import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.ExchangeTime;
 import dev.tidewater.core.wire.Signer;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -233,6 +237,26 @@ class TakeoverTest {
                 .filteredOn(assign -> assign.bins().equals(BinSet.of(bin)))
                 .extracting(assign -> assign.tenure().writer().worker())
                 .containsExactly(other.worker());
+    }
+
+    /// The process has led under the fourth format, and Kafka has been put back to before that.
+    @Test
+    void aFenceIsRecordedThoughTheLedgerHasGoneBackToAFormatWithoutTerms() {
+        Layout usual = Fixtures.layout(4, 240, 1);
+        Rig rig = new Rig(
+                new Layout(usual.graph(), new JobSpec(4, 240, 1, 8, "secret", Map.of(), Formats.THIRD)),
+                CoordinatorSettings.DEFAULT.withExpectedWorkers(2).withStandbys(0));
+        rig.board.reporters.beginTerm(7);
+        rig.aggregator.doWork();
+        rig.aggregator = new Aggregator(rig.layout, rig.board, new MemoryLog(rig.topics, 998, rig.clock), rig.clock);
+        rig.startCoordinator("c0");
+        List.of("w0", "w1").forEach(worker -> rig.startWriter(worker).format = Formats.THIRD);
+        rig.run(2_000);
+        rig.kill("w0");
+        rig.run(5_000);
+
+        assertThat(rig.records(LedgerRecord.FormatRaised.class)).noneMatch(raised -> raised.format() == Formats.FOURTH);
+        assertThat(rig.leader().status().binsWaiting()).isZero();
     }
 
     @Test
