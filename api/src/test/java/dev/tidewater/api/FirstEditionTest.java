@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.protobuf.StringValue;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Rules;
@@ -75,6 +77,71 @@ class FirstEditionTest {
         Packed packed = new Packed();
         packed.setBits(5);
         assertThat(Codecs.decode(codec, Codecs.encode(codec, packed)).getBits()).isEqualTo(5);
+    }
+
+    static final class Basket {
+        private List<Long> items = List.of();
+        private transient long total;
+
+        public List<Long> getItems() {
+            return items;
+        }
+
+        public void setItems(List<Long> items) {
+            this.items = items;
+            total = items.stream().mapToLong(Long::longValue).sum();
+        }
+    }
+
+    @Test
+    void aSetterStillWorksOutATransientField() {
+        Codec<Basket> codec = codec(Rules.FOURTH, Basket.class, Use.STORED);
+        Basket basket = Codecs.decode(codec, "{\"items\":[10,20]}".getBytes(UTF_8));
+        assertThat(Codecs.decode(codec, Codecs.encode(codec, basket)).total).isEqualTo(30);
+    }
+
+    static final class Word {
+        public String text = "";
+        transient int position;
+    }
+
+    static final class Sentence {
+        public final List<Word> words;
+
+        @JsonCreator
+        Sentence(@JsonProperty("words") List<Word> words) {
+            this.words = words;
+            for (int i = 0; i < words.size(); i++) {
+                words.get(i).position = i + 1;
+            }
+        }
+    }
+
+    @Test
+    void aCreatorStillWorksOutATransientFieldOfAnotherClass() {
+        Codec<Sentence> codec = codec(Rules.FOURTH, Sentence.class, Use.STORED);
+        Sentence sentence = new Sentence(List.of(new Word(), new Word()));
+        assertThat(Codecs.decode(codec, Codecs.encode(codec, sentence)).words)
+                .extracting(word -> word.position)
+                .containsExactly(1, 2);
+    }
+
+    static final class Cached {
+        transient String shown = "";
+        public long sum;
+        long count;
+    }
+
+    @Test
+    void aClassWithATransientFieldRejectsAPutThatWouldLoseAnother() {
+        Codec<Cached> codec = codec(Rules.FOURTH, Cached.class, Use.STORED);
+        Cached cached = new Cached();
+        cached.shown = "0";
+        assertThat(Codecs.decode(codec, Codecs.encode(codec, cached)).shown).isEmpty();
+        cached.count = 3;
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Codecs.encode(codec, cached))
+                .withMessageContaining("field 'count' of Cached");
     }
 
     record Level(byte level, LinkedHashSet<String> recent) {}

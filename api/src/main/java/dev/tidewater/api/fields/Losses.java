@@ -57,7 +57,7 @@ public final class Losses {
             return;
         } else if (back == null || differsOutright(given, back)) {
             throw new IllegalArgumentException(
-                    "%s would not come back from this class's JSON: make the class one that a new job can store, or the field transient"
+                    "%s would not come back from this class's JSON: make the field public, or transient if it is a cache, or make the class one that a new job can store and that has no transient field"
                             .formatted(
                                     place instanceof Field field
                                             ? "field '%s' of %s"

@@ -1,34 +1,24 @@
 package dev.tidewater.api.json;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Form;
 import dev.tidewater.api.Use;
 import dev.tidewater.api.fields.Fields;
-import dev.tidewater.api.graph.Edition;
 import dev.tidewater.api.graph.Rules;
-import java.lang.reflect.Field;
 import java.util.Map;
 import java.util.TreeMap;
 
 /// State and values between stages in a job of the first edition, which began by storing them as JSON. It reads both
 /// that and [Fields], so a value changes over when it is next put.
 record FirstStoredCodec<T>(Codec<T> json, Codec<T> fields, boolean writesFields) implements Codec<T> {
-    /// It goes on writing JSON if that keeps a transient field.
+    /// It goes on writing JSON if there is a transient field at any depth. Reading JSON may fill that through a setter
+    /// or creator, even one of another class, and [Fields] calls neither.
     static <T> Codec<T> of(Codec<T> json, FieldsCodec<T> fields, int rules) {
         return new FirstStoredCodec<>(
                 json,
                 fields,
-                rules >= Rules.FOURTH && fields.fields().transients().stream().noneMatch(FirstStoredCodec::isInJson));
-    }
-
-    private static boolean isInJson(Field field) {
-        ObjectMapper asked = Mappers.FIRST.copy();
-        return new JsonFlaws(asked, Edition.FIRST)
-                .readProperties(asked.constructType(field.getDeclaringClass())).stream()
-                        .anyMatch(property -> property.couldDeserialize()
-                                && property.getInternalName().equals(field.getName()));
+                rules >= Rules.FOURTH && fields.fields().transients().isEmpty());
     }
 
     @Override
