@@ -23,6 +23,7 @@ import org.apache.kafka.common.metadata.RemoveTopicRecord;
 import org.apache.kafka.common.metadata.TopicRecord;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.metadata.BrokerRegistrationFencingChange;
@@ -51,22 +52,36 @@ record MetadataLog(LogFiles files) {
                 .orElse(end);
     }
 
-    /// Throws if a batch is bad, other than at the log's very end.
+    /// Throws if a batch is bad, other than at the log's very end, or if a snapshot is cut short.
     void check() throws IOException {
         if (files.endFrom(0).offset() < files.endFrom(Long.MAX_VALUE).offset()) {
             throw new IOException("a batch of the log is damaged");
         }
         for (Path snapshot : files.files(".checkpoint")) {
             long sound = 0;
+            boolean lacksFooter = false;
             try (Batches batches = LogFiles.open(snapshot, 0)) {
                 for (MemoryRecords one = batches.next(); one != null; one = batches.next()) {
                     sound += one.sizeInBytes();
+                    lacksFooter = (lacksFooter || is(ControlRecordType.SNAPSHOT_HEADER, one))
+                            && !is(ControlRecordType.SNAPSHOT_FOOTER, one);
                 }
             }
-            if (sound < Files.size(snapshot)) {
+            if (sound == 0 || lacksFooter || sound < Files.size(snapshot)) {
                 throw new IOException(snapshot + " is damaged");
             }
         }
+    }
+
+    private static boolean is(ControlRecordType type, MemoryRecords one) {
+        if (one.firstBatch().isControlBatch()) {
+            for (Record each : one.records()) {
+                if (ControlRecordType.parse(each.key()) == type) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     int election() {

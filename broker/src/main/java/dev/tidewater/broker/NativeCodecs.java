@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class NativeCodecs {
     private static final List<String> PROPERTIES = List.of("ZstdTempFolder", "org.xerial.snappy.tempdir");
 
+    private static final String FOLDER = "native";
     private static final int ROOM_BYTES = 4 << 20;
     private static final Logger LOG = LoggerFactory.getLogger(NativeCodecs.class);
 
@@ -46,6 +47,17 @@ public final class NativeCodecs {
                 LOG.warn("Records that are compressed with {} cannot be read here: {}", codec, e.toString());
             }
         }
+        reserveRoom(data);
+    }
+
+    /// Holds room for the next start, where [#unpackUnder] frees it. A worker's cache may take all the rest, and only a
+    /// running worker can tell which of those files are not last copies. What fits of a failed write is kept.
+    private static void reserveRoom(Path data) {
+        try {
+            Files.write(data.resolve(FOLDER).resolve("reserve"), new byte[2 * ROOM_BYTES]);
+        } catch (IOException e) {
+            LOG.warn("Cannot reserve all the room for the next start in {}: {}", data, e.toString());
+        }
     }
 
     /// Only a write shows it, since free space leaves out quotas and inodes.
@@ -60,7 +72,7 @@ public final class NativeCodecs {
 
     /// Has them use a folder in a node's own, unless that disk runs no programs or the operator has named another.
     public static void unpackUnder(Path data) throws IOException {
-        Path folder = data.resolve("native").toAbsolutePath();
+        Path folder = data.resolve(FOLDER).toAbsolutePath();
         Utils.delete(folder.toFile());
         Path probe = Files.createFile(Files.createDirectories(folder).resolve("probe"));
         if (probe.toFile().setExecutable(true) && Files.isExecutable(probe)) {

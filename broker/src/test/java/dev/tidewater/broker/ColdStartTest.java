@@ -3,6 +3,7 @@ package dev.tidewater.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,6 +124,15 @@ class ColdStartTest {
     void aLeadersFirstRecordAfterALongStopIsNoSignOfOldDisks() {
         Report elected = new Report("ours", false, null, new LogEnd(201, 2, 2, 9_000_000), 2, Set.of());
         assertThat(starters(Map.of(0, elected, 1, stoppedAt(100), 2, stoppedAt(100))))
+                .containsExactly(0, 1);
+    }
+
+    /// With a fetch timeout of 6 s, a leader appends for 9 s after it has lost both followers.
+    @Test
+    @KnownBug(id = "logs-5", failsWith = "the brokers that start on three sound disks")
+    void whatALeaderAppendedWithoutAQuorumIsNoSignOfOldDisks() {
+        assertThat(starters(Map.of(0, stoppedAt(109), 1, stoppedAt(100), 2, stoppedAt(100))))
+                .as("the brokers that start on three sound disks")
                 .containsExactly(0, 1);
     }
 

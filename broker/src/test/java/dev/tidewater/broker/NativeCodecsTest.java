@@ -57,6 +57,32 @@ class NativeCodecsTest {
         }
     }
 
+    /// Starts twice, and tells how much of its own the second start gives up before it asks for room.
+    static final class RestartedNode {
+        public static void main(String[] args) throws Exception {
+            Path data = Path.of(args[0]);
+            NativeCodecs.unpackUnder(data);
+            NativeCodecs.load(data);
+            Path cached = Files.write(data.resolve("cached"), new byte[9]);
+            long before = bytesIn(data);
+            NativeCodecs.unpackUnder(data);
+            System.out.println("freed enough: " + (before - bytesIn(data) > 4 << 20) + ", kept " + Files.size(cached));
+        }
+
+        private static long bytesIn(Path data) throws IOException {
+            try (Stream<Path> all = Files.walk(data)) {
+                return all.filter(Files::isRegularFile)
+                        .mapToLong(file -> file.toFile().length())
+                        .sum();
+            }
+        }
+    }
+
+    @Test
+    void aNodeKeepsTheRoomForItsNextStartFromItsCache(@TempDir Path dir) throws IOException {
+        assertThat(outputOf(RestartedNode.class, dir)).contains("freed enough: true, kept 9");
+    }
+
     @Test
     void theFirstCompressedBatchNeedsNoDisk(@TempDir Path dir) throws IOException {
         assertThat(outputOf(Node.class, dir)).contains("zstd 9", "snappy 9");
