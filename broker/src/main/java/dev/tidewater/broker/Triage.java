@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,8 @@ import java.util.Properties;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpointFile;
+import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 import org.apache.kafka.storage.internals.log.LogFileUtils;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.Logger;
@@ -22,8 +25,9 @@ import org.slf4j.LoggerFactory;
 /// first, so that [Witnesses] never takes a log that was set aside for one that has nothing.
 final class Triage {
     private static final Logger LOG = LoggerFactory.getLogger(Triage.class);
-    private static final List<String> OFFSET_FILES = List.of(
-            Disk.RECOVERY_POINTS, Disk.HIGH_WATERMARKS, "log-start-offset-checkpoint", "cleaner-offset-checkpoint");
+    private static final String STARTS = "log-start-offset-checkpoint";
+    private static final List<String> OFFSET_FILES =
+            List.of(Disk.RECOVERY_POINTS, Disk.HIGH_WATERMARKS, STARTS, "cleaner-offset-checkpoint");
     private static final String DAMAGED = "damaged";
 
     private interface Check {
@@ -50,6 +54,9 @@ final class Triage {
         }
         triage.setAsideUnless(disk.metadata().files(), triage::checkMetadata);
         triage.checkTopics();
+        for (Path dir : disk.dirs()) {
+            checkStarts(dir);
+        }
         for (Partition partition : disk.metadata().partitions()) {
             if (partition.replicas().contains(self)
                     && onceHeld.contains(partition.name())
@@ -113,6 +120,23 @@ final class Triage {
         return all;
     }
 
+    /// Followers trim their logs to their leader's noted start, which has no checksum. Kafka notes a trim among the
+    /// log's epochs first, so a later start is lowered to that one. At worst, trimmed records come back.
+    private static void checkStarts(Path dir) throws IOException {
+        Path file = dir.resolve(STARTS);
+        Map<TopicPartition, Long> noted = Disk.offsets(file);
+        Map<TopicPartition, Long> starts = new HashMap<>();
+        for (Map.Entry<TopicPartition, Long> note : noted.entrySet()) {
+            LogFiles log = new LogFiles(dir.resolve(UnifiedLog.logDirName(note.getKey())));
+            Map.Entry<Long, Integer> first = log.epochs().firstEntry();
+            starts.put(note.getKey(), Math.min(note.getValue(), first == null ? log.start() : first.getKey()));
+        }
+        if (!starts.equals(noted)) {
+            LOG.warn("{} has starts that the logs do not confirm. Lowering them", file);
+            new OffsetCheckpointFile(file.toFile(), new LogDirFailureChannel(1)).write(starts);
+        }
+    }
+
     private void checkTopics() throws IOException {
         Map<TopicPartition, Long> recoveryPoints = disk.recoveryPoints();
         Set<String> compacted = disk.metadata().compacted();
@@ -130,6 +154,7 @@ final class Triage {
                             UnifiedLog.parseTopicPartitionName(files.dir().toFile());
                     cutOff(Segments.check(
                             files, recoveryPoints.getOrDefault(name, 0L), compacted.contains(name.topic())));
+                    Indexes.dropWrong(files);
                     checkEpochLed(files, epochs.getOrDefault(new Place(topicId, name.partition()), Integer.MAX_VALUE));
                 }
             });

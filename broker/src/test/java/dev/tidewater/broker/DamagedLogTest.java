@@ -23,6 +23,8 @@ import org.apache.kafka.common.metadata.RegisterBrokerRecord;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
@@ -275,6 +277,76 @@ class DamagedLogTest {
                 new RegisterBrokerRecord().setBrokerId(0).setLogDirs(List.of(folder)),
                 new RegisterBrokerRecord().setBrokerId(1).setLogDirs(List.of(Uuid.randomUuid())));
         assertThat(lackAtStart()).contains("damaged");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,3", "13,13", "17,13", "93,13"})
+    void aLogStartsNoLaterThanItsFirstEpoch(long noted, long start) throws IOException {
+        epochs(LOG, "0 13");
+        Path note = Files.writeString(dir.resolve("log-start-offset-checkpoint"), "0\n1\nevents 0 " + noted + "\n");
+        assertThat(lackAtStart()).isNull();
+        assertThat(Disk.offsets(note)).containsEntry(PARTITION.name(), start);
+    }
+
+    /// Kafka rebuilds all indexes of a segment that has no `.index`.
+    @ParameterizedTest
+    @CsvSource({".index,35", ".index,39", ".timeindex,7", ".timeindex,11"})
+    void aBadBitInAnIndexHasItRebuilt(String suffix, int at) throws IOException {
+        ByteBuffer records = ByteBuffer.wrap(Files.readAllBytes(file(LOG, 10, ".log")));
+        long time = MemoryRecords.readableRecords(records).firstBatch().maxTimestamp();
+        Files.write(
+                file(LOG, 10, ".timeindex"),
+                ByteBuffer.allocate(24).putLong(time).putInt(0).array());
+        assertRebuiltOnlyAfterFlip(10, suffix, at, 4);
+    }
+
+    /// The bytes are the last of the version, the producer, and the first, last and stable offsets.
+    @ParameterizedTest
+    @ValueSource(ints = {1, 9, 17, 25, 33})
+    void aBadBitInTheAbortedTransactionsHasThemRebuilt(int at) throws IOException {
+        abortAcrossSegments();
+        assertRebuiltOnlyAfterFlip(31, ".txnindex", at, 4);
+    }
+
+    @Test
+    void lostAbortedTransactionsAreRebuilt() throws IOException {
+        abortAcrossSegments();
+        Files.delete(file(LOG, 31, ".txnindex"));
+        assertThat(lackAtStart()).isNull();
+        assertThat(file(LOG, 31, ".index")).doesNotExist();
+    }
+
+    @Test
+    void anAbortedTransactionMayHaveBeenTrimmed() throws IOException {
+        abortAcrossSegments();
+        epochs(LOG, "0 31");
+        for (int base = 0; base <= 30; base += 10) {
+            Files.delete(file(LOG, base, ".log"));
+            Files.deleteIfExists(file(LOG, base, ".index"));
+        }
+        assertRebuiltOnlyAfterFlip(31, ".txnindex", 9, 1);
+    }
+
+    private void abortAcrossSegments() throws IOException {
+        MemoryRecords data = MemoryRecords.withTransactionalRecords(
+                30, Compression.NONE, 7, (short) 0, 0, 0, new SimpleRecord(new byte[8]));
+        MemoryRecords marker = MemoryRecords.withEndTransactionMarker(
+                31, 0, 0, 7, (short) 0, new EndTransactionMarker(ControlRecordType.ABORT, 0));
+        Files.write(file(LOG, 30, ".log"), Utils.toArray(data.buffer()));
+        Files.write(file(LOG, 31, ".log"), Utils.toArray(marker.buffer()));
+        Files.createFile(file(LOG, 31, ".index"));
+        ByteBuffer aborted = ByteBuffer.allocate(34).putShort((short) 0).putLong(7);
+        Files.write(
+                file(LOG, 31, ".txnindex"),
+                aborted.putLong(30).putLong(31).putLong(32).array());
+    }
+
+    private void assertRebuiltOnlyAfterFlip(int base, String suffix, int at, int bit) throws IOException {
+        assertThat(lackAtStart()).isNull();
+        assertThat(file(LOG, base, ".index")).exists();
+        flip(file(LOG, base, suffix), 0, at, bit);
+        assertThat(lackAtStart()).isNull();
+        assertThat(file(LOG, base, ".index")).doesNotExist();
     }
 
     private @Nullable String lackAtStart() throws IOException {

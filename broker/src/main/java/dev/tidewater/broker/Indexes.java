@@ -1,0 +1,141 @@
+package dev.tidewater.broker;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.storage.internals.log.LogFileUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Compares a log's indexes, which have no checksum, with its batches. Where they differ it deletes the segment's
+/// `.index`, and Kafka then rebuilds all three.
+final class Indexes {
+    private static final Logger LOG = LoggerFactory.getLogger(Indexes.class);
+    private static final int OFFSET_BYTES = 8;
+    private static final int TIME_BYTES = 12;
+    private static final int ABORTED_BYTES = 34;
+
+    private final long start;
+    /// The first offset of each producer's open transaction.
+    private final Map<Long, Long> open = new HashMap<>();
+    /// The producers that have ended a transaction, so that their next one cannot have begun before the log's start.
+    private final Set<Long> ended = new HashSet<>();
+
+    private Indexes(long start) {
+        this.start = start;
+    }
+
+    static void dropWrong(LogFiles files) throws IOException {
+        Indexes indexes = new Indexes(files.start());
+        for (Path segment : files.files(LogFileUtils.LOG_FILE_SUFFIX)) {
+            if (!indexes.check(segment)) {
+                return;
+            }
+        }
+    }
+
+    /// Returns false at a torn segment, and leaves it alone. A rebuild would cut it, but keep the segments after it.
+    private boolean check(Path segment) throws IOException {
+        long base = LogFiles.base(segment);
+        Path index = beside(segment, LogFileUtils.INDEX_FILE_SUFFIX);
+        Set<ByteBuffer> offsets = entries(index, OFFSET_BYTES);
+        Set<ByteBuffer> times = entries(beside(segment, LogFileUtils.TIME_INDEX_FILE_SUFFIX), TIME_BYTES);
+        ByteBuffer aborted = read(beside(segment, LogFileUtils.TXN_INDEX_FILE_SUFFIX));
+        boolean sound = true;
+        int position = 0;
+        try (Batches batches = LogFiles.open(segment, 0)) {
+            for (MemoryRecords one = batches.next(); one != null; one = batches.next()) {
+                RecordBatch batch = one.firstBatch();
+                int last = (int) (batch.lastOffset() - base);
+                offsets.remove(ByteBuffer.allocate(OFFSET_BYTES)
+                        .putInt(last)
+                        .putInt(position)
+                        .flip());
+                times.remove(ByteBuffer.allocate(TIME_BYTES)
+                        .putLong(batch.maxTimestamp())
+                        .putInt(last)
+                        .flip());
+                sound &= follow(batch, aborted);
+                position += one.sizeInBytes();
+            }
+        }
+        if (position < Files.size(segment)) {
+            return false;
+        }
+        if (!sound || aborted.hasRemaining() || !offsets.isEmpty() || !times.isEmpty()) {
+            LOG.warn("The indexes of {} do not match it, and will be rebuilt", segment);
+            Files.deleteIfExists(index);
+            Utils.flushDir(segment.getParent());
+        }
+        return true;
+    }
+
+    /// Returns false if the batch aborts a transaction, and the next entry of `aborted` does not say so.
+    private boolean follow(RecordBatch batch, ByteBuffer aborted) {
+        long producer = batch.producerId();
+        if (!batch.isControlBatch()) {
+            if (batch.isTransactional()) {
+                open.putIfAbsent(producer, batch.baseOffset());
+            }
+            return true;
+        }
+        Long first = open.remove(producer);
+        boolean mayBeTrimmed = ended.add(producer);
+        if (!aborts(batch)) {
+            return true;
+        }
+        // An entry has a version, the producer, and the first, last and stable offsets.
+        int at = aborted.position();
+        if (aborted.remaining() < ABORTED_BYTES || aborted.getLong(at + 18) != batch.lastOffset()) {
+            return first == null;
+        }
+        aborted.position(at + ABORTED_BYTES);
+        long notedFirst = aborted.getLong(at + 10);
+        long stable = open.values().stream().reduce(batch.nextOffset(), Math::min);
+        return aborted.getShort(at) == 0
+                && aborted.getLong(at + 2) == producer
+                && ((first != null && notedFirst == first) || (mayBeTrimmed && notedFirst < start))
+                && aborted.getLong(at + 26) <= stable;
+    }
+
+    private static boolean aborts(RecordBatch control) {
+        for (Record marker : control) {
+            if (ControlRecordType.parse(marker.key()) == ControlRecordType.ABORT) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /// Without the zeros that fill an open index.
+    private static Set<ByteBuffer> entries(Path file, int size) throws IOException {
+        ByteBuffer all = read(file);
+        ByteBuffer zeros = ByteBuffer.allocate(size);
+        Set<ByteBuffer> entries = new HashSet<>();
+        for (int at = 0; at < all.limit(); at += size) {
+            ByteBuffer entry = all.slice(at, Math.min(size, all.limit() - at));
+            if (!entry.equals(zeros)) {
+                entries.add(entry);
+            }
+        }
+        return entries;
+    }
+
+    private static ByteBuffer read(Path file) throws IOException {
+        return ByteBuffer.wrap(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]);
+    }
+
+    private static Path beside(Path segment, String suffix) {
+        return segment.resolveSibling(LogFileUtils.filenamePrefixFromOffset(LogFiles.base(segment)) + suffix);
+    }
+}
