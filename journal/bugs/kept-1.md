@@ -5,4 +5,4 @@
 - **Cause.** Since the fix of [K1-1](K1-1.md), a fence is recorded only once the exchanges know the leader's term. The process remembered a term of the fourth format, and could begin none under the restored third. So the old writer stayed, and the format could not rise.
 - **Fix.** The leader waits for that only while the ledger has the fourth format.
 - **Cost.** None.
-- **Test.** `TakeoverTest.aFenceIsRecordedThoughTheLedgerHasGoneBackToAFormatWithoutTerms`
+- **Test.** `TakeoverTest.aFenceIsRecordedThoughTheLedgerHasGoneBack`

@@ -85,8 +85,9 @@ final class Candidate {
         if (leader != null && leader.losses().forgottenTerm() > leader.term()) {
             election.claimAfter(leader.losses().forgottenTerm());
         }
-        if (leader != null && context.board().reporters.spentTerm() == leader.term()) {
-            election.claimAfter(leader.term());
+        long spentTerm = context.board().reporters.spentTerm();
+        if (leader != null && spentTerm >= leader.term()) {
+            election.claimAfter(spentTerm);
         }
         try {
             boolean worked = readClusterLedger();

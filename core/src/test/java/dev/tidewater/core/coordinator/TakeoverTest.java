@@ -239,23 +239,24 @@ class TakeoverTest {
                 .containsExactly(other.worker());
     }
 
-    /// The process has led under the fourth format, and Kafka has been put back to before that.
-    @Test
-    void aFenceIsRecordedThoughTheLedgerHasGoneBackToAFormatWithoutTerms() {
+    /// The process has led in a later term of the fourth format, and Kafka has been put back to before that.
+    @ParameterizedTest
+    @ValueSource(ints = {Formats.THIRD, Formats.FOURTH})
+    void aFenceIsRecordedThoughTheLedgerHasGoneBack(int format) {
         Layout usual = Fixtures.layout(4, 240, 1);
         Rig rig = new Rig(
-                new Layout(usual.graph(), new JobSpec(4, 240, 1, 8, "secret", Map.of(), Formats.THIRD)),
+                new Layout(usual.graph(), new JobSpec(4, 240, 1, 8, "secret", Map.of(), format)),
                 CoordinatorSettings.DEFAULT.withExpectedWorkers(2).withStandbys(0));
         rig.board.reporters.beginTerm(7);
         rig.aggregator.doWork();
         rig.aggregator = new Aggregator(rig.layout, rig.board, new MemoryLog(rig.topics, 998, rig.clock), rig.clock);
         rig.startCoordinator("c0");
-        List.of("w0", "w1").forEach(worker -> rig.startWriter(worker).format = Formats.THIRD);
+        List.of("w0", "w1").forEach(worker -> rig.startWriter(worker).format = format);
         rig.run(2_000);
         rig.kill("w0");
         rig.run(5_000);
 
-        assertThat(rig.records(LedgerRecord.FormatRaised.class)).noneMatch(raised -> raised.format() == Formats.FOURTH);
+        assertThat(rig.records(LedgerRecord.FormatRaised.class)).noneMatch(raised -> raised.format() > format);
         assertThat(rig.leader().status().binsWaiting()).isZero();
     }
 
