@@ -27,3 +27,13 @@ reasoning:
 - Searches for cold cells now run [more rehearsals](true-state.md).
 
 They were [traced later](standbys.md#why-other-keys-suffered-more-in-020).
+
+## T1 for 0.4.0
+
+`bench T1` ran on 0.3.0 (83441dd) and 0.4.0 (1bc6c329) in turn, on a machine of 32 cores that ran nothing else, but whose host had other tenants. Every output was checked.
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Thousands of events per CPU-second | 194, 375, 157 | 187, 180, 194 |
+
+The medians are 4% apart, but the runs of 0.3.0 differ by over a factor of two. So this shows no cost, and cannot rule one out.

@@ -16,6 +16,8 @@ import java.util.Calendar;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 /// With the fourth rules a job of 0.1.0 leaves its lossy codecs, and keeps what it has stored.
@@ -98,6 +100,27 @@ class FirstEditionTest {
         Codec<Basket> codec = codec(Rules.FOURTH, Basket.class, Use.STORED);
         Basket basket = Codecs.decode(codec, "{\"items\":[10,20]}".getBytes(UTF_8));
         assertThat(Codecs.decode(codec, Codecs.encode(codec, basket)).total).isEqualTo(30);
+    }
+
+    static final class Tags {
+        private Set<String> names = Set.of();
+
+        public Set<String> getNames() {
+            return names;
+        }
+
+        public void setNames(Set<String> all) {
+            names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+            names.addAll(all);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "final-3", failsWith = "comparator cannot be stored")
+    void aSetWhoseClassGivesItAComparatorIsStillKept() {
+        Codec<Tags> codec = codec(Rules.FOURTH, Tags.class, Use.STORED);
+        Tags tags = Codecs.decode(codec, "{\"names\":[\"a\",\"B\"]}".getBytes(UTF_8));
+        assertThat(Codecs.decode(codec, Codecs.encode(codec, tags)).getNames()).containsExactly("a", "B");
     }
 
     static final class Word {

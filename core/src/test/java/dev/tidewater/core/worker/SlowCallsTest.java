@@ -7,6 +7,8 @@ import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
 import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.log.Lease;
+import dev.tidewater.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class SlowCallsTest {
@@ -14,7 +16,9 @@ class SlowCallsTest {
 
     private final WorkerRig rig = new WorkerRig(new Slow());
 
-    /// Each event takes 6 ms by the rig's clock.
+    /// What each event takes by the rig's clock.
+    private long eventMs;
+
     private final class Slow implements Job {
         @Override
         public String name() {
@@ -25,7 +29,7 @@ class SlowCallsTest {
         public void define(Flow flow, Params params) {
             flow.source("in", Codecs.strings(), Codecs.strings())
                     .map(value -> {
-                        rig.time.nowMs += 6;
+                        rig.time.nowMs += eventMs;
                         return value;
                     })
                     .sink("out", Codecs.strings());
@@ -34,17 +38,30 @@ class SlowCallsTest {
 
     @Test
     void aBacklogOfSlowEventsHoldsUpNoHeartbeat() {
+        eventMs = 6;
+        assertThat(longestCycleMs()).isLessThan(300);
+    }
+
+    /// A lease is asked for, answered and used in different duty cycles.
+    @Test
+    @KnownBug(id = "final-4", failsWith = "four duty cycles")
+    void aBacklogOfVerySlowEventsLeavesTimeToUseALease() {
+        eventMs = 150;
+        assertThat(4 * longestCycleMs()).as("four duty cycles").isLessThan(Lease.TERM_MS);
+    }
+
+    private long longestCycleMs() {
         rig.assign(1, WorkerRig.SELF, Tenure.AT_ONCE);
         rig.work();
         rig.append(10, EVENTS);
 
+        long longestMs = 0;
         for (int cycle = 0; cycle < EVENTS; cycle++) {
             long startMs = rig.time.nowMs;
             rig.worker.doWork();
-            assertThat(rig.time.nowMs - startMs)
-                    .as("one lane's share of a duty cycle")
-                    .isLessThan(300);
+            longestMs = Math.max(longestMs, rig.time.nowMs - startMs);
         }
         assertThat(rig.values("out")).hasSize(EVENTS);
+        return longestMs;
     }
 }
