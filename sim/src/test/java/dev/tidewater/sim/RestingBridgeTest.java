@@ -3,10 +3,13 @@ package dev.tidewater.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.coordinator.planning.Start;
+import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.plan.Step;
 import dev.tidewater.sim.cluster.Setup;
-import dev.tidewater.testing.KnownBug;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /// A bridge's first record is older than the job, so its time rests for 5 s before it follows the clock.
@@ -22,8 +25,7 @@ class RestingBridgeTest {
     }
 
     @Test
-    @KnownBug(id = "seeds-3", failsWith = "handoffs that missed their named time")
-    void soDoesAMoveAtANamedTimeThatFollowsOneDuringIt() {
+    void aMoveAtANamedTimeThatFollowsOneDuringItDoesNotCutLate() {
         try (Scene scene = Scene.bridged(Setup.standard(2, 1))) {
             scene.send("key", "a");
             scene.await(() -> !scene.output().isEmpty());
@@ -39,6 +41,45 @@ class RestingBridgeTest {
             assertThat(scene.leader().status().handoffsFellBack())
                     .as("handoffs that missed their named time")
                     .isZero();
+        }
+    }
+
+    @Test
+    void aMoveAtANamedTimeThatIsHeldUpByOneDuringItIsRolledBack() {
+        MoveView step = secondOfTwoMoves(2_000);
+
+        assertThat(step.state()).isEqualTo(Step.State.ROLLED_BACK);
+        assertThat(step.detail()).isEqualTo("an earlier move of its bins had not ended in time");
+    }
+
+    @Test
+    void aMoveNeverCutsLateHoweverCloseItsTimeIsToTheEndOfTheRest() {
+        List<MoveView> steps = LongStream.iterate(3_000, ms -> ms < 5_000, ms -> ms + 20)
+                .mapToObj(RestingBridgeTest::secondOfTwoMoves)
+                .toList();
+
+        assertThat(steps.getFirst().state()).isEqualTo(Step.State.ROLLED_BACK);
+        assertThat(steps.getLast().state()).isEqualTo(Step.State.COMPLETED);
+    }
+
+    /// Checks that the step either cut at its time or left the bins alone.
+    private static MoveView secondOfTwoMoves(long noticeMs) {
+        try (Scene scene = Scene.bridged(Setup.standard(2, 1))) {
+            scene.send("key", "a");
+            scene.await(() -> !scene.output().isEmpty());
+            String first = scene.leader().owners().getFirst().worker().equals("w1") ? "w2" : "w1";
+            String second = first.equals("w1") ? "w2" : "w1";
+            var _ = scene.leader().move(0, BinSet.of(0), first, Tenure.AT_ONCE, Start.NOW);
+            scene.pass(1);
+            long namedMs = scene.world.scheduler().wallMs() + noticeMs;
+            var _ = scene.leader().move(0, BinSet.of(0), second, namedMs, Start.NOW);
+            scene.pass(20);
+
+            assertThat(scene.output()).containsExactly("a 1");
+            assertThat(scene.leader().status().handoffsFellBack())
+                    .as("handoffs that missed their named time")
+                    .isZero();
+            return scene.leader().moves().getLast();
         }
     }
 

@@ -35,6 +35,11 @@ class SeedsTest {
         assertThat(Seeds.run(543779, 1, 1, 1).failures()).isEmpty();
     }
 
+    @Test
+    void aTimedMoveDoesNotCutLateBehindOneThatWaitsForABridge() {
+        assertThat(Seeds.run(524359, 1, 1, 1).failures()).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void aSeedFixesTheWholeRun(long seed) {

@@ -29,6 +29,8 @@ public final class Move {
     /// How long before a planned time the bins are assigned. Until then the step can still be cancelled.
     /// A source's timestamps may take a job's time ahead of the clock, and that much is added.
     private static final long LEAD_MS = 500;
+    /// What it takes for the `Assign` to reach the owner, and for the owner's record to reach the lane.
+    private static final long LEAST_LEAD_MS = 100;
     /// For how long a destination may report a problem with the bins before the step is rolled back.
     private static final long TROUBLE_MS = 10_000;
 
@@ -273,6 +275,8 @@ public final class Move {
             rollBack(to.worker() + " cannot take the bins: " + trouble.text());
         } else if (isOptional() && destinationLagMs(to) > sourceLagMs()) {
             rollBack(to.worker() + " is overloaded");
+        } else if (isHeldUpTooLong(bins)) {
+            rollBack("an earlier move of its bins had not ended in time");
         } else if (!unfollowed.isEmpty()) {
             lane.follow(unfollowed, to);
             enter(Phase.COPYING, to.worker() + " to start copying");
@@ -312,6 +316,16 @@ public final class Move {
     /// A pause lets the steps under way finish, but one with a named time only waits until it is committed.
     private boolean isPausedBeforeItsTime() {
         return plan.plannedMs() != Tenure.AT_ONCE && cluster.plan(planId).state() == Plan.State.PAUSED;
+    }
+
+    /// An earlier handoff may wait for as long as a bridge's time rests. Time then leaps, past this step's as well.
+    private boolean isHeldUpTooLong(BinSet bins) {
+        return longestRestMs > 0
+                && plan.plannedMs() != Tenure.AT_ONCE
+                && mayCommit
+                && !isPausedBeforeItsTime()
+                && clock.wallMs() > plan.plannedMs() - LEAST_LEAD_MS
+                && bins.stream().anyMatch(this::isInEarlierStep);
     }
 
     private boolean isTimeToAssign() {
@@ -372,12 +386,15 @@ public final class Move {
         return cluster.plan(planId).state() == Plan.State.PAUSED ? "the plan to be resumed" : "the plan's start time";
     }
 
-    /// The lane's ledger keeps one transfer for each bin, which is needed until that step's end has been recorded.
     private boolean isChangingHands(int bin) {
+        return lane.ledger().status(bin).tenures().size() != 1 || isInEarlierStep(bin);
+    }
+
+    /// The lane's ledger keeps one transfer for each bin, which is needed until that step's end has been recorded.
+    private boolean isInEarlierStep(int bin) {
         Transfer last = lane.ledger().transfer(bin);
-        return lane.ledger().status(bin).tenures().size() != 1
-                || (last != null
-                        && cluster.isPending(last.cause().plan(), last.cause().step()));
+        return last != null
+                && cluster.isPending(last.cause().plan(), last.cause().step());
     }
 
     private void await(BinSet awaited, boolean mayEvict) {
