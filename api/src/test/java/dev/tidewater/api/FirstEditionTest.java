@@ -5,6 +5,7 @@ import static dev.tidewater.api.Jobs.obstacles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.junit.jupiter.api.Named.named;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -12,13 +13,27 @@ import com.google.protobuf.StringValue;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.testing.KnownBug;
+import java.util.ArrayDeque;
 import java.util.Calendar;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /// With the fourth rules a job of 0.1.0 leaves its lossy codecs, and keeps what it has stored.
 class FirstEditionTest {
@@ -116,11 +131,113 @@ class FirstEditionTest {
     }
 
     @Test
-    @KnownBug(id = "final-3", failsWith = "comparator cannot be stored")
     void aSetWhoseClassGivesItAComparatorIsStillKept() {
         Codec<Tags> codec = codec(Rules.FOURTH, Tags.class, Use.STORED);
         Tags tags = Codecs.decode(codec, "{\"names\":[\"a\",\"B\"]}".getBytes(UTF_8));
         assertThat(Codecs.decode(codec, Codecs.encode(codec, tags)).getNames()).containsExactly("a", "B");
+    }
+
+    static final class Player {
+        public String name = "";
+        public long score;
+        long bonus;
+    }
+
+    static final class Board {
+        private Queue<Player> best = new ArrayDeque<>();
+        private Set<String> tags = Set.of();
+        public Set<Player> banned = new HashSet<>();
+        public Map<String, Long> games = new HashMap<>();
+        public Object extra = "";
+
+        public Queue<Player> getBest() {
+            return best;
+        }
+
+        public void setBest(List<Player> all) {
+            best = new PriorityQueue<>(
+                    Comparator.<Player>comparingLong(player -> -player.score).thenComparing(player -> player.name));
+            best.addAll(all);
+        }
+
+        public Set<String> getTags() {
+            return tags;
+        }
+
+        public void setTags(Set<String> all) {
+            tags = new TreeSet<>(Comparator.comparing(tag -> games.getOrDefault(tag, 0L)));
+            tags.addAll(all);
+        }
+    }
+
+    private static Board board() {
+        Board board = new Board();
+        board.setBest(List.of(player("ana", 1), player("bo", 7)));
+        board.banned.addAll(List.of(player("cy", 0), player("di", 0)));
+        board.games.putAll(Map.of("go", 2L, "chess", 1L));
+        return board;
+    }
+
+    private static Player player(String name, long score) {
+        Player player = new Player();
+        player.name = name;
+        player.score = score;
+        return player;
+    }
+
+    @Test
+    void soAreComparatorsThatAreMadeAnewAtEachRead() {
+        Codec<Board> codec = codec(Rules.FOURTH, Board.class, Use.STORED);
+        Board board = Codecs.decode(codec, Codecs.encode(codec, board()));
+        board.best.add(player("ed", 9));
+        board.tags.add("go");
+        Board back = Codecs.decode(codec, Codecs.encode(codec, board));
+        assertThat(Stream.generate(back.best::remove).limit(3).map(player -> player.name))
+                .containsExactly("ed", "bo", "ana");
+        assertThat(back.banned).extracting(player -> player.name).containsExactlyInAnyOrder("cy", "di");
+        assertThat(back.tags).containsExactly("go");
+    }
+
+    static Stream<Named<Consumer<Board>>> changesThatJsonWouldLose() {
+        return Stream.of(
+                named("a private field in a queue", board -> board.best.element().bonus = 1),
+                named(
+                        "a private field in a set",
+                        board -> board.banned.iterator().next().bonus = 1),
+                named("a number's class", board -> board.extra = 1L),
+                named("a linked set", board -> board.banned = new LinkedHashSet<>(board.banned)),
+                named("a linked map's order", board -> {
+                    board.games = new LinkedHashMap<>(Map.of("go", 2L));
+                    board.games.put("chess", 1L);
+                }),
+                named("a sorted map", board -> board.games = new TreeMap<>(board.games)),
+                named("another comparator", board -> board.tags = new TreeSet<>(Comparator.comparing(String::strip))),
+                named("a bound", board -> board.best = new ArrayBlockingQueue<>(1)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("changesThatJsonWouldLose")
+    void aValueThatNeitherWayKeepsIsRejected(Consumer<Board> change) {
+        Codec<Board> codec = codec(Rules.FOURTH, Board.class, Use.STORED);
+        Board board = board();
+        assertThat(Codecs.encode(codec, board)).isEqualTo(Codecs.encode(codec(3, Board.class, Use.STORED), board));
+        change.accept(board);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Codecs.encode(codec, board))
+                .withMessageContaining("cannot be stored");
+    }
+
+    static final class Names {
+        public Set<String> all = new HashSet<>();
+    }
+
+    @Test
+    void aComparatorThatNothingRestoresIsRejected() {
+        Names names = new Names();
+        names.all = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Codecs.encode(codec(Rules.FOURTH, Names.class, Use.STORED), names))
+                .withMessageContaining("comparator cannot be stored");
     }
 
     static final class Word {
@@ -191,6 +308,17 @@ class FirstEditionTest {
     static final class Dated {
         public Calendar since;
         private long count;
+    }
+
+    @Test
+    @KnownBug(id = "K1-9", failsWith = "field 'count' of Dated would not come back")
+    void aClassThatHasToStayJsonLosesNothing() {
+        Codec<Dated> codec = codec(Rules.FOURTH, Dated.class, Use.STORED);
+        Dated dated = new Dated();
+        dated.count = 3;
+        assertThat(Codecs.decode(codec, Codecs.encode(codec, dated)).count)
+                .as("the private count")
+                .isEqualTo(3);
     }
 
     record Diary(Map<String, List<Dated>> pages) {}

@@ -1,6 +1,7 @@
 package dev.tidewater.api.fields;
 
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Modifier;
 import java.util.AbstractCollection;
 import java.util.AbstractList;
 import java.util.AbstractMap;
@@ -138,6 +139,15 @@ final class KnownContainers {
                         || Objects.equals(settingOf(container), settingOf(Instances.make(constructor))));
     }
 
+    /// Whether its contents, its setting and any fields of the job's own class are all that there is to it.
+    static boolean showsItsSetting(Object container) {
+        Class<?> base = Storers.jdkBaseOf(container.getClass());
+        return isPlain(base)
+                || container instanceof BlockingQueue
+                || base == Object.class
+                || Modifier.isAbstract(base.getModifiers());
+    }
+
     /// All of the JDK's lists append, and its sorted sets and maps show their comparators.
     private static boolean isPlain(Class<?> type) {
         return PLAIN.contains(type)
@@ -147,7 +157,7 @@ final class KnownContainers {
     }
 
     /// What a constructor's argument may have given it.
-    private static @Nullable Object settingOf(Object container) {
+    static @Nullable Object settingOf(Object container) {
         return switch (container) {
             case SortedSet<?> set -> set.comparator();
             case SortedMap<?, ?> map -> map.comparator();
@@ -161,7 +171,7 @@ final class KnownContainers {
     }
 
     /// One that is unmodifiable, or a view that nothing can be added to, is no more than its contents in order.
-    private static boolean cannotGrow(Object container) {
+    static boolean cannotGrow(Object container) {
         try {
             if (container instanceof Map<?, ?> map) {
                 map.putAll(Map.of());

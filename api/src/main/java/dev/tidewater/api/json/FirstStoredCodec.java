@@ -1,12 +1,18 @@
 package dev.tidewater.api.json;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Form;
 import dev.tidewater.api.Use;
 import dev.tidewater.api.fields.Fields;
+import dev.tidewater.api.fields.Sameness;
 import dev.tidewater.api.graph.Rules;
+import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /// State and values between stages in a job of the first edition, which began by storing them as JSON. It reads both
@@ -44,7 +50,29 @@ record FirstStoredCodec<T>(Codec<T> json, Codec<T> fields, boolean writesFields)
 
     @Override
     public void encode(T value, ByteWriter out) {
-        (writesFields ? fields : json).encode(value, out);
+        if (!writesFields) {
+            json.encode(value, out);
+            return;
+        }
+        int from = out.length();
+        try {
+            fields.encode(value, out);
+        } catch (IllegalArgumentException refusal) {
+            out.truncate(from);
+            out.putBytes(exactJson(value).orElseThrow(() -> refusal));
+        }
+    }
+
+    /// A setter or creator may restore what [Fields] cannot store, such as a comparator. Only the value shows that.
+    private Optional<byte[]> exactJson(T value) {
+        try {
+            byte[] bytes = Codecs.encode(json, value);
+            return Sameness.holds(requireNonNull(value), requireNonNull(Codecs.decode(json, bytes)))
+                    ? Optional.of(bytes)
+                    : Optional.empty();
+        } catch (IllegalArgumentException | UncheckedIOException _) {
+            return Optional.empty();
+        }
     }
 
     @Override
