@@ -9,5 +9,6 @@
   a partitioner that takes a hash's remainder keeps each key in its lane, so that is enough.
 - **Cost.** Records of added partitions wait for two requests to the brokers, which begin within 100 ms, and for any backlog or stop of the lane's own partition.
 - **What is left.** Any other number moves keys between the first partitions, which have different owners. That takes the merge of format 2, which would change the job's times. A job that is created anew has it.
-  Nothing was tried for the rejects, which have no test.
+  No fix was built for the rejects. They have no offset, and records with one time and one value give equal rejects, so a count cannot say which are owed once originals are gone.
 - **Tests.** `OddInputsTest.aJobOfTheFirstFormatKeepsAKeysOrderAcrossAnAddedPartition`. `alsoIfTheKeyMovesBetweenTwoOfTheFirstPartitions` is expected to fail.
+  For rejects, `BridgeLaneTest.aSuccessorOfTheFirstReleaseSendsOnlyTheRejectsThatAreLeft` passes, and `alsoIfTheOriginalsOfThoseThatWereSentAreGone` is expected to fail.

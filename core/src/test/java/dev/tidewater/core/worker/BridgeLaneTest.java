@@ -17,6 +17,7 @@ import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Header;
+import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
@@ -150,6 +151,36 @@ class BridgeLaneTest {
                 .extracting(reject -> OutputPosition.read(reject.header(OutputPosition.HEADER.getBytes(UTF_8)))
                         .ordinal())
                 .containsExactly(1L);
+    }
+
+    @Test
+    void aSuccessorOfTheFirstReleaseSendsOnlyTheRejectsThatAreLeft() {
+        assertThat(rejectsAfterTheFirstRelease(0)).containsExactly("third");
+    }
+
+    @Test
+    @KnownBug(id = "K1-8", failsWith = "the rejects that were still owed")
+    void alsoIfTheOriginalsOfThoseThatWereSentAreGone() {
+        assertThat(rejectsAfterTheFirstRelease(12))
+                .as("the rejects that were still owed")
+                .containsExactly("third");
+    }
+
+    /// Three records without a key have one time, and begin at offset 10. A 0.1.0 worker has rejected two of them.
+    private List<String> rejectsAfterTheFirstRelease(long startOffset) {
+        for (String value : List.of("first", "second", "third")) {
+            log.appender(new Partition("in", 0)).append(Slice.of(new byte[0]), Slice.of(value.getBytes(UTF_8)));
+        }
+        topics.starts.put(new Partition("in", 0), startOffset);
+        startUnder(
+                OTHER,
+                Formats.FIRST,
+                new LedgerRecord.Assign(1, BIN, new Tenure(2, SELF, 0), null),
+                new LedgerRecord.Released(1, BIN, 0, List.of(new Cut(time.wallMs, List.of(2L, 0L), List.of(0, 0)))));
+        return topics.of(new Partition("job.rejects", 0)).stream()
+                .map(LogRecord::value)
+                .map(value -> new String(value.array(), value.offset(), value.length(), UTF_8))
+                .toList();
     }
 
     /// @param rejects the checkpoint's count, which 0.1.0 did not record
