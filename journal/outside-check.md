@@ -411,7 +411,7 @@ in the third round, whether from the moves' copying or other work. Tight setting
 **A wrong result that `9b4b55e` recorded for a step stays wrong after an upgrade.** In seed 14736 at `b9c87c5`, a drain's step 8.1 took bins 881 and 922
 from one worker to another just as all workers were paused. The leader was killed, and its successor listed the step as rolled back, since "the bins have gone
 to another worker": its own destination. That was 8 s before the first node was replaced, and it looks like [the fault that was fixed since](step-results.md).
-Ownership and outputs were right. The rule was not changed. The same seed passed at `4df396c`, but a seed does not fix the timing, and no change was aimed at this.
+Ownership and outputs were right. The rule was not changed. The same seed passed at `4df396c`, but a seed does not fix the timing, and no change was aimed at this. Such a result is now [shown as unconfirmed](bugs/K1-36.md).
 
 **Recovery on 11 machines still takes over a minute.** All five runs were of seed 47251, and workers logged time-outs of the store in the first four.
 

@@ -25,4 +25,4 @@ There are two prices. A bin is not assigned again until its last step's end has 
 log. And a step whose destination is evicted stays pending until that writer is fenced, since until then the owner's release can
 still make it the owner. The old code reported such a step as rolled back at once, and was sometimes wrong.
 
-A step that a leader of an earlier release committed has no transfer. If a new leader ends it, it is shown as completed by a takeover.
+A step that a leader of an earlier release committed has no transfer. A new leader [goes by how the bin's last cut came about](bugs/K1-36.md).

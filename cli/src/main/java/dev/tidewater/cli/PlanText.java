@@ -87,7 +87,7 @@ final class PlanText {
                     step.from(),
                     step.to(),
                     sizeText(step.bytes()),
-                    word(step.state()),
+                    word(step.state()) + (step.certain() ? "" : " (unconfirmed)"),
                     Times.text(step.cutMs()),
                     step.fellBack() ? "not at the agreed time" : step.detail());
         }

@@ -34,6 +34,8 @@ public final class History {
     /// @param toOrdinals the same for its successor; null while `toMs` is
     /// @param checkpointedMs 0, unless it was fenced and its successor could not count what the checkpoint covers.
     ///     `toOrdinals` may then leave out output up to this time.
+    /// @param fromExact whether the sinks' `fromOrdinals` are known to be exact; otherwise each is a lower bound
+    /// @param toExact the same for `toOrdinals`
     public record Span(
             int stage,
             int bin,
@@ -49,8 +51,11 @@ public final class History {
             boolean fellBack,
             List<Long> fromOrdinals,
             @Nullable List<Long> toOrdinals,
-            long checkpointedMs) {
-        private static Span begun(Stage stage, int lane, int bin, Tenure tenure, long fromMs, Cut cut) {
+            long checkpointedMs,
+            boolean fromExact,
+            boolean toExact) {
+        private static Span begun(
+                Stage stage, int lane, int bin, Tenure tenure, long fromMs, Cut cut, boolean isExact) {
             return new Span(
                     stage.index(),
                     stage.binNumber(lane, bin),
@@ -66,10 +71,12 @@ public final class History {
                     false,
                     cut.ordinals(),
                     null,
-                    0);
+                    0,
+                    isExact,
+                    false);
         }
 
-        private Span ended(Ending how, long agreed, @Nullable Cut cut, long uncountedMs) {
+        private Span ended(Ending how, long agreed, @Nullable Cut cut, long uncountedMs, boolean isExact) {
             return new Span(
                     stage,
                     bin,
@@ -85,7 +92,9 @@ public final class History {
                     how == Ending.RELEASED && cut != null && cut.timeMs() != agreed,
                     fromOrdinals,
                     cut == null ? null : cut.ordinals(),
-                    uncountedMs);
+                    uncountedMs,
+                    fromExact,
+                    cut != null && isExact);
         }
     }
 
@@ -135,7 +144,14 @@ public final class History {
             Tenure head = ledger.status(bin).head();
             Cut cut = ledger.cut(bin);
             if (head != null && cut != null) {
-                spans.add(Span.begun(layout.stage(lane.stage()), lane.index(), bin, head, cut.timeMs(), cut));
+                spans.add(Span.begun(
+                        layout.stage(lane.stage()),
+                        lane.index(),
+                        bin,
+                        head,
+                        cut.timeMs(),
+                        cut,
+                        ledger.origins().isExact(bin)));
             }
         }
         return spans;
@@ -151,9 +167,7 @@ public final class History {
             List<Span> own = spans.get(bin);
             Span last = own.isEmpty() ? null : own.getLast();
             if (last != null && last.toMs() == null) {
-                own.set(
-                        own.size() - 1,
-                        after(record, last, ledger.cut(bin), ledger.status(bin).current()));
+                own.set(own.size() - 1, after(record, last, bin));
             }
             if (record instanceof Assign || record instanceof Released || record instanceof Scanned) {
                 startHead(bin, own);
@@ -161,11 +175,14 @@ public final class History {
         }
     }
 
-    private static Span after(LedgerRecord record, Span open, @Nullable Cut cut, Checkpoint current) {
+    private Span after(LedgerRecord record, Span open, int bin) {
+        Cut cut = ledger.cut(bin);
+        Checkpoint current = ledger.status(bin).current();
+        boolean isExact = ledger.origins().isExact(bin);
         return switch (record) {
-            case Released released -> open.ended(Ending.RELEASED, released.agreedMs(), cut, 0);
-            case Fenced fenced when fenced.writer() == open.writer() -> open.ended(Ending.FENCED, 0, null, 0);
-            case Scanned scanned -> open.ended(Ending.FENCED, 0, cut, scanned.exact() ? 0 : current.timeMs());
+            case Released released -> open.ended(Ending.RELEASED, released.agreedMs(), cut, 0, isExact);
+            case Fenced fenced when fenced.writer() == open.writer() -> open.ended(Ending.FENCED, 0, null, 0, false);
+            case Scanned scanned -> open.ended(Ending.FENCED, 0, cut, scanned.exact() ? 0 : current.timeMs(), isExact);
             default -> open;
         };
     }
@@ -178,7 +195,8 @@ public final class History {
                     own.isEmpty() ? Long.valueOf(cut.timeMs()) : own.getLast().toMs();
             if (fromMs != null) {
                 scope.onTenure().run();
-                own.add(Span.begun(stage, lane, bin, head, fromMs, cut));
+                own.add(Span.begun(
+                        stage, lane, bin, head, fromMs, cut, ledger.origins().isExact(bin)));
             }
         }
     }

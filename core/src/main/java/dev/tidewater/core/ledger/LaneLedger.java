@@ -62,6 +62,7 @@ public final class LaneLedger {
     /// @param marks null in a summary that was stored without them
     /// @param hung null unless a call has hung
     /// @param stopped null unless a writer has stopped and is not yet fenced
+    /// @param origins null in a summary that was stored without them
     /// @param waivedBefore see [#mayHaveExpired]; null unless the last acceptance was of an expiry or a divergence
     public record Snapshot(
             int format,
@@ -83,6 +84,7 @@ public final class LaneLedger {
             @Nullable List<Mark> marks,
             @Nullable List<HungCall> hung,
             @Nullable List<Long> stopped,
+            CutOrigins.@Nullable Stored origins,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             List<Long> waivedBefore) {}
@@ -92,6 +94,7 @@ public final class LaneLedger {
     /// Each bin's latest released or scanned cut.
     private final Cuts cuts;
 
+    private final CutOrigins origins;
     private final Cut firstCut;
 
     /// Where the output of head tenures ends that are parked, and have yet to end.
@@ -129,6 +132,7 @@ public final class LaneLedger {
         int channels = stage.channels().size();
         firstCut = new Cut(0, Collections.nCopies(channels, 0L), Collections.nCopies(channels, 0));
         cuts = new Cuts(statuses.size(), firstCut);
+        origins = new CutOrigins(statuses.size());
         marks = new Marks(statuses.size(), channels);
         transfers = new Transfers(statuses.size());
     }
@@ -220,6 +224,7 @@ public final class LaneLedger {
                     : next.unpinnedUnlessTenured(head.writer().id());
         });
         setCuts(released.bins(), released.cuts(), ended, cuts::setReleased);
+        ended.stream().forEach(bin -> origins.onReleased(bin, lastCut(bin).timeMs() == released.agreedMs()));
         return Verdict.of(ended);
     }
 
@@ -227,6 +232,10 @@ public final class LaneLedger {
         BinSet started = BinSet.of(scanned.bins().stream()
                 .filter(bin -> unscanned.contains(bin) && liveHead(statuses.get(bin), scanned.generation()) != null));
         setCuts(scanned.bins(), scanned.cuts(), started, cuts::set);
+        for (int bin : started.toArray()) {
+            boolean isFromStart = statuses.get(bin).current().id().equals(CheckpointId.ORIGIN);
+            origins.onScanned(bin, scanned.exact() || (isFromStart && origins.isExact(bin)));
+        }
         unscanned = unscanned.minus(started);
         return Verdict.of(started);
     }
@@ -253,6 +262,7 @@ public final class LaneLedger {
     private Verdict onMarked(LedgerRecord.Marked marked) {
         BinSet valid = ownedAmong(marked.mark().bins(), marked.writer(), marked.generation());
         marks.add(marked.mark(), valid);
+        valid.stream().forEach(origins::onMarked);
         return valid.isEmpty() ? Verdict.IGNORED : Verdict.NOTED;
     }
 
@@ -465,6 +475,11 @@ public final class LaneLedger {
         return cuts.get(bin);
     }
 
+    /// Of each bin's [#lastCut].
+    public CutOrigins origins() {
+        return origins;
+    }
+
     public Marks marks() {
         return marks;
     }
@@ -584,6 +599,7 @@ public final class LaneLedger {
                 marks.store(),
                 hung.store(),
                 stopped.isEmpty() ? null : List.copyOf(stopped),
+                origins.store(),
                 waivedBefore);
     }
 
@@ -596,6 +612,7 @@ public final class LaneLedger {
         snapshot.groups().forEach(statuses::set);
         unscanned = snapshot.unscanned();
         cuts.load(snapshot.cuts(), snapshot.firedMs());
+        origins.load(snapshot.origins());
         parked.clear();
         parked.putAll(Objects.requireNonNullElse(snapshot.parked(), Map.of()));
         stopped.clear();

@@ -11,6 +11,8 @@ import static dev.tidewater.core.ledger.Script.scanned;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.model.Json;
+import dev.tidewater.core.state.CheckpointId;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,48 @@ class HistoryTest {
                 .isInstanceOfSatisfying(
                         LedgerRecord.Scanned.class,
                         scanned -> assertThat(scanned.exact()).isFalse());
+    }
+
+    @Test
+    void countsStayLowerBoundsThroughHandoffsUntilAnOwnerMarksTheBin() {
+        Mark mark = Mark.of(Script.BIN, new Mark.Place(0, 0, List.of(0L)), List.of());
+        List<History.Span> spans = fold(
+                Script.published(A, 1, 1, CheckpointId.ORIGIN),
+                evicted(A),
+                assign(2, B),
+                fenced(A),
+                new LedgerRecord.Scanned(2, Script.BIN, List.of(Script.cut(7)), false),
+                assign(3, C),
+                released(2, 10, 10),
+                new LedgerRecord.Marked(C.id(), 3, mark),
+                assign(4, B),
+                released(3, 20, 20));
+
+        assertThat(spans).extracting(History.Span::fromExact).containsExactly(true, false, false, true);
+        assertThat(spans).extracting(History.Span::toExact).containsExactly(false, false, true, false);
+    }
+
+    @Test
+    void aSummaryKeepsWhatIsKnownOfACutAndOneOfAnEarlierReleaseClaimsNothing() {
+        LaneLedger ledger = new LaneLedger(Script.LAYOUT, Script.LANE);
+        List.of(new LedgerRecord.Term(1), assign(1, A), assign(2, B), released(1, 10, 10))
+                .forEach(ledger::apply);
+        String summary = new String(Json.write(ledger.snapshot()), UTF_8);
+        History kept = from(summary);
+        History old = from(summary.replace("\"origins\"", "\"unread\""));
+
+        assertThat(kept.tenures()).extracting(History.Span::fromExact).containsExactly(true);
+        assertThat(kept.ledger().origins().of(0)).isEqualTo(CutOrigins.Origin.RELEASE_AS_AGREED);
+        assertThat(old.tenures()).extracting(History.Span::fromExact).containsExactly(false);
+        assertThat(old.ledger().origins().of(0)).isEqualTo(CutOrigins.Origin.UNKNOWN);
+    }
+
+    private static History from(String summary) {
+        return new History(
+                Script.LAYOUT,
+                Script.LANE,
+                History.Scope.ALL,
+                Json.read(summary.getBytes(UTF_8), LaneLedger.Snapshot.class));
     }
 
     @Test

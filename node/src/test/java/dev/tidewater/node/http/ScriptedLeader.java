@@ -214,7 +214,8 @@ final class ScriptedLeader {
                 false,
                 done || started ? NOW_MS : null,
                 null,
-                "waits for " + (started ? "a copy of " + usersText : "its turn"));
+                "waits for " + (started ? "a copy of " + usersText : "its turn"),
+                true);
     }
 
     private Route get(String path, Function<Request, Object> answer, String... arguments) {

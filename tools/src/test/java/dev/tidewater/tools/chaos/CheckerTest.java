@@ -213,6 +213,7 @@ class CheckerTest {
     }
 
     private static MoveView move(Step.State state) {
-        return new MoveView(1, 0, 0, 0, BinSet.of(1), "a", "b", 0, state, null, null, false, null, null, "its turn");
+        return new MoveView(
+                1, 0, 0, 0, BinSet.of(1), "a", "b", 0, state, null, null, false, null, null, "its turn", true);
     }
 }

@@ -25,11 +25,12 @@ public record StoredPlan(long id, Plan plan, Plan.State state, long startAtMs, S
             long endedMs,
             String detail,
             @Nullable BinSet leftBehind,
-            boolean destinationLost) {
+            boolean destinationLost,
+            boolean certain) {
         /// Of a step that is pending, or has rolled back.
         public static Outcome unmoved(
                 Step.State state, @Nullable Long plannedMs, @Nullable Long startedMs, long endedMs, String detail) {
-            return new Outcome(state, plannedMs, null, false, startedMs, endedMs, detail, null, false);
+            return new Outcome(state, plannedMs, null, false, startedMs, endedMs, detail, null, false, true);
         }
 
         public boolean movedAll() {

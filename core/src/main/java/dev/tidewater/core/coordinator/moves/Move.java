@@ -428,7 +428,8 @@ public final class Move {
                 clock.wallMs(),
                 progress.takenOver() ? "completed by a takeover" : "",
                 rest.isEmpty() ? null : rest,
-                progress.lost()));
+                progress.lost(),
+                progress.isCertain()));
     }
 
     void rollBack(String reason) {

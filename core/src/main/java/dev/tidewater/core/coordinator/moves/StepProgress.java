@@ -25,6 +25,7 @@ final class StepProgress {
     private boolean fellBack;
     private boolean takenOver;
     private boolean lost;
+    private boolean inDoubt;
 
     StepProgress(LaneLedger ledger, StoredPlan plan, int index) {
         this.ledger = ledger;
@@ -53,24 +54,41 @@ final class StepProgress {
         if (transfer != null && transfer.generation() == newest.generation()) {
             note(bin, transfer);
         } else if (ledger.hasBegun(bin, newest.generation())) {
-            noteTakeover(bin, ledger.lastCut(bin).timeMs());
+            noteUnnamed(bin, ledger.lastCut(bin).timeMs());
         } else {
             awaited.set(bin);
+        }
+    }
+
+    /// Its `Assign` named no step, as that of a takeover does not, nor any from before 0.1.0.
+    private void noteUnnamed(int bin, long timeMs) {
+        switch (ledger.origins().of(bin)) {
+            case TAKEOVER -> noteTakeover(bin, timeMs);
+            case RELEASE_AS_AGREED -> noteRelease(bin, timeMs, timeMs);
+            case RELEASE_AT_ANOTHER_TIME -> {
+                fellBack = true;
+                noteCut(bin, timeMs);
+            }
+            case UNKNOWN -> {
+                inDoubt = true;
+                noteCut(bin, timeMs);
+            }
         }
     }
 
     private void note(int bin, Transfer transfer) {
         switch (transfer.fate()) {
             case AWAITED -> awaited.set(bin);
-            case RELEASED -> {
-                agreedMs = Math.max(agreedMs, transfer.agreedMs());
-                fellBack |= transfer.cutMs() != transfer.agreedMs()
-                        || (plannedMs != Tenure.AT_ONCE && transfer.cutMs() != plannedMs);
-                noteCut(bin, transfer.cutMs());
-            }
+            case RELEASED -> noteRelease(bin, transfer.agreedMs(), transfer.cutMs());
             case TAKEN_OVER -> noteTakeover(bin, transfer.cutMs());
             case LOST -> lost = true;
         }
+    }
+
+    private void noteRelease(int bin, long itsAgreedMs, long timeMs) {
+        agreedMs = Math.max(agreedMs, itsAgreedMs);
+        fellBack |= timeMs != itsAgreedMs || (plannedMs != Tenure.AT_ONCE && timeMs != plannedMs);
+        noteCut(bin, timeMs);
     }
 
     private void noteTakeover(int bin, long timeMs) {
@@ -108,9 +126,14 @@ final class StepProgress {
         return cutMs;
     }
 
-    /// Whether the bins arrived in any other way than together, by a release at the agreed time.
+    /// Whether the bins may have arrived in any other way than together, by a release at the agreed time.
     boolean fellBack() {
-        return fellBack || takenOver;
+        return fellBack || takenOver || inDoubt;
+    }
+
+    /// Whether the ledger says how each bin arrived.
+    boolean isCertain() {
+        return !inDoubt;
     }
 
     boolean takenOver() {

@@ -112,7 +112,8 @@ public final class PlanViews {
                 outcome.fellBack(),
                 outcome.startedMs(),
                 outcome.state() == Step.State.PENDING ? null : outcome.endedMs(),
-                outcome.detail());
+                outcome.detail(),
+                stored.outcomes().getOrDefault(index, outcome).certain());
     }
 
     private StoredPlan.Outcome soFar(StoredPlan stored, int index) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /// @param fellBack whether any bin was cut at another time than the planned one
 /// @param startedMs the wall-clock time at which the destination was told to follow
 /// @param detail what a pending step waits for, or why a step was rolled back
+/// @param certain false if a release before 0.4.0 recorded the result, or left out how the bins arrived
 public record MoveView(
         long plan,
         int step,
@@ -28,4 +29,5 @@ public record MoveView(
         boolean fellBack,
         @Nullable Long startedMs,
         @Nullable Long endedMs,
-        String detail) {}
+        String detail,
+        boolean certain) {}

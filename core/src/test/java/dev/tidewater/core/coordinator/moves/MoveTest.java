@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator.moves;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -27,7 +29,6 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
 import dev.tidewater.core.wire.SourceTime;
-import dev.tidewater.testing.KnownBug;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -156,7 +157,6 @@ class MoveTest {
 
     /// An old release's `Assign` does not name its step.
     @Test
-    @KnownBug(id = "K1-36", failsWith = "the result of the old leader's step")
     void newLeaderReportsTheHandoffOfAStepThatAnOldReleaseCommitted() {
         Rig rig = Rig.running(2, 0);
         commitAndLoseTheLeader(rig);
@@ -172,6 +172,33 @@ class MoveTest {
         assertThat(rig.leader().moves().getFirst().detail())
                 .as("the result of the old leader's step")
                 .isNotEqualTo("completed by a takeover");
+        long agreedMs = rig.records(Released.class).getFirst().agreedMs();
+        assertThat(rig.leader().moves())
+                .extracting(MoveView::plannedMs, MoveView::cutMs, MoveView::fellBack, MoveView::certain)
+                .containsExactly(tuple(agreedMs, agreedMs, false, true));
+    }
+
+    @Test
+    void aResultThatAnOldReleaseRecordedIsNotShownAsCertain() {
+        Rig rig = Rig.running(2, 0);
+        rig.await(rig.leader().move(0, BinSet.of(0, 1), "w1", Tenure.AT_ONCE, Start.NOW));
+        rig.run(3_000);
+        assertThat(rig.leader().moves()).extracting(MoveView::certain).containsExactly(true);
+
+        rig.coordinators.clear();
+        rig.topics.of(rig.layout.clusterLedger()).replaceAll(MoveTest::withoutCertainty);
+        rig.startCoordinator("c2");
+        rig.run(10_000);
+
+        assertThat(rig.leader().moves())
+                .extracting(MoveView::state, MoveView::certain)
+                .containsExactly(tuple(Step.State.COMPLETED, false));
+    }
+
+    private static MemoryLog.Stored withoutCertainty(MemoryLog.Stored record) {
+        String json = new String(requireNonNull(record.value()).toArray(), UTF_8);
+        Slice value = Slice.of(json.replace(",\"certain\":true", "").getBytes(UTF_8));
+        return new MemoryLog.Stored(record.offset(), record.timestampMs(), record.key(), value, record.headers());
     }
 
     private static MemoryLog.Stored withoutCause(MemoryLog.Stored record) {

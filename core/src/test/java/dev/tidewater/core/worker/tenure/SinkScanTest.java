@@ -28,7 +28,6 @@ import dev.tidewater.core.worker.Crowd;
 import dev.tidewater.core.worker.Echo;
 import dev.tidewater.core.worker.WorkerRig;
 import dev.tidewater.core.worker.context.WorkerSettings;
-import dev.tidewater.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
@@ -62,6 +61,8 @@ class SinkScanTest {
 
         assertThat(tenures().getFirst().toOrdinals()).element(Echo.SINK).isEqualTo(5L);
         assertThat(tenures().getFirst().checkpointedMs()).isZero();
+        assertThat(tenures()).map(Span::fromExact).containsExactly(true, true);
+        assertThat(tenures().getFirst().toExact()).isTrue();
         assertThat(rig.values("out")).containsExactly("2/0", "2/1", "2/2");
     }
 
@@ -100,6 +101,7 @@ class SinkScanTest {
         rig.work();
 
         assertThat(tenures()).map(Span::worker).containsExactly("other", "self", "third");
+        assertThat(tenures()).map(Span::fromExact).containsExactly(true, false, false);
         assertThat(tenures().getFirst().checkpointedMs()).isEqualTo(CHECKPOINT_MS);
     }
 
@@ -114,15 +116,14 @@ class SinkScanTest {
     }
 
     @Test
-    @KnownBug(id = "K1-35", failsWith = "outputs of the fenced tenure")
-    void theHistoryCountsAFencedTenuresOutputEvenIfItsSuccessorCannotLoadTheBin() {
+    void theHistoryGivesOnlyALowerBoundIfTheSuccessorCannotLoadTheBin() {
         takeOver();
         rig.time.nowMs += SinkScan.LONGEST_WAIT_MS;
         rig.work();
 
-        assertThat(tenures().getFirst().toOrdinals().get(Echo.SINK))
-                .as("outputs of the fenced tenure")
-                .isEqualTo(5L);
+        assertThat(tenures().getFirst().toOrdinals().get(Echo.SINK)).isLessThanOrEqualTo(5L);
+        assertThat(tenures()).map(Span::toExact).containsExactly(false, false);
+        assertThat(tenures()).map(Span::fromExact).containsExactly(true, false);
     }
 
     @Test

@@ -83,9 +83,10 @@ const progress = plan => [
 
 function outcome(step) {
   if (step.state === 'PENDING') return html('span', {class: step.startedMs ? 'busy' : 'faint'}, step.detail);
-  if (step.state === 'ROLLED_BACK') return html('span', {class: 'bad'}, `rolled back: ${step.detail}`);
+  const doubt = step.certain ? '' : ' (unconfirmed)';
+  if (step.state === 'ROLLED_BACK') return html('span', {class: 'bad'}, `rolled back: ${step.detail}${doubt}`);
   const when = step.cutMs ? ` at ${moment(step.cutMs)}` : '';
-  return html('span', {class: 'good'}, `handed over${when}${step.fellBack ? ', not the agreed time' : ''}`);
+  return html('span', {class: 'good'}, `handed over${when}${step.fellBack ? ', not the agreed time' : ''}${doubt}`);
 }
 
 const loads = plan => table(['Worker', 'Bins', 'State', 'Busy'], plan.loads, ({worker, before, after}) => [
