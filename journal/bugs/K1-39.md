@@ -10,5 +10,4 @@ They were found by reading the journal.
 | [K1-42](K1-42.md) | `EditsTest` misses mutations that do not compile. |
 | K1-43 | The outside check's rules for start times, releases and cuts were eased after failures, and `tricks.py` allows frequent evictions. |
 | [K1-44](K1-44.md) | `AgreedTimeHolds` excuses a lane that has outrun the clock, however long the notice was. `PlansAreObeyed` does not bound how early a plan copies, or check copies where there are standbys. |
-| [K2-37](K2-37.md) | No test shows that the secrets of bridges stay out of logs, or searches a whole cluster's for that of S3. |
 | K2-53 | `verify` of seeded state shares the engine's file format. The control of the power-cut check was not run again. Many runs at scale only counted their outputs. |
