@@ -18,6 +18,7 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.wire.Origin;
+import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Node;
@@ -71,6 +72,14 @@ class OddInputsTest {
             return world.brokers().partitions(topic).stream()
                     .flatMap(partition -> partition.records().stream())
                     .map(record -> new String(requireNonNull(record.payload().value()), UTF_8))
+                    .toList();
+        }
+
+        List<String> reasons() {
+            return world.brokers().partitions("job.rejects").stream()
+                    .flatMap(partition -> partition.records().stream())
+                    .map(record -> record.payload().headers().get(OutputPosition.REASON_HEADER))
+                    .map(reason -> new String(requireNonNull(reason), UTF_8))
                     .toList();
         }
 
@@ -184,6 +193,33 @@ class OddInputsTest {
                     .hasSize(1)
                     .as("the reject's value")
                     .containsExactly("as it was sent");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aRejectInALaterStageNamesItsSourcesOffset(int partition) {
+        try (Run run = new Run(
+                new JobSpec(2, 2, 1, 1, "secret", Map.of()),
+                flow -> flow.merge(
+                                "both",
+                                TEXT,
+                                flow.source("left", TEXT, TEXT).byKey(TEXT),
+                                flow.source("right", TEXT, TEXT).byKey(TEXT))
+                        .map(value -> value.toString().replaceAll("[^0-9]", ""))
+                        .keyBy("again", _ -> "all", TEXT, TEXT)
+                        .map(value -> "" + Integer.parseInt(value))
+                        .sink("out", TEXT))) {
+            run.send("right", partition, "1", Map.of());
+            run.send("right", partition, "bad", Map.of());
+            run.send("left", 0, "2", Map.of());
+            run.pass(20);
+
+            assertThat(run.read("out")).containsExactlyInAnyOrder("1", "2");
+            assertThat(run.reasons())
+                    .singleElement()
+                    .asString()
+                    .endsWith("(it comes from offset 1 of right-" + partition + ")");
         }
     }
 

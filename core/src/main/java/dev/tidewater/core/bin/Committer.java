@@ -26,6 +26,7 @@ final class Committer {
     /// How many inputs have been rejected since one was last committed.
     long rejectsInARow;
 
+    private final Layout layout;
     private final LaneId lane;
     private final Stage stage;
     private final Step step;
@@ -34,6 +35,7 @@ final class Committer {
     private final ByteWriter prefix = new ByteWriter();
 
     Committer(Layout layout, LaneId lane, Step step) {
+        this.layout = layout;
         this.lane = lane;
         this.stage = layout.stage(lane.stage());
         this.isOfFirstFormat = layout.spec().format() == Formats.FIRST;
@@ -63,10 +65,21 @@ final class Committer {
         if (rejection == null) {
             commit(bin, kept);
         } else {
-            setReject(step.keyBytes, input, rejection);
+            setReject(step.keyBytes, input, withSource(rejection));
             produce(bin, Stage.REJECTS, step.timeMs, kept);
         }
         return true;
+    }
+
+    /// A later stage's reject holds the exchange's bytes, so its reason leads to the event that they come from.
+    private String withSource(String reason) {
+        if (stage.kind() != Stage.Kind.EXCHANGE) {
+            return reason;
+        }
+        ByteWriter cause = new ByteWriter();
+        step.cause.accept(cause);
+        String place = Entries.placeOfEvent(cause.toArray(), layout);
+        return place == null ? reason : reason + " (it comes from " + place + ")";
     }
 
     private void commit(Bin bin, @Nullable ByteWriter kept) {

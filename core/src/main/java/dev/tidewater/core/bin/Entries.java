@@ -1,12 +1,15 @@
 package dev.tidewater.core.bin;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.wire.ByteReader;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /// The forms of agenda entries and of causes. They apply in the order of their unsigned bytes, but for [RecordOrder].
 ///
@@ -22,6 +25,7 @@ final class Entries {
     private static final int TIMER = 0;
     private static final int RECORD = 1;
     private static final int TIMER_KEY_LENGTH_AT = 2 + Integer.BYTES;
+    private static final int EVENT_CAUSE_BYTES = 1 + 2 * Integer.BYTES + Long.BYTES;
 
     private final ByteReader in = new ByteReader();
     final Slice cause = new Slice();
@@ -35,6 +39,20 @@ final class Entries {
         out.putInt(lane.stage());
         out.putInt(lane.index());
         out.putLong(offset);
+    }
+
+    /// Where the event lies that a cause goes back to. Null for a timer's or a total's, and for foreign bytes.
+    static @Nullable String placeOfEvent(byte[] cause, Layout layout) {
+        ByteBuffer in = ByteBuffer.wrap(cause);
+        if (cause.length < EVENT_CAUSE_BYTES || in.get() != RECORD) {
+            return null;
+        }
+        int stage = in.getInt();
+        int lane = in.getInt();
+        return stage < 0 || stage >= layout.stages().size()
+                ? null
+                : "offset " + Rewinds.plainOffset(in.getLong()) + " of "
+                        + layout.stage(stage).partition(lane);
     }
 
     /// Writes what all of a key's timer entries start with.

@@ -73,6 +73,11 @@ public record Rewinds(List<Rewind> all) {
         return new Rewinds(Stream.concat(all.stream(), Stream.of(rewind)).toList());
     }
 
+    /// The record's own offset, given its [#originOffset].
+    public static long plainOffset(long originOffset) {
+        return originOffset & ((1L << OFFSET_BITS) - 1);
+    }
+
     /// The offset that a copy of a record gives as its origin's.
     public long originOffset(int partition, long offset) {
         for (int count = all.size(); count > 0; count--) {
