@@ -4,8 +4,9 @@
 - **How it showed.** A leader that took over [just after `accept-loss`](../gone-back.md) gave all 248 bins of a rig to one of three workers.
 - **Cause.** Every writer ends at an acceptance, and only the leader that made it knew to wait for their successors.
 - **Fix.** A new leader finds the acceptance in the logbook. If that is under a minute old, it waits for the successors of the writers that it had heard before then.
-  The rig's workers now get 43, 103 and 102 bins, as they do with no change of leader. It was not run on a cluster.
-- **Cost.** Such a leader places and evicts nothing for up to 5 s.
+- **A second cause.** The rig's workers then got 43, 103 and 102 bins, with or without a change of leader, and the test asked only for half a share each. The halted lane's bins were dealt out
+  in equal parts, as after a failure, though only their former owner was short. A lane with no owner at all now tops up the threads with the fewest. That alone gave 29, 110 and 109, until a thread's count included the bins of its writer that is yet to be evicted. The test demands 82, 83 and 83. Neither fix was run on a cluster.
+- **Cost.** Such a leader places and evicts nothing for up to 5 s. One writer may have to load all of a halted lane, where several shared that.
 - **Test.** `PlacementAfterLossTest`
 
 ## Still open

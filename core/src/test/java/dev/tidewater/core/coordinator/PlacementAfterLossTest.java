@@ -7,12 +7,26 @@ import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.BinSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Every writer ends when it hears that a loss has been accepted.
 class PlacementAfterLossTest {
-    private static final int HALF_A_SHARE = 248 / 3 / 2;
-
     private final Rig rig = Rig.running(3, 0);
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 1_200})
+    void theHaltedLanesBinsEvenOutTheShares(int gapMs) {
+        acceptALoss();
+        List.of("w0", "w1", "w2").forEach(rig::kill);
+        for (String worker : List.of("w1", "w2", "w0")) {
+            rig.startWriter(worker);
+            rig.run(gapMs);
+        }
+        rig.run(2_000);
+
+        demandEqualShares();
+    }
 
     @Test
     void aLeaderThatTakesOverJustThenWaitsForThemAll() {
@@ -26,7 +40,7 @@ class PlacementAfterLossTest {
         }
         rig.run(2_000);
 
-        assertThat(rig.bins()).hasSize(3).allMatch(bins -> bins >= HALF_A_SHARE);
+        demandEqualShares();
     }
 
     @Test
@@ -41,7 +55,7 @@ class PlacementAfterLossTest {
         }
         rig.run(3_000);
 
-        assertThat(rig.bins()).hasSize(3).allMatch(bins -> bins >= HALF_A_SHARE);
+        demandEqualShares();
     }
 
     @Test
@@ -55,6 +69,10 @@ class PlacementAfterLossTest {
         rig.run(300);
 
         assertThat(rig.leader().status().problems()).isEmpty();
+    }
+
+    private void demandEqualShares() {
+        assertThat(rig.bins()).containsExactlyInAnyOrder(82, 83, 83);
     }
 
     private void acceptALoss() {

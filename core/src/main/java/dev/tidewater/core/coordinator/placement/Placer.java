@@ -46,7 +46,8 @@ public final class Placer {
 
     private static final double BUSIER = 0.1;
 
-    private record Orphans(Lane lane, BinSet bins) {}
+    /// @param evenOut whether they go to the writers with the fewest bins, even if one then has to load them all
+    private record Orphans(Lane lane, BinSet bins, boolean evenOut) {}
 
     private final Layout layout;
     private final Roster roster;
@@ -74,11 +75,13 @@ public final class Placer {
         boolean share = startupGate.isCold() && hasNewcomer(takers);
         List<Orphans> left = new ArrayList<>();
         for (Lane lane : lanes) {
-            if (lane.ownerless().equals(lane.ledger().all())
-                    && (lane.ledger().generation() == 0 || startupGate.isCold())) {
+            // An accepted loss leaves a lane so, and its former owners short of their shares.
+            boolean isVacant = lane.ownerless().equals(lane.ledger().all());
+            if (isVacant && (lane.ledger().generation() == 0 || startupGate.isCold())) {
                 placeRanges(lane, firstTakers(layout.stage(lane.id().stage()), takers));
             } else {
-                left.add(new Orphans(lane, toWitnesses(lane, toFollowers(lane, lane.ownerless()), takers)));
+                BinSet rest = toWitnesses(lane, toFollowers(lane, lane.ownerless()), takers);
+                left.add(new Orphans(lane, rest, share || isVacant));
             }
             for (Member holder : List.copyOf(lane.holders())) {
                 String doom = holder.doom();
@@ -88,7 +91,7 @@ public final class Placer {
                     }
                     BinSet rest = toFollowers(lane, holder.holding(lane.id()).newest());
                     rest = toWitnesses(lane, rest, takers);
-                    left.add(new Orphans(lane, toSuccessor(lane, rest, holder, takers, share)));
+                    left.add(new Orphans(lane, toSuccessor(lane, rest, holder, takers, share), share));
                 }
             }
         }
@@ -102,7 +105,7 @@ public final class Placer {
             LaneId lane = orphans.lane().id();
             List<Member> roomy = withDiskToSpare(takers, heldBytes, loads.bytes(lane, orphans.bins()));
             roomy.forEach(taker -> addHeld(heldBytes, taker, lane, -1));
-            spread(orphans.lane(), orphans.bins(), share ? roomy : withTimeToSpare(roomy), share);
+            spread(orphans.lane(), orphans.bins(), share ? roomy : withTimeToSpare(roomy), orphans.evenOut());
             roomy.forEach(taker -> addHeld(heldBytes, taker, lane, 1));
         }
     }
@@ -248,7 +251,7 @@ public final class Placer {
     }
 
     /// Tops up the writers with the fewest of the stage's bins, favouring those that read the lane anyway.
-    private void spread(Lane lane, BinSet orphans, List<Member> takers, boolean toNewcomers) {
+    private void spread(Lane lane, BinSet orphans, List<Member> takers, boolean evenOut) {
         if (orphans.isEmpty() || takers.isEmpty()) {
             return;
         }
@@ -256,9 +259,13 @@ public final class Placer {
         int size = orphans.size();
         Stage stage = layout.stage(lane.id().stage());
         int laneCost = Math.ceilDiv(stage.lanes() * stage.binsPerLane(), takers.size() * LANES_PER_SHARE);
+        // A writer that has just been replaced is yet to be evicted, and its bins will go to its successor.
+        Map<Slot, Integer> ownedBySlot = roster.members().stream()
+                .filter(member -> !member.isDoomed())
+                .collect(Collectors.toMap(Member::slot, member -> member.ownedIn(stage.index()), Integer::sum));
         List<Candidate> chosen = takers.stream()
                 .map(taker -> {
-                    int owned = taker.ownedIn(lane.id().stage());
+                    int owned = ownedBySlot.getOrDefault(taker.slot(), 0);
                     boolean reads = taker.holdings().containsKey(lane.id());
                     return new Candidate(
                             taker,
@@ -272,7 +279,7 @@ public final class Placer {
                 .toList();
         int[] counts = chosen.stream().mapToInt(Candidate::owned).toArray();
         // After a failure, output resumes only when the writer that takes the most has loaded them.
-        int most = toNewcomers ? size : Math.ceilDiv(size, counts.length);
+        int most = evenOut ? size : Math.ceilDiv(size, counts.length);
         for (int bin = 0; bin < size; bin++) {
             int least = -1;
             for (int i = 0; i < counts.length; i++) {
