@@ -6,52 +6,159 @@ import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.state.RealStore;
-import dev.tidewater.testing.KnownBug;
-import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A power cut takes the store's latest files and the workers' disks. The lane's first record has been trimmed.
 class DoubleLossTest {
+    /// Long enough for a reserve to be taken, and to replace all older ones.
+    private static final int RENEWAL_SECONDS = 660;
+
+    private final Scene scene =
+            new Scene(DamagedStoreTest.realState(Setup.standard(2, 1).withStandbys(0)));
+    private final RealStore store = (RealStore) scene.world.store();
+
+    @BeforeEach
+    void start() {
+        Janitor.employ(scene.cluster, _ -> {}, 1);
+        scene.pass(5);
+        send("a", 30);
+        scene.source.trim(1);
+    }
+
+    @AfterEach
+    void stop() {
+        scene.close();
+    }
+
     @Test
     void binsGoBackToTheirReserve() {
-        assertThat(outputAfterCut(false)).last().isEqualTo("d 4");
+        Runnable cut = store.stopSyncing();
+        send("b", 25);
+        send("c", 5);
+
+        restartAfter(cut);
+        send("d", 90);
+
+        assertThat(scene.output()).containsExactly("a 1", "b 2", "c 3", "d 4");
+    }
+
+    /// In the longer time, the lost input reaches the checkpoints.
+    @ParameterizedTest
+    @ValueSource(ints = {5, 60})
+    void theyDoSoIfKafkaHasLostItsEndToo(int lostSeconds) {
+        Runnable cut = store.stopSyncing();
+        send("b", 25);
+        long end = scene.source.end();
+        send("c", lostSeconds);
+
+        restartAfter(cut, () -> scene.world.brokers().goBack(scene.source, end));
+        scene.acceptLosses();
+        send("d", 90);
+
+        assertThat(scene.output()).containsExactly("a 1", "b 2", "c 3", "d 3");
     }
 
     @Test
-    @KnownBug(id = "kept-2", failsWith = "output since the cut")
-    void theyDoSoIfKafkaHasLostItsEndToo() {
-        assertThat(outputAfterCut(true)).as("output since the cut").last().isEqualTo("d 3");
+    void anEarlierLossDoesNotSpoilALaterReserve() {
+        loseAndAccept("lost");
+        send("b", RENEWAL_SECONDS);
+        Runnable cut = store.stopSyncing();
+        send("c", 25);
+        long end = scene.source.end();
+        send("lost too", 5);
+
+        restartAfter(cut, () -> scene.world.brokers().goBack(scene.source, end));
+        scene.acceptLosses();
+        send("d", 90);
+
+        assertThat(scene.output()).containsExactly("a 1", "lost 2", "b 3", "c 4", "lost too 5", "d 5");
     }
 
-    private static List<String> outputAfterCut(boolean doesKafkaLose) {
-        try (Scene scene =
-                new Scene(DamagedStoreTest.realState(Setup.standard(2, 1).withStandbys(0)))) {
-            Janitor.employ(scene.cluster, _ -> {}, 1);
-            scene.pass(5);
-            scene.send("key", "a");
-            scene.pass(30);
-            scene.source.trim(1);
-            Runnable cut = ((RealStore) scene.world.store()).stopSyncing();
-            scene.send("key", "b");
-            scene.pass(25);
-            long end = scene.source.end();
-            scene.send("key", "c");
-            scene.pass(5);
-
-            scene.cluster.nodes().forEach(Node::kill);
-            cut.run();
-            scene.cluster.workers().forEach(worker -> worker.drive().wipe());
-            if (doesKafkaLose) {
-                scene.world.brokers().goBack(scene.source, end);
-            }
-            scene.cluster.nodes().forEach(Node::start);
-            scene.pass(20);
-            if (doesKafkaLose) {
-                scene.acceptLosses();
-            }
-            scene.send("key", "d");
-            scene.pass(90);
-            return scene.output();
+    @Test
+    void aReserveOfLostInputIsNotUsedThoughTheLaneHasGrownPastIt() {
+        long end = scene.source.end();
+        send("lost", RENEWAL_SECONDS);
+        Runnable cut = store.stopSyncing();
+        send("lost too", 25);
+        long formerEnd = scene.source.end();
+        scene.world.brokers().goBack(scene.source, end);
+        scene.pass(10);
+        scene.acceptLosses();
+        while (scene.source.end() <= formerEnd) {
+            scene.send("other", "new");
         }
+        scene.pass(25);
+
+        restartAfter(cut);
+
+        demandThatBinsWait();
+    }
+
+    @Test
+    void norIfItHadDoneSoBeforeTheLossWasNoticed() {
+        long end = scene.source.end();
+        send("lost", RENEWAL_SECONDS);
+        Runnable cut = store.stopSyncing();
+        send("lost too", 25);
+        send("lost last", 25);
+        long formerEnd = scene.source.end();
+
+        restartAfter(cut, () -> {
+            scene.world.brokers().goBack(scene.source, end);
+            while (scene.source.end() <= formerEnd) {
+                scene.send("other", "new");
+            }
+        });
+        scene.acceptLosses();
+
+        demandThatBinsWait();
+    }
+
+    @Test
+    void noReserveTakesBackLostInputThatLaterAnswersHaveCounted() {
+        Runnable cut = store.stopSyncing();
+        loseAndAccept("lost");
+        send("b", 25);
+        assertThat(scene.output()).endsWith("b 3");
+
+        restartAfter(cut);
+
+        demandThatBinsWait();
+    }
+
+    private void demandThatBinsWait() {
+        send("last", 90);
+        assertThat(scene.output()).noneMatch(output -> output.startsWith("last"));
+        assertThat(scene.problems())
+                .anyMatch(problem -> problem.contains("corrupt or gone in the store"))
+                .noneMatch(problem -> problem.contains("accept-loss"));
+    }
+
+    /// It has reached the checkpoints by then, so its effect stays.
+    private void loseAndAccept(String value) {
+        long end = scene.source.end();
+        send(value, 60);
+        scene.world.brokers().goBack(scene.source, end);
+        scene.pass(10);
+        scene.acceptLosses();
+    }
+
+    private void send(String value, int seconds) {
+        scene.send("key", value);
+        scene.pass(seconds);
+    }
+
+    private void restartAfter(Runnable... harms) {
+        scene.cluster.nodes().forEach(Node::kill);
+        scene.cluster.workers().forEach(worker -> worker.drive().wipe());
+        for (Runnable harm : harms) {
+            harm.run();
+        }
+        scene.cluster.nodes().forEach(Node::start);
+        scene.pass(20);
     }
 }

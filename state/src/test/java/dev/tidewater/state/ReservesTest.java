@@ -75,7 +75,7 @@ class ReservesTest extends OnFakeTime {
 
     private static Reserve reserveOf(CheckpointId id) {
         Checkpoint checkpoint = new Checkpoint(id, id.sequence(), 0, List.of(), List.of());
-        return new Reserve(0, List.of(new Reserve.Part(BinSet.of(0), checkpoint)));
+        return new Reserve(0, 0, List.of(new Reserve.Part(BinSet.of(0), checkpoint)));
     }
 
     private List<CheckpointId> manifests() throws IOException {

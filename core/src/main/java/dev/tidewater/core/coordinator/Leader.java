@@ -327,10 +327,8 @@ public final class Leader {
 
     private void recall(Lane lane, List<Reserve> reserves) {
         if (lane.isSettled() && lane.ledger().format() >= LedgerRecord.Recalled.FORMAT) {
-            reserves.stream()
-                    .filter(reserve -> reserve.acceptedMs() == Needs.acceptedMs(context))
-                    .forEach(reserve ->
-                            lane.recall(reserve, id -> context.store().isDamaged(lane.id(), id)));
+            reserves.forEach(reserve -> lane.recall(
+                    reserve, Needs.acceptedMs(context), id -> context.store().isDamaged(lane.id(), id)));
         }
     }
 

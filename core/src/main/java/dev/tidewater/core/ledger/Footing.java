@@ -62,7 +62,7 @@ public record Footing(
     /// A version's record may be among the lost ones. Bins that had not met it would get a later time for it than the
     /// others, though a lane has one time for each version. One that follows a version which no checkpoint names is
     /// left to its record, since a bin that knew it would ignore the one before.
-    private Checkpoint knowingAllVersions(Checkpoint checkpoint) {
+    Checkpoint knowingAllVersions(Checkpoint checkpoint) {
         List<JobVersion> known = new ArrayList<>(checkpoint.versions());
         checkpoints()
                 .flatMap(other -> other.versions().stream())

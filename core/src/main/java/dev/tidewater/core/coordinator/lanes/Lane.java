@@ -4,6 +4,7 @@ import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.ledger.BinStatus;
+import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerCodec;
@@ -247,10 +248,16 @@ public final class Lane {
     }
 
     /// Offers a reserve's checkpoints to the bins whose current one is damaged.
-    public void recall(Reserve reserve, Predicate<CheckpointId> isDamaged) {
+    ///
+    /// @param acceptedMs see [Reserve#acceptedMs]
+    public void recall(Reserve reserve, long acceptedMs, Predicate<CheckpointId> isDamaged) {
         for (LaneLedger.Group group : ledger().groups()) {
-            if (isDamaged.test(group.status().current().id())) {
-                for (Reserve.Part part : reserve.parts()) {
+            Checkpoint current = group.status().current();
+            if (isDamaged.test(current.id())) {
+                Reserve usable = reserve.acceptedMs() == acceptedMs
+                        ? reserve
+                        : reserve.afterLosses(ledger().footing(), id.index(), current);
+                for (Reserve.Part part : usable.parts()) {
                     BinSet bins = part.bins().intersect(group.bins());
                     if (!bins.isEmpty() && group.status().gainsByRecalling(part.checkpoint())) {
                         decide(new LedgerRecord.Recalled(term, bins, part.checkpoint()));
