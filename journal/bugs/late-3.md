@@ -17,5 +17,10 @@
 ## Still open
 
 With no last checkpoint, nothing that is left says which records were copied in the second after the last progress. One that is stamped in that second is taken for a second copy, and is dropped if it is new.
-A late record from before that progress is dropped if the lane had yet to apply it. An exact answer needs each copy's time in a second log before the copy is sent.
+A late record from before that progress is dropped if the lane had yet to apply it.
+
+No rule at the acceptance is exact. Take a record beyond the last progress, whose stamp the exchange's frontier has passed. In one run it came in time, and the later stage has counted it. In another it came after the loss.
+The bridged topic, the ledger and what is left of the home lane are the same in both, and the exchange's records do not name their originals. Sending it on is wrong in the first run, and dropping it in the second.
+[K2-49](K2-49.md) has what came of waiting and of refusing, and what a second log would give.
+
 `AcceptedLossTest.aLaterStageCountsInputThatIsLateByLittleThoughItsSenderHasEnded` is expected to fail.

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -489,6 +490,41 @@ class AcceptedLossTest {
     @KnownBug(id = "record-3", failsWith = "a misplaced event that survives")
     void aMisplacedEventWhoseCopyIsLostCountsOnceThoughItsOwnerHasEnded() {
         demandOneCountOfAMisplacedEvent(true);
+    }
+
+    @Test
+    @KnownBug(id = "record-3", failsWith = "the count after a later copy")
+    void aMisplacedEventWhoseCopyIsLostCountsThoughALaterOneHasReachedItsLane() {
+        try (Scene wide = new Scene(Setup.standard(2, 1).withStandbys(1), 2)) {
+            SimPartition other = wide.world.input(new LaneId(0, 1));
+            String key = keyOfFirstLane(wide);
+            Consumer<String> misplace = value -> {
+                other.produce(new Stored.Payload(key.getBytes(UTF_8), value.getBytes(UTF_8), Map.of()));
+                wide.await(() -> wide.output().stream().anyMatch(output -> output.startsWith(value)));
+            };
+            wide.pass(15);
+            misplace.accept("first");
+            long end = wide.source.end();
+            misplace.accept("lost");
+            misplace.accept("later");
+            Stored.Payload later = wide.source.records().stream()
+                    .map(Stored::payload)
+                    .filter(payload -> payload.key() != null)
+                    .toList()
+                    .getLast();
+            wide.cluster.workers().forEach(Node::kill);
+            wide.world.brokers().goBack(wide.source, end);
+            wide.source.produce(later);
+            wide.cluster.workers().forEach(Node::start);
+            wide.pass(20);
+
+            wide.acceptLosses();
+            wide.send(key, "last");
+            wide.pass(10);
+
+            assertThat(wide.output()).anyMatch(output -> output.startsWith("last"));
+            assertThat(wide.output()).as("the count after a later copy").endsWith("last 4");
+        }
     }
 
     private static void demandOneCountOfAMisplacedEvent(boolean doWorkersEnd) {
