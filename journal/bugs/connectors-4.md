@@ -5,9 +5,16 @@ See [core-4](core-4.md), which has the same cause.
 A bridge rejected a record of more than 1,000,000 bytes, although a source takes 4 MiB. In a job that is created now it copies up to 4 MiB too. The cost is that `JOB.bridge.TOPIC` needs a source's
 `max.message.bytes`. `FerryTest.aRecordThatASourceWouldTakeIsCopiedWhole` shows it.
 
-The script that found it sends 5,000,000 bytes to a source and demands that they count, so it still shows. That is over the one limit for all input, and gets a reject with its offset.
+The script that found it sends 5,000,000 bytes to a source and demands that they count, so it still shows. That is over the limit, and gets a reject with the limit and its offset, and `verify` passes.
+Compression can pass any limit, so the script was replaced by one that demands this of a source and a bridge, and that all up to 4 MiB counts. The bridge fails it, by its reason.
 
 ## Still open
 
 An older job's bridge keeps its limit. A record's copy and its reject can be up to different lanes of the bridge, which have no versions. If they raised the limit at different moments, a record could get neither,
 which is worse than a reject that names it. `FerryTest.alsoInAnOlderJob` is expected to fail.
+
+No fix was built. It needs one recorded offset for each bridged partition, past all that any older release has copied, which every lane of the bridge waits for and `verify` reads.
+A time would not do, since two copies of a record can have different times. The limit of `JOB.bridge.TOPIC` would have to rise first.
+
+A bridge's reject has the offset, but says "the key is null or empty, or the record is too large to copy". The bridge has to mark the copy that stands for a large record.
+`OddInputsTest.theRejectOfABridgedRecordGivesTheLimitThatItPassed` is expected to fail.

@@ -17,6 +17,7 @@ import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.core.wire.Signer;
@@ -35,6 +36,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// Inputs that a job does not handle rightly yet. Every record has the key "a", whose home is the first of two lanes.
@@ -220,6 +222,29 @@ class OddInputsTest {
                     .singleElement()
                     .asString()
                     .endsWith("(it comes from offset 1 of right-" + partition + ")");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1000000", "4, 4194304"})
+    @KnownBug(id = "connectors-4", failsWith = "or the record is too large to copy")
+    void theRejectOfABridgedRecordGivesTheLimitThatItPassed(int format, int limit) {
+        try (Run run = new Run(
+                new JobSpec(1, 1, 1, 1, "secret", Map.of("in", List.of(0L)), format),
+                flow -> flow.bridge("in", TEXT, TEXT)
+                        .map(value -> "" + value.length())
+                        .sink("out", TEXT))) {
+            run.send("in", 0, "x".repeat(limit - 1), Map.of());
+            run.send("in", 0, "x".repeat(limit), Map.of());
+            run.world
+                    .brokers()
+                    .partition(new Partition("in", 0))
+                    .produce(new Payload(null, null, Map.of(Topic.TOO_LARGE_HEADER, new byte[0])));
+            run.pass(20);
+
+            String reason = "the record has more than %d bytes; see offset %d of the bridged topic's partition 0";
+            assertThat(run.read("out")).containsExactly("" + (limit - 1));
+            assertThat(run.reasons()).containsExactly(reason.formatted(limit, 1), reason.formatted(limit, 2));
         }
     }
 
