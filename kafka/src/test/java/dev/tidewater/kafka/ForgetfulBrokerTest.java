@@ -139,7 +139,8 @@ class ForgetfulBrokerTest {
                     .isEqualTo(isSentAgain);
             rig.freeze(writer);
             KafkaLog reader = rig.open();
-            assertThat(rig.readAll(reader, partition, 0)).hasSize(isSentAgain ? 2 : 1);
+            assertThat(rig.readAll(reader, partition, 0))
+                    .isEqualTo(isSentAgain ? List.of("first", "held up") : List.of("first"));
 
             rig.forgetProducers(partition, Duration.ofMillis(100));
             link.deliverLate("held up");
