@@ -20,12 +20,25 @@ An old disk passed as current if its broker had not restarted since the copy. Be
 - **Cost.** If the third broker was away, and then one of the others loses its disk, a start without a quorum takes `go-on-without`. It used to heal.
 - **Tests.** `ColdStartTest.twoBadDisksBesideALaggingThirdWait` and `LostDiskTest.anOldDiskAndAnEmptyOneWaitBesideALaggingThird`.
 
+## An old disk that joins a running quorum
+
+That rule does not apply while a quorum runs, so an old disk joined unseen, and counted as a witness if a second disk was lost before it had caught up.
+
+- **Fix.** The leader remembers how far each controller has fetched, and a controller syncs before it fetches on. A disk that ends before that is marked as old.
+- **Cost.** If a second disk is lost before the marked one is in sync, a partition with no leader waits.
+- **Test.** `LostDiskTest.aDiskThatIsOlderThanTheLeaderRemembersIsMarkedAndHeals`.
+
 ## Still open
 
 Records are lost if two brokers get bad disks, and the two latest of the three disks are from the same moment. Say C stops at time T, A gets a copy from T, and B an empty disk.
 Every byte is then as after a power cut at T that destroyed B's disk, which must heal. With a copy from T on B too, it is as after a plain power cut. No rule on the disks can tell these apart, short of waiting at every start.
 `CatchUpTest.anOldDiskAndAnEmptyOneLoseNothingBesideALaggingThird` has that state, and is expected to fail.
 
-The new rule also does not apply while a quorum runs. An old disk that joins it unseen, and has not caught up when a second disk is lost, still counts as a witness. That was not run on brokers.
-`CatchUpTest.anOldDiskThatHasJoinedAQuorumIsNoWitnessUntilItHasCaughtUp` puts that state to the rules, and is expected to fail.
-Marking every disk that joins as bad until it is in sync would close it, and was not built. The third controller joins at every start of a cluster, so one empty disk would then count as two bad ones, and no longer heal.
+An old disk also still joins unseen if there has been an election since its broker stopped, as when that broker led, or if the copy is from after its last fetch.
+`CatchUpTest.anOldDiskThatHasJoinedAQuorumIsNoWitnessUntilItHasCaughtUp` puts the first state to the rules, and is expected to fail. It was not run on brokers.
+
+No rule closes that wholly. Say C lags, A is killed at T and rejoins, and B loses its disk. That must heal from A. Now let A acknowledge one more record with B just after T, before its next fetch or heartbeat,
+and come back on a copy from T. Only B knew the difference. Two rules were considered, and not built:
+
+- **Mark every disk that joins until it is in sync.** It loses nothing, but in the first history one empty disk beside two whole ones no longer heals.
+- **Mark a disk that ends long before its broker was fenced.** It would catch older copies after an election. But fencing is late after any election or stop of the cluster, so it would also mark whole disks.

@@ -16,8 +16,11 @@
   There the log is only cut at the gap, and filled again like any short copy. In 12 real power cuts, five copies of an unsynced topic had one, and no log was set aside.
 - **Tests.** `DamagedLogTest.aSegmentThatIsLostWithItsIndexesIsNoticed`, and the cases after it. With every file of the oldest segment deleted, the script lost none of 1,535 records.
 
-## Still open
+## A compacted log's later segment
 
-A compacted log's later segment that is lost with its indexes looks like compaction. None of a job's own topics is compacted, but Kafka's for offsets and transactions are.
-The cleaner's note of how far it got does not help, since a follower copies gaps that its own cleaner never made. A fix needs a list of the segments that is synced at each change.
-`DamagedLogTest.aCompactedLogsLaterSegmentThatIsLostWithItsIndexesIsNoticed` is expected to fail.
+That loss looks like compaction, and Kafka's topics for offsets and transactions are compacted. The cleaner's note of how far it got does not help, since a follower copies gaps that its own cleaner never made.
+
+- **Fix.** `SegmentList` has Kafka keep a synced list of such a log's segments and their sizes. `Segments` takes one that is gone or shorter for a gap.
+  A list that lacks a segment is out of date, and is ignored. So a loss from before a log's first start with this release is not noticed.
+- **Cost.** Two syncs whenever a compacted log gains or loses a segment. That was not timed. By reading, a crash amid compaction and a second amid its recovery can have a sound log set aside and copied anew.
+- **Tests.** `DamagedLogTest.aCompactedLogsLaterSegmentThatIsLostWithItsIndexesIsNoticed` and the two after it. `RunningDamageTest` checks the list that a real broker keeps.

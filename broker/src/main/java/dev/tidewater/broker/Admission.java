@@ -71,7 +71,7 @@ final class Admission {
                         .stream()
                         .flatMap(Optional::stream)
                         .max(Comparator.comparingInt(Quorum::epoch));
-        return quorum.isPresent() ? isLive(quorum.get()) && join(quorum.get().leader()) : startCold();
+        return quorum.isPresent() ? isLive(quorum.get()) && join(quorum.get()) : startCold();
     }
 
     /// Whether the others have committed something new without this broker. Both of them then have all the metadata
@@ -86,7 +86,8 @@ final class Admission {
     }
 
     /// Once the cluster has fenced this broker, Kafka has it catch up on each partition with a leader before it counts.
-    private boolean join(int leader) throws NotYet, IOException, InterruptedException {
+    private boolean join(Quorum quorum) throws NotYet, IOException, InterruptedException {
+        int leader = quorum.leader();
         View view = KafkaCalls.view(members.brokers().get(leader));
         String own = disk.clusterId();
         if (own != null && !own.equals(view.clusterId())) {
@@ -98,6 +99,7 @@ final class Admission {
             throw new NotYet("The cluster still counts on an earlier process of this broker.");
         }
         keepLack(members.peer(leader).reached().judge(members.self(), members.voters(), door.report()));
+        keepLack(quorum.reached().judge(members.self(), members.voters(), door.report()));
         format(view.clusterId());
         // The marker would have Kafka count on this disk, which may have lost records since.
         disk.forgetCleanShutdown();

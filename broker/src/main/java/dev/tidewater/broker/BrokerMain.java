@@ -64,6 +64,15 @@ public final class BrokerMain {
 
     /// It comes before any use of Kafka's logs in this process.
     static void patchKafka() throws IOException, IllegalAccessException {
+        IndexLookups.install();
+        AbortedEntries.install();
+        KafkaPatch.install(
+                "LocalLog",
+                SegmentList.AT_OPENING,
+                SegmentList.AT_NEW_SETTINGS,
+                SegmentList.AT_ADDING,
+                SegmentList.AT_REMOVING,
+                IndexLookups.AT_OPENING);
         KafkaPatch.install("UnifiedLog", AppendSync.PATCH, EpochSync.PATCH);
         SequenceGaps.install();
     }

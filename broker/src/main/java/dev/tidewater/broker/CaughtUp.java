@@ -1,12 +1,9 @@
 package dev.tidewater.broker;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import org.apache.kafka.common.utils.Utils;
 
 /// The file that keeps a disk which was found empty or damaged from passing as whole, until its broker is in sync.
 record CaughtUp(Path dir) {
@@ -15,8 +12,7 @@ record CaughtUp(Path dir) {
 
     /// What was last denied, unless the broker has caught up since.
     Optional<String> lack() throws IOException {
-        Path file = dir.resolve(FILE);
-        String text = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8).strip() : "";
+        String text = Notes.read(dir.resolve(FILE));
         return text.startsWith(NO) ? Optional.of(text.substring(NO.length())) : Optional.empty();
     }
 
@@ -29,9 +25,6 @@ record CaughtUp(Path dir) {
     }
 
     private void write(String text) throws IOException {
-        Path draft = Files.createDirectories(dir).resolve(FILE + ".tmp");
-        Files.writeString(draft, text + "\n");
-        Utils.flushFileIfExists(draft);
-        Utils.atomicMoveWithFallback(draft, dir.resolve(FILE));
+        Notes.write(Files.createDirectories(dir).resolve(FILE), text);
     }
 }

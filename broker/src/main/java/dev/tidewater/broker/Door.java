@@ -59,8 +59,15 @@ final class Door implements Closeable {
 
     Report report() throws IOException {
         MetadataLog metadata = disk.metadata();
+        LogEnd end = metadata.end();
         return new Report(
-                disk.clusterId(), admitted, disk.lack(), metadata.end(), metadata.election(), waivers.brokers());
+                disk.clusterId(),
+                admitted,
+                disk.lack(),
+                end,
+                Stall.at(disk, end),
+                metadata.election(),
+                waivers.brokers());
     }
 
     InetSocketAddress address() {

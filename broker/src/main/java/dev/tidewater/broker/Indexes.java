@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.record.internal.ControlRecordType;
@@ -13,6 +14,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.storage.internals.checkpoint.CleanShutdownFileHandler;
 import org.apache.kafka.storage.internals.log.LogFileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,19 +39,26 @@ final class Indexes {
 
     static void dropWrong(LogFiles files) throws IOException {
         Indexes indexes = new Indexes(files.start());
-        for (Path segment : files.files(LogFileUtils.LOG_FILE_SUFFIX)) {
-            if (!indexes.check(segment)) {
+        List<Path> segments = files.files(LogFileUtils.LOG_FILE_SUFFIX);
+        boolean stoppedCleanly =
+                Files.exists(files.dir().resolveSibling(CleanShutdownFileHandler.CLEAN_SHUTDOWN_FILE_NAME));
+        for (Path segment : segments) {
+            if (!indexes.check(segment, stoppedCleanly || !segment.equals(segments.getLast()))) {
                 return;
             }
         }
     }
 
     /// Returns false at a torn segment, and leaves it alone. A rebuild would cut it, but keep the segments after it.
-    private boolean check(Path segment) throws IOException {
+    ///
+    /// @param closed whether Kafka searches and expires the segment by its time index's last entry
+    private boolean check(Path segment, boolean closed) throws IOException {
         long base = LogFiles.base(segment);
         Path index = beside(segment, LogFileUtils.INDEX_FILE_SUFFIX);
-        Set<ByteBuffer> offsets = entries(index, OFFSET_BYTES);
-        Set<ByteBuffer> times = entries(beside(segment, LogFileUtils.TIME_INDEX_FILE_SUFFIX), TIME_BYTES);
+        Set<ByteBuffer> offsets = entries(read(index), OFFSET_BYTES);
+        ByteBuffer timeIndex = read(beside(segment, LogFileUtils.TIME_INDEX_FILE_SUFFIX));
+        Set<ByteBuffer> times = entries(timeIndex, TIME_BYTES);
+        long latest = RecordBatch.NO_TIMESTAMP;
         ByteBuffer aborted = read(beside(segment, LogFileUtils.TXN_INDEX_FILE_SUFFIX));
         boolean sound = true;
         int position = 0;
@@ -61,10 +70,13 @@ final class Indexes {
                         .putInt(last)
                         .putInt(position)
                         .flip());
-                times.remove(ByteBuffer.allocate(TIME_BYTES)
-                        .putLong(batch.maxTimestamp())
-                        .putInt(last)
-                        .flip());
+                if (batch.maxTimestamp() > latest) {
+                    latest = batch.maxTimestamp();
+                    times.remove(ByteBuffer.allocate(TIME_BYTES)
+                            .putLong(latest)
+                            .putInt(last)
+                            .flip());
+                }
                 sound &= follow(batch, aborted);
                 position += one.sizeInBytes();
             }
@@ -72,6 +84,7 @@ final class Indexes {
         if (position < Files.size(segment)) {
             return false;
         }
+        sound &= !closed || lastTime(timeIndex) == latest;
         if (!sound || aborted.hasRemaining() || !offsets.isEmpty() || !times.isEmpty()) {
             LOG.warn("The indexes of {} do not match it, and will be rebuilt", segment);
             Files.deleteIfExists(index);
@@ -117,9 +130,13 @@ final class Indexes {
         return false;
     }
 
+    private static long lastTime(ByteBuffer timeIndex) {
+        int at = timeIndex.limit() - TIME_BYTES;
+        return at < 0 ? RecordBatch.NO_TIMESTAMP : timeIndex.getLong(at);
+    }
+
     /// Without the zeros that fill an open index.
-    private static Set<ByteBuffer> entries(Path file, int size) throws IOException {
-        ByteBuffer all = read(file);
+    private static Set<ByteBuffer> entries(ByteBuffer all, int size) {
         ByteBuffer zeros = ByteBuffer.allocate(size);
         Set<ByteBuffer> entries = new HashSet<>();
         for (int at = 0; at < all.limit(); at += size) {

@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -28,7 +31,19 @@ final class KafkaCalls {
     private KafkaCalls() {}
 
     /// The metadata log, as a controller that takes itself for the leader sees it.
-    record Quorum(int leader, int epoch, long committed, long end) {}
+    ///
+    /// @param ends where each voter's synced copy ended when it last fetched, or -1 if it has not in this epoch
+    record Quorum(int leader, int epoch, long committed, Map<Integer, Long> ends) {
+        long end() {
+            return Collections.max(ends.values());
+        }
+
+        Reached reached() {
+            Map<Integer, Long> held = new HashMap<>(ends);
+            held.replaceAll((_, end) -> end - 1);
+            return new Reached(held);
+        }
+    }
 
     /// @param inSync includes the leader
     record PartitionState(Partition partition, int leader, List<Integer> inSync) {
@@ -59,9 +74,8 @@ final class KafkaCalls {
                                 log.leaderEpoch(),
                                 log.highWatermark(),
                                 log.currentVoters().stream()
-                                        .mapToLong(ReplicaState::logEndOffset)
-                                        .max()
-                                        .orElseThrow()))
+                                        .collect(
+                                                Collectors.toMap(ReplicaState::replicaId, ReplicaState::logEndOffset))))
                         .findFirst();
     }
 

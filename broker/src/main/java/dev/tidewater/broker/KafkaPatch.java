@@ -1,5 +1,6 @@
 package dev.tidewater.broker;
 
+import static java.lang.constant.ConstantDescs.CD_void;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -9,6 +10,10 @@ import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -30,6 +35,28 @@ record KafkaPatch(String methods, Predicate<CodeElement> match, int places, Cons
             MethodHandles.privateLookupIn(LogConfig.class, MethodHandles.lookup())
                     .defineClass(bytes);
         }
+    }
+
+    /// Names a class of that package without loading it.
+    static ClassDesc type(String className) {
+        return ClassDesc.of(LogConfig.class.getPackageName(), className);
+    }
+
+    /// Has a method that returns nothing end by passing its object, a `patched`, to `owner`'s static `hook`.
+    static KafkaPatch atEnd(String method, ClassDesc patched, ClassDesc owner, String hook) {
+        return new KafkaPatch(
+                method,
+                ReturnInstruction.class::isInstance,
+                1,
+                code -> code.aload(0)
+                        .invokestatic(owner, hook, MethodTypeDesc.of(CD_void, patched))
+                        .return_());
+    }
+
+    static Predicate<CodeElement> calls(ClassDesc owner, String method) {
+        return element -> element instanceof InvokeInstruction call
+                && call.owner().asSymbol().equals(owner)
+                && call.name().equalsString(method);
     }
 
     private byte[] apply(String className, byte[] bytes) {

@@ -2,9 +2,9 @@ package dev.tidewater.broker;
 
 import java.util.Map;
 
-/// What one broker's metadata proves of the others' disks.
+/// What one broker's metadata, or the leader's memory, proves of the others' disks.
 ///
-/// @param offsets see [MetadataLog#reached]
+/// @param offsets for each broker, one that its copy of the metadata is known to have held
 record Reached(Map<Integer, Long> offsets) {
     /// The report, with a lack if its disk is older than that. Only a controller syncs its copy of the metadata.
     Report judge(int broker, int voters, Report report) {
@@ -15,6 +15,7 @@ record Reached(Map<Integer, Long> offsets) {
                         report.running(),
                         "is older than the one that it last ran on",
                         report.metadata(),
+                        report.stalledAt(),
                         report.election(),
                         report.waived())
                 : report;

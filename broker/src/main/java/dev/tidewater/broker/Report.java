@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /// @param running whether it has been admitted, so that Kafka runs or is about to
 /// @param lack see [Disk#lack]
 /// @param metadata the end of its copy of Kafka's metadata log
+/// @param stalledAt see [Stall#at]
 /// @param election the latest epoch of the controllers' elections that it knows of
 /// @param waived the brokers that an operator has told it to go on without
 record Report(
@@ -17,15 +18,16 @@ record Report(
         boolean running,
         @Nullable String lack,
         LogEnd metadata,
+        long stalledAt,
         int election,
         Set<Integer> waived) {
     static final String EMPTY = "is empty";
 
     private static final long LEVEL_MS = 5_000;
     /// What an idle cluster appends in that time.
-    private static final long LEVEL_RECORDS = 10;
+    static final long LEVEL_RECORDS = 10;
 
-    /// Earlier releases send neither `lack` nor `waived`.
+    /// Earlier releases send no `lack`, `stalledAt` or `waived`.
     Report {
         lack = clusterId == null && lack == null ? EMPTY : lack;
         waived = Set.copyOf(Objects.requireNonNullElse(waived, Set.of()));
@@ -40,6 +42,11 @@ record Report(
     /// Whether the cluster went on for a while after this disk was last written. The times alone do not say, since a
     /// new leader's first record may follow a long stop.
     boolean stoppedBefore(Report latest) {
-        return !isLevelWith(latest) && Math.abs(latest.metadata.offset() - metadata.offset()) > LEVEL_RECORDS;
+        boolean hasAllCommitted = latest.stalledAt > 0
+                && metadata.batchEpoch() == latest.metadata.batchEpoch()
+                && metadata.offset() >= latest.stalledAt;
+        return !hasAllCommitted
+                && !isLevelWith(latest)
+                && Math.abs(latest.metadata.offset() - metadata.offset()) > LEVEL_RECORDS;
     }
 }

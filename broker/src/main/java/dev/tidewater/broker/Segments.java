@@ -1,21 +1,27 @@
 package dev.tidewater.broker;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /// Reads a whole log, and throws if it lacks anything but its end. Comparing ends would not show that. Kafka would take
 /// the log for a trimmed or compacted one, and as its leader hand it on as such.
 final class Segments {
     /// A segment or one of its indexes, also after Kafka has renamed it.
     private static final String ANY_PART = "(log|index|timeindex)(\\..+)?";
+
+    private static final String ANY_LOG = "log(\\..+)?";
 
     private final LogFiles files;
     private final NavigableSet<Long> bases;
@@ -49,7 +55,7 @@ final class Segments {
     /// them. Compaction keeps the first segment's name.
     private void checkNames() throws IOException {
         NavigableSet<Long> orphans = named(files, "(time)?index");
-        orphans.removeAll(named(files, "log(\\..+)?"));
+        orphans.removeAll(named(files, ANY_LOG));
         if (!orphans.isEmpty()) {
             throw new IOException("the segment at offset " + orphans.first() + " is missing");
         }
@@ -65,8 +71,8 @@ final class Segments {
         if (afterTorn != null && afterTorn <= recoveryPoint) {
             throw new IOException("a batch after offset " + next + " is damaged");
         }
-        Long afterGap = unjoined.ceiling(0L);
-        if (afterGap == null || afterGap > torn.orElse(Long.MAX_VALUE) || compacted || wasCompacted) {
+        Long afterGap = compacted || wasCompacted ? afterListedLoss() : unjoined.ceiling(0L);
+        if (afterGap == null || afterGap > torn.orElse(Long.MAX_VALUE)) {
             return List.of();
         }
         if (afterGap <= recoveryPoint) {
@@ -75,6 +81,22 @@ final class Segments {
         return files.files("").reversed().stream()
                 .filter(file -> isNamed(file, ".+") && LogFiles.base(file) >= afterGap)
                 .toList();
+    }
+
+    /// The segment after the first one that is gone, or shorter than its [SegmentList] says. A list that lacks a
+    /// segment is out of date, as after a run of a plain Kafka.
+    private @Nullable Long afterListedLoss() throws IOException {
+        NavigableMap<Long, Long> listed = SegmentList.read(files.dir());
+        if (!listed.keySet().containsAll(bases)) {
+            return null;
+        }
+        NavigableMap<Long, Long> lost = new TreeMap<>(listed.tailMap(files.start(), true));
+        for (Path file : files.files("")) {
+            if (isNamed(file, ANY_LOG) && Files.size(file) >= lost.getOrDefault(LogFiles.base(file), 0L)) {
+                lost.remove(LogFiles.base(file));
+            }
+        }
+        return lost.isEmpty() ? null : bases.higher(lost.firstKey());
     }
 
     private void accept(MemoryRecords one) {

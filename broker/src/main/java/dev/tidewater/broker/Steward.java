@@ -17,12 +17,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Runs beside Kafka. It marks the disk once the broker has caught up, and ends waivers that have served. At the
-/// active controller it also finds leaders for the partitions that Kafka leaves without one.
+/// active controller it also finds leaders for the partitions that Kafka leaves without one, and notes a [Stall].
 final class Steward {
     private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     /// How long Kafka's own elections get.
     private static final long GRACE_NS = Duration.ofSeconds(5).toNanos();
+
+    private interface Task {
+        void run() throws IOException;
+    }
 
     private final Members members;
     private final Disk disk;
@@ -39,16 +43,25 @@ final class Steward {
     }
 
     void start() {
+        repeat(this::look);
+        if (members.self() < members.voters()) {
+            // On a thread of its own, since the other calls hang while there is no quorum.
+            Stall stall = new Stall(disk);
+            repeat(() -> stall.observe(KafkaCalls.quorum(members.doors().get(members.self()))));
+        }
+    }
+
+    private static void repeat(Task task) {
         Thread.ofPlatform().daemon().name("tidewater-steward").start(() -> {
             try {
                 while (true) {
                     Thread.sleep(INTERVAL);
                     try {
-                        look();
+                        task.run();
                     } catch (IOException e) {
                         LOG.debug("Kafka or a peer did not answer", e);
                     } catch (RuntimeException e) {
-                        LOG.warn("Cannot look after the partitions' leaders", e);
+                        LOG.warn("Cannot look after the cluster", e);
                     }
                 }
             } catch (InterruptedException e) {

@@ -33,8 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
 class CatchUpTest {
     private static final Partition PARTITION =
             new Partition("events", Uuid.randomUuid().toString(), 0, List.of(0, 1, 2));
-    private static final Report WHOLE = new Report("ours", false, null, LogEnd.NOTHING, 0, Set.of());
-    private static final Report EMPTY = new Report(null, false, null, LogEnd.NOTHING, 0, Set.of());
+    private static final Report WHOLE = new Report("ours", false, null, LogEnd.NOTHING, 0, 0, Set.of());
+    private static final Report EMPTY = new Report(null, false, null, LogEnd.NOTHING, 0, 0, Set.of());
 
     private final List<Disk> disks = new ArrayList<>();
     private final List<Door> doors = new ArrayList<>();
@@ -209,17 +209,20 @@ class CatchUpTest {
     }
 
     /// Broker 0 acknowledged "1b" with broker 1, and came back on a copy of its disk from second 10. It joined the
-    /// quorum at second 100, and has caught up on the metadata alone when broker 1 loses its disk.
+    /// quorum at second 100, whose leader had never heard from it. It has caught up on the metadata alone when
+    /// broker 1 loses its disk.
     @Test
     @KnownBug(id = "brokers-2", failsWith = "the log of the broker that had joined")
     void anOldDiskThatHasJoinedAQuorumIsNoWitnessUntilItHasCaughtUp() throws Exception {
         segment(0, 0, "1a");
         segment(2, 0, "1a");
-        Report old = new Report("ours", false, null, new LogEnd(20, 1, 1, 10_000), 1, Set.of());
-        String lack = new Reached(Map.of(0, 5L, 1, 6L, 2, 7L)).judge(0, 3, old).lack();
+        Report old = new Report("ours", false, null, new LogEnd(20, 1, 1, 10_000), 0, 1, Set.of());
+        Reached fetched = new KafkaCalls.Quorum(1, 2, 200, Map.of(0, -1L, 1, 200L, 2, 200L)).reached();
+        String lack = fetched.judge(0, 3, new Reached(Map.of(0, 5L, 1, 6L, 2, 7L)).judge(0, 3, old))
+                .lack();
         LogEnd now = new LogEnd(200, 1, 1, 100_000);
-        Report joined = new Report("ours", true, lack, now, 1, Set.of());
-        Report lagging = new Report("ours", true, null, now, 1, Set.of());
+        Report joined = new Report("ours", true, lack, now, 0, 1, Set.of());
+        Report lagging = new Report("ours", true, null, now, 0, 1, Set.of());
         try {
             catchUp(Map.of(0, joined, 1, EMPTY, 2, lagging));
         } catch (NotYet _) {
@@ -229,7 +232,7 @@ class CatchUpTest {
     }
 
     private static Report waiving(int broker) {
-        return new Report("ours", false, null, LogEnd.NOTHING, 0, Set.of(broker));
+        return new Report("ours", false, null, LogEnd.NOTHING, 0, 0, Set.of(broker));
     }
 
     private boolean catchUp() throws Exception {

@@ -3,28 +3,40 @@ package dev.tidewater.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidewater.testing.KnownBug;
+import dev.tidewater.broker.KafkaCalls.Quorum;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ColdStartTest {
-    private static final Report EMPTY = new Report(null, false, null, LogEnd.NOTHING, 0, Set.of());
+    private static final Report EMPTY = new Report(null, false, null, LogEnd.NOTHING, 0, 0, Set.of());
+
+    @TempDir
+    Path dir;
 
     /// A broker that stopped so many seconds into its cluster's life.
     private static Report stoppedAt(int second) {
-        return new Report("ours", false, null, new LogEnd(2L * second, 1, 1, second * 1_000L), 1, Set.of());
+        return new Report("ours", false, null, new LogEnd(2L * second, 1, 1, second * 1_000L), 0, 1, Set.of());
     }
 
     private static Report running(Report report) {
         return new Report(
-                report.clusterId(), true, report.lack(), report.metadata(), report.election(), report.waived());
+                report.clusterId(),
+                true,
+                report.lack(),
+                report.metadata(),
+                report.stalledAt(),
+                report.election(),
+                report.waived());
     }
 
     private static Report waiving(Report report, Integer... brokers) {
@@ -33,6 +45,7 @@ class ColdStartTest {
                 report.running(),
                 report.lack(),
                 report.metadata(),
+                report.stalledAt(),
                 report.election(),
                 Set.of(brokers));
     }
@@ -122,18 +135,60 @@ class ColdStartTest {
 
     @Test
     void aLeadersFirstRecordAfterALongStopIsNoSignOfOldDisks() {
-        Report elected = new Report("ours", false, null, new LogEnd(201, 2, 2, 9_000_000), 2, Set.of());
+        Report elected = new Report("ours", false, null, new LogEnd(201, 2, 2, 9_000_000), 0, 2, Set.of());
         assertThat(starters(Map.of(0, elected, 1, stoppedAt(100), 2, stoppedAt(100))))
                 .containsExactly(0, 1);
     }
 
     /// With a fetch timeout of 6 s, a leader appends for 9 s after it has lost both followers.
     @Test
-    @KnownBug(id = "logs-5", failsWith = "the brokers that start on three sound disks")
-    void whatALeaderAppendedWithoutAQuorumIsNoSignOfOldDisks() {
-        assertThat(starters(Map.of(0, stoppedAt(109), 1, stoppedAt(100), 2, stoppedAt(100))))
+    void whatALeaderAppendedWithoutAQuorumIsNoSignOfOldDisks() throws IOException {
+        assertThat(starters(Map.of(0, leader(109, 100, 108), 1, stoppedAt(100), 2, stoppedAt(100))))
                 .as("the brokers that start on three sound disks")
                 .containsExactly(0, 1);
+    }
+
+    @Test
+    void aStallExcusesOnlyWhatWasSeenToBeUncommitted() throws IOException {
+        Report lagging = stoppedAt(30);
+        assertThat(starters(Map.of(0, leader(109, 100, 108), 1, stoppedAt(99), 2, lagging)))
+                .as("a disk that lacks a committed record")
+                .isEmpty();
+        assertThat(starters(Map.of(0, leader(115, 100, 108), 1, stoppedAt(100), 2, lagging)))
+                .as("a log that goes on beyond the note")
+                .isEmpty();
+        Report otherEpoch = new Report("ours", false, null, new LogEnd(200, 0, 0, 100_000), 0, 1, Set.of());
+        assertThat(starters(Map.of(0, leader(109, 100, 108), 1, otherEpoch, 2, lagging)))
+                .as("a disk with another leader's records")
+                .isEmpty();
+    }
+
+    @Test
+    void aStallEndsWithACommitOrALaterEpoch(@TempDir Path own) throws IOException {
+        Disk disk = new Disk(List.of(own), own);
+        Stall stall = new Stall(disk);
+        stall.observe(quorum(100, 101));
+        stall.observe(quorum(100, 108));
+        stall.observe(Optional.empty());
+        assertThat(Stall.at(disk, stoppedAt(109).metadata())).isEqualTo(200);
+        assertThat(Stall.at(disk, new LogEnd(218, 2, 2, 109_000))).isZero();
+        stall.observe(quorum(109, 109));
+        assertThat(Stall.at(disk, stoppedAt(109).metadata())).isZero();
+    }
+
+    /// It had committed up to `stalled`, when it was last seen to lead.
+    private Report leader(int stopped, int stalled, int lastSeen) throws IOException {
+        Disk disk = new Disk(List.of(dir), dir);
+        Stall stall = new Stall(disk);
+        for (int second = stalled; second <= lastSeen; second++) {
+            stall.observe(quorum(stalled, second));
+        }
+        LogEnd end = stoppedAt(stopped).metadata();
+        return new Report("ours", false, null, end, Stall.at(disk, end), 1, Set.of());
+    }
+
+    private static Optional<Quorum> quorum(int committedSecond, int second) {
+        return Optional.of(new Quorum(0, 1, 2L * committedSecond, Map.of(0, 2L * second)));
     }
 
     @Test
@@ -167,7 +222,7 @@ class ColdStartTest {
 
     @Test
     void anotherClustersDiskDoesNotCount() {
-        Report stranger = new Report("theirs", false, null, stoppedAt(500).metadata(), 1, Set.of());
+        Report stranger = new Report("theirs", false, null, stoppedAt(500).metadata(), 0, 1, Set.of());
         Map<Integer, Report> heard = Map.of(0, stranger, 1, stoppedAt(9), 2, stoppedAt(9));
         heard.keySet()
                 .forEach(id -> assertThatThrownBy(() -> decide(id, heard)).hasMessageContaining("different clusters"));

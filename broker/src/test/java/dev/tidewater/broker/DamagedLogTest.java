@@ -3,8 +3,8 @@ package dev.tidewater.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,13 +81,29 @@ class DamagedLogTest {
     }
 
     @Test
-    @KnownBug(id = "disks-2", failsWith = "the lost segment is noticed")
     void aCompactedLogsLaterSegmentThatIsLostWithItsIndexesIsNoticed() throws IOException {
-        metadata(new ConfigRecord()
-                .setResourceName("events")
-                .setName("cleanup.policy")
-                .setValue("compact"));
+        compact();
         aSegmentThatIsLostWithItsIndexesIsNoticed(10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20,0", "10,15"})
+    void aCompactedLogEndsAtASegmentThatIsShorterThanListed(int recoveryPoint, int end) throws IOException {
+        compact();
+        Files.writeString(dir.resolve("recovery-point-offset-checkpoint"), "0\n1\nevents 0 " + recoveryPoint + "\n");
+        keepBatches(file(LOG, 10, ".log"), 0, 5);
+        assertThat(lackAtStart() != null).as("set aside").isEqualTo(end == 0);
+        assertThat(end()).isEqualTo(end);
+    }
+
+    @Test
+    void aListThatKafkaDidNotKeepUpProvesNothing() throws IOException {
+        compact();
+        segment(LOG, 30);
+        Files.delete(file(LOG, 10, ".log"));
+        Files.delete(file(LOG, 10, ".index"));
+        assertThat(lackAtStart()).isNull();
+        assertThat(end()).isEqualTo(40);
     }
 
     @Test
@@ -110,10 +126,7 @@ class DamagedLogTest {
     @Test
     void aGapBetweenSegmentsIsSoundIfTheTopicIsCompacted() throws IOException {
         keepBatches(file(LOG, 10, ".log"), 0, 5);
-        metadata(new ConfigRecord()
-                .setResourceName("events")
-                .setName("cleanup.policy")
-                .setValue("compact"));
+        compact();
         assertThat(lackAtStart()).isNull();
         assertThat(end()).isEqualTo(30);
     }
@@ -292,12 +305,34 @@ class DamagedLogTest {
     @ParameterizedTest
     @CsvSource({".index,35", ".index,39", ".timeindex,7", ".timeindex,11"})
     void aBadBitInAnIndexHasItRebuilt(String suffix, int at) throws IOException {
-        ByteBuffer records = ByteBuffer.wrap(Files.readAllBytes(file(LOG, 10, ".log")));
-        long time = MemoryRecords.readableRecords(records).firstBatch().maxTimestamp();
-        Files.write(
-                file(LOG, 10, ".timeindex"),
-                ByteBuffer.allocate(24).putLong(time).putInt(0).array());
+        date(10);
         assertRebuiltOnlyAfterFlip(10, suffix, at, 4);
+    }
+
+    @Test
+    void aTimeThatNamesALaterBatchOfTheSameTimeIsWrong() throws IOException {
+        date(10);
+        assertRebuiltOnlyAfterFlip(10, ".timeindex", 11, 0);
+    }
+
+    /// Of two entries, it has so many bytes, with zeros after them. At -1 the file is gone.
+    @ParameterizedTest
+    @CsvSource({"10,-1", "10,0", "10,12", "10,36", "20,-1", "20,12"})
+    void aTimeIndexThatDoesNotEndWithTheLatestTimeIsRebuilt(int base, int bytes) throws IOException {
+        date(base);
+        Path times = file(LOG, base, ".timeindex");
+        byte[] whole = Files.readAllBytes(times);
+        Files.delete(times);
+        if (bytes >= 0) {
+            Files.write(times, Arrays.copyOf(whole, bytes));
+        }
+        if (base == 20) {
+            assertThat(lackAtStart()).isNull();
+            assertThat(file(LOG, base, ".index")).as("left to Kafka's recovery").exists();
+            Files.createFile(dir.resolve(".kafka_cleanshutdown"));
+        }
+        assertThat(lackAtStart()).isNull();
+        assertThat(file(LOG, base, ".index")).doesNotExist();
     }
 
     /// The bytes are the last of the version, the producer, and the first, last and stable offsets.
@@ -327,6 +362,73 @@ class DamagedLogTest {
         assertRebuiltOnlyAfterFlip(31, ".txnindex", 9, 1);
     }
 
+    /// The transaction began at offset 25, and the log begins at 30. Readers skip its record if an entry has its
+    /// producer and covers offset 30. The stable offset only tells Kafka where it may stop looking.
+    @Test
+    void noBadBitHidesATransactionThatBeganBeforeTheLog() throws IOException {
+        abortAcrossSegments();
+        epochs(LOG, "0 30");
+        for (int base = 0; base < 30; base += 10) {
+            Files.delete(file(LOG, base, ".log"));
+            Files.delete(file(LOG, base, ".index"));
+        }
+        Path aborted = file(LOG, 31, ".txnindex");
+        Files.write(
+                aborted,
+                ByteBuffer.wrap(Files.readAllBytes(aborted)).putLong(10, 25).array());
+        assertThat(keepsIndexes(31)).isTrue();
+        for (int bit = 0; bit < 34 * 8; bit++) {
+            flip(aborted, 0, bit / 8, bit % 8);
+            if (keepsIndexes(31)) {
+                ByteBuffer entry = ByteBuffer.wrap(Files.readAllBytes(aborted));
+                assertThat(entry.getShort(0)).isZero();
+                assertThat(entry.getLong(2)).isEqualTo(7);
+                assertThat(entry.getLong(10)).isLessThanOrEqualTo(30);
+                assertThat(entry.getLong(18)).isEqualTo(31);
+                assertThat(entry.getLong(26)).isLessThanOrEqualTo(32);
+            }
+            flip(aborted, 0, bit / 8, bit % 8);
+        }
+        Files.delete(aborted);
+        assertThat(keepsIndexes(31)).isFalse();
+    }
+
+    private boolean keepsIndexes(int base) throws IOException {
+        Path index = Files.write(file(LOG, base, ".index"), new byte[0]);
+        Indexes.dropWrong(new LogFiles(dir.resolve(LOG)));
+        return Files.exists(index);
+    }
+
+    /// Makes the topic a compacted one, with its segments listed as they are.
+    private void compact() throws IOException {
+        metadata(new ConfigRecord()
+                .setResourceName("events")
+                .setName("cleanup.policy")
+                .setValue("compact"));
+        Files.writeString(
+                dir.resolve(LOG).resolve(SegmentList.FILE),
+                "0 %d\n10 %d\n20 0\n".formatted(Files.size(file(LOG, 0, ".log")), Files.size(file(LOG, 10, ".log"))));
+    }
+
+    /// Gives the segment's first five batches the time 1000, and the others 2000.
+    private void date(int base) throws IOException {
+        try (OutputStream out = Files.newOutputStream(file(LOG, base, ".log"))) {
+            for (int i = 0; i < 10; i++) {
+                SimpleRecord dated = new SimpleRecord(i < 5 ? 1000 : 2000, new byte[8]);
+                out.write(Utils.toArray(MemoryRecords.withRecords(base + i, Compression.NONE, 0, dated)
+                        .buffer()));
+            }
+        }
+        Files.write(
+                file(LOG, base, ".timeindex"),
+                ByteBuffer.allocate(24)
+                        .putLong(1000)
+                        .putInt(0)
+                        .putLong(2000)
+                        .putInt(5)
+                        .array());
+    }
+
     private void abortAcrossSegments() throws IOException {
         MemoryRecords data = MemoryRecords.withTransactionalRecords(
                 30, Compression.NONE, 7, (short) 0, 0, 0, new SimpleRecord(new byte[8]));
@@ -335,6 +437,7 @@ class DamagedLogTest {
         Files.write(file(LOG, 30, ".log"), Utils.toArray(data.buffer()));
         Files.write(file(LOG, 31, ".log"), Utils.toArray(marker.buffer()));
         Files.createFile(file(LOG, 31, ".index"));
+        Files.write(file(LOG, 31, ".timeindex"), new byte[12]);
         ByteBuffer aborted = ByteBuffer.allocate(34).putShort((short) 0).putLong(7);
         Files.write(
                 file(LOG, 31, ".txnindex"),

@@ -61,8 +61,8 @@ class DoorTest {
         door.waivers().add(Set.of(1, 2));
         door.waivers()
                 .endForThoseBack(Map.of(
-                        1, new Report("ours", true, null, LogEnd.NOTHING, 0, Set.of()),
-                        2, new Report("ours", true, "was empty", LogEnd.NOTHING, 0, Set.of())));
+                        1, new Report("ours", true, null, LogEnd.NOTHING, 0, 0, Set.of()),
+                        2, new Report("ours", true, "was empty", LogEnd.NOTHING, 0, 0, Set.of())));
         assertThat(door.report().waived()).containsExactly(2);
     }
 }

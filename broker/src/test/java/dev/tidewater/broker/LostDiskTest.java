@@ -1,5 +1,6 @@
 package dev.tidewater.broker;
 
+import static dev.tidewater.broker.Patience.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,12 +13,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -39,7 +41,6 @@ import org.junit.jupiter.api.io.TempDir;
 class LostDiskTest {
     private static final String TOPIC = "events";
     private static final TopicPartition PARTITION = new TopicPartition(TOPIC, 0);
-    private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path dir;
@@ -49,7 +50,18 @@ class LostDiskTest {
 
     @BeforeEach
     void start() throws Exception {
-        brokers = LocalBrokers.start(dir, 3);
+        found(dir, Map.of());
+    }
+
+    private void foundAnew(Duration fetchTimeout) throws Exception {
+        brokers.close();
+        found(
+                dir.resolve("anew"),
+                Map.of("controller.quorum.fetch.timeout.ms", Long.toString(fetchTimeout.toMillis())));
+    }
+
+    private void found(Path folder, Map<String, String> settings) throws Exception {
+        brokers = LocalBrokers.start(folder, 3, settings);
         try (Admin admin = Admin.create(client())) {
             await(() -> admin.describeCluster().nodes().get().size() == 3);
             for (int id = 0; id < 3; id++) {
@@ -109,16 +121,10 @@ class LostDiskTest {
         write();
         brokers.kill(2);
         Report lagging = new Report(
-                "", false, null, new Disk(List.of(data(2)), data(2)).metadata().end(), 0, Set.of());
+                "", false, null, new Disk(List.of(data(2)), data(2)).metadata().end(), 0, 0, Set.of());
         write();
         await(() -> lagging.stoppedBefore(new Peer(doors().get(0)).report()));
-        brokers.pause(0);
-        try (Stream<Path> files = Files.walk(data(0))) {
-            for (Path file : files.toList()) {
-                Files.copy(file, dir.resolve("old").resolve(data(0).relativize(file)));
-            }
-        }
-        brokers.resume(0);
+        copyToOld(0);
         write();
         for (int id = 0; id < 2; id++) {
             brokers.kill(id);
@@ -136,6 +142,43 @@ class LostDiskTest {
         brokers.startStopped();
         write();
         assertThat(read()).isEqualTo(acknowledged);
+    }
+
+    /// Until it is in sync, it must not count as a witness beside a second disk that is lost.
+    @Test
+    void aDiskThatIsOlderThanTheLeaderRemembersIsMarkedAndHeals() throws Exception {
+        foundAnew(Duration.ofSeconds(30)); // So that a loaded machine causes no election.
+        write();
+        int leader = leader();
+        int follower = (leader + 1) % 3;
+        brokers.kill(follower);
+        assertThat(isMarkedAtItsStart(follower)).as("a whole disk is marked").isFalse();
+        write();
+        await(() -> KafkaCalls.view(clients(leader)).live().contains(follower));
+        copyToOld(follower);
+        long copied = new Peer(doors().get(follower)).report().metadata().offset();
+        write();
+        await(() -> KafkaCalls.quorum(doors().get(leader)).orElseThrow().ends().getOrDefault(follower, 0L) > copied);
+        brokers.kill(follower);
+        Utils.delete(data(follower).toFile());
+        Files.move(dir.resolve("old"), data(follower));
+        assertThat(isMarkedAtItsStart(follower)).as("the old disk is marked").isTrue();
+        await(() -> !LocalBroker.isLacking(brokers.broker(follower).dir()));
+        assertThat(read()).isEqualTo(acknowledged);
+    }
+
+    @Test
+    void threeSoundDisksStartThoughTheLeaderWentOnAloneForLong() throws Exception {
+        foundAnew(Duration.ofSeconds(6));
+        int leader = leader();
+        IntStream.range(0, 3).filter(id -> id != leader).forEach(brokers::kill);
+        await(() -> KafkaCalls.quorum(doors().get(leader)).isEmpty());
+        brokers.kill(leader);
+        IntStream.range(0, 3).forEach(brokers::launch);
+        Path waiting = brokers.broker(leader).dir().resolve("waiting");
+        await(() -> brokers.isListening(leader) || Notes.read(waiting).contains("Only broker"));
+        assertThat(Notes.read(waiting)).doesNotContain("Only broker");
+        brokers.startStopped();
     }
 
     @Test
@@ -173,6 +216,39 @@ class LostDiskTest {
         }
         write();
         assertThat(read()).filteredOn(value -> !value.equals("hasty")).isEqualTo(acknowledged);
+    }
+
+    private void copyToOld(int id) throws IOException {
+        brokers.pause(id);
+        try (Stream<Path> files = Files.walk(data(id))) {
+            for (Path file : files.toList()) {
+                Files.copy(file, dir.resolve("old").resolve(data(id).relativize(file)));
+            }
+        }
+        brokers.resume(id);
+    }
+
+    private boolean isMarkedAtItsStart(int id) throws Exception {
+        brokers.launch(id);
+        AtomicBoolean marked = new AtomicBoolean();
+        await(() -> {
+            marked.compareAndSet(false, LocalBroker.isLacking(brokers.broker(id).dir()));
+            return brokers.isListening(id);
+        });
+        return marked.get();
+    }
+
+    /// Of the controllers.
+    private int leader() throws Exception {
+        AtomicInteger id = new AtomicInteger();
+        await(() -> KafkaCalls.quorum(doors().get(id.updateAndGet(last -> (last + 1) % 3)))
+                .isPresent());
+        return id.get();
+    }
+
+    private InetSocketAddress clients(int id) {
+        LocalBroker.Endpoint own = brokers.broker(id).cluster().get(id);
+        return new InetSocketAddress(own.host(), own.port());
     }
 
     private List<InetSocketAddress> doors() {
@@ -238,14 +314,6 @@ class LostDiskTest {
             return files.filter(file -> file.toString().endsWith(".log"))
                     .mapToLong(file -> file.toFile().length())
                     .sum();
-        }
-    }
-
-    private static void await(Callable<Boolean> condition) throws Exception {
-        long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
-        while (!condition.call()) {
-            assertThat(System.nanoTime() - deadlineNs).as("out of patience").isNegative();
-            Thread.sleep(50);
         }
     }
 }
