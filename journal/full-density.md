@@ -15,7 +15,7 @@ unchecked, and a 40 GB bin never.
 | If the seed is lost | Each lane's first offset is a tick that is deleted, so the bin waits as in any trimmed lane | Leaving it: the bin would have replayed the lane onto no state, and given wrong scores |
 | The reference's state | Cells are read from the checkpoints when an input first needs them | Computing them again from the generator. That is faster and checks the builder too, but serves no other checkpoint. |
 
-The seed's writer is in no ledger, so its files are never collected. The reference stops a call at a cell that it has yet to read, as a worker does, so a
+The seed's writer is in no ledger, so its files [stay until the ledger is trimmed](bugs/K2-47.md). The reference stops a call at a cell that it has yet to read, as a worker does, so a
 slow store is not blamed on the job. It first runs each batch of input to no effect, and so reads 32 cells at once. It starts from cells only: a checkpoint
 with timers, windows or output before it is refused. The builder and the reader share the run format with the engine, so a fault there could hide; `SeederTest`
 also checks a score's count against the known number of events.

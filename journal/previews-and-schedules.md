@@ -15,7 +15,7 @@ Writers now count every second. The leader averages a source's bins over 8 s, an
 | 0.2.0 | 103, 191, 288 | 17 | 40 |
 | 8bc3896 | 99, 103, 115 | 0 | 5 |
 
-A new leader starts with no history, so its first plans are still rough.
+A new leader starts with no history, so its first rebalances are still rough. Its drains [fill in what it lacks](bugs/K2-47.md).
 
 ## Standbys first
 

@@ -9,8 +9,20 @@
 - **Cost.** Such a leader places and evicts nothing for up to 5 s. One writer may have to load all of a halted lane, where several shared that.
 - **Test.** `PlacementAfterLossTest`
 
-## Still open
+## A drain just after an election
 
-- Files of `tidewater seed` are never collected, since `verify` starts from them. `BackendTest.aSeedThatHasBeenReplacedIsCollected` is expected to fail.
-- A new leader has no history of load, so its first drain can go mostly to one worker. That takes the noise of real load, and has no test.
-- The autopilot undoes manual placement, as the manual says. `verify` refuses a seed with timers, windows or output, which `seed` does not write.
+- **How it showed.** In a rig, one of three workers got 60 of 62 bins.
+- **Cause.** Bins that a new leader had not heard of weighed nothing, and one report stood for an exchange's two minutes, whether or not it held a closing.
+- **Fix.** A plan that empties a worker counts the time that a bin's reports do not cover at its stage's average, and likewise the size of an unreported bin. It was not run on a cluster.
+- **Cost.** Such a drain underrates a hot bin: a source's for 8 s, and an exchange's for up to two minutes. Rebalances and relief go by the raw figures as before.
+- **Test.** `FirstDrainTest`
+
+## A seed's files stayed for good
+
+- **Cause.** The seed's writer is in no ledger, so it never counted as gone. `verify` needs those files, and finds them by the ledger's first record.
+- **Fix.** Once that record has been trimmed, they are collected like an evicted writer's. The janitor's report of the trim has no test, and was not run on a cluster.
+- **Tests.** `NeedsTest`, `BackendTest.aSeedThatHasBeenReplacedIsCollectedOnceItIsGivenUp`
+
+## Not faults
+
+The autopilot undoes manual placement, as the manual says. `verify` refuses a seed with timers, windows or output, which `seed` does not write.

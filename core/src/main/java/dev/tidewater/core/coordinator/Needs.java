@@ -16,7 +16,9 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.state.Retained;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Needs {
     private final CoordinatorContext context;
     private final Map<LaneId, NeededInput> input = new TreeMap<>();
+    private final Map<Partition, Long> ledgerStarts = new HashMap<>();
 
     Needs(CoordinatorContext context) {
         this.context = context;
@@ -41,8 +44,13 @@ public final class Needs {
         }
         NeededInput needed = input.computeIfAbsent(lane, _ -> new NeededInput());
         long inputFrom = needed.firstOffset(reader.ledger(), context.clock().nowMs());
+        Retained retained = reader.ledger().retained();
+        // `verify` starts from a seed, and finds that in the ledger's first record.
+        if (ledgerStarts.getOrDefault(context.layout().ledger(lane), 0L) > 0) {
+            retained = retained.withoutSeed();
+        }
         return context.logbookCheckpoints()
-                .widen(lane, new RecoveryNeeds(reader.ledger().retained(), inputFrom, nextReserve(reader.ledger())));
+                .widen(lane, new RecoveryNeeds(retained, inputFrom, nextReserve(reader.ledger())));
     }
 
     /// Reserves stay as they are while a bin may be building on one.
@@ -96,6 +104,11 @@ public final class Needs {
         offsets.put(context.layout().clusterLedger(), context.ledger().summarizedTo());
         context.readers().forEach((lane, reader) -> offsets.put(context.layout().ledger(lane), reader.summarizedTo()));
         return offsets;
+    }
+
+    /// Takes in the first offsets that ledgers have after a trim.
+    public void onLedgersTrimmed(Map<Partition, Long> starts) {
+        ledgerStarts.putAll(starts);
     }
 
     private LedgerReader reader(LaneId lane) {

@@ -41,7 +41,7 @@ public final class CutOrigins {
     }
 
     /// Whether the cut's ordinals are known to count all that the sinks were sent. Otherwise they may be too low.
-    boolean isExact(int bin) {
+    public boolean isExact(int bin) {
         return exact.get(bin);
     }
 

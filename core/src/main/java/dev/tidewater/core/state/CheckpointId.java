@@ -4,4 +4,6 @@ package dev.tidewater.core.state;
 public record CheckpointId(long writer, long sequence) {
     /// The empty checkpoint that every bin starts from. It has no manifest.
     public static final CheckpointId ORIGIN = new CheckpointId(-1, 0);
+    /// The writer of a seed's checkpoints. No producer has a negative id.
+    public static final long SEED_WRITER = -2;
 }

@@ -1,6 +1,7 @@
 package dev.tidewater.core.state;
 
 import dev.tidewater.core.model.BinSet;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
@@ -11,4 +12,11 @@ import java.util.Set;
 ///
 /// @param live the checkpoints that are current, previous or pinned, each with the bins for which it is
 /// @param published the highest sequence number of each writer that has published
-public record Retained(Map<CheckpointId, BinSet> live, Map<Long, Long> published, Set<Long> evicted) {}
+public record Retained(Map<CheckpointId, BinSet> live, Map<Long, Long> published, Set<Long> evicted) {
+    /// The same, with a seed's files kept only while a live checkpoint names them.
+    public Retained withoutSeed() {
+        Set<Long> gone = new HashSet<>(evicted);
+        gone.add(CheckpointId.SEED_WRITER);
+        return new Retained(live, published, Set.copyOf(gone));
+    }
+}

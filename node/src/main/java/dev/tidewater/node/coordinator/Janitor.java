@@ -148,7 +148,12 @@ final class Janitor implements Runnable {
                     new HashMap<>(loop.view(leader -> leader.needs().ledgersFrom()));
             summarized.values().removeIf(offset -> offset <= SPARE_LEDGER_RECORDS);
             if (!summarized.isEmpty()) {
-                trimmer.trim(summarized, cluster.config().get(Setting.INPUT_RETENTION), SPARE_LEDGER_RECORDS);
+                Map<Partition, Long> starts =
+                        trimmer.trim(summarized, cluster.config().get(Setting.INPUT_RETENTION), SPARE_LEDGER_RECORDS);
+                var _ = loop.view(leader -> {
+                    leader.needs().onLedgersTrimmed(starts);
+                    return starts;
+                });
             }
         } catch (RuntimeException e) {
             LOG.warn("Old ledger records stay until the next round: {}", e.toString());

@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.Set;
 
 /// A cut says what the sinks hold: no output lies after its time, and its ordinals count each sink's records. They may
-/// be too low only from a scan that says so, until the next one.
+/// be too low only from a scan that says so, until the next one, and never where the ledger calls them exact.
 public final class CutsAreTrue implements Invariant {
     private record Stream(Bin bin, int sink) {}
 
@@ -64,13 +64,14 @@ public final class CutsAreTrue implements Invariant {
     }
 
     private void check(Bin bin) {
+        boolean isCalledExact = ledgers.of(bin.lane()).origins().isExact(bin.index());
         Cut cut = ledgers.of(bin.lane()).lastCut(bin.index());
         for (int sink = 0; sink < ledgers.of(bin.lane()).fenceOffsets().size(); sink++) {
             OutputPosition position = last.get(new Stream(bin, sink));
             long missing = (position == null ? 0 : position.ordinal() + 1)
                     - cut.ordinals().get(sink);
             if (missing < 0
-                    || (missing > 0 && !undercounted.contains(bin))
+                    || (missing > 0 && (isCalledExact || !undercounted.contains(bin)))
                     || (position != null && position.timeMs() > cut.timeMs())) {
                 throw broken(bin + " has " + cut + ", but its sink " + sink + " ends with " + position);
             }

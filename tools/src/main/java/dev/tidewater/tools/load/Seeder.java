@@ -45,12 +45,9 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 
 /// Gives a fleet job that has never run its vehicles' state, as checkpoints that each lane's ledger begins with.
 ///
-/// Their writer never appears in a ledger, so their files are never collected, and `verify` can always start from
-/// them. See `journal/full-density.md`.
+/// Their writer never appears in a ledger, so their files stay for `verify` to start from, until that first record is
+/// trimmed. See `journal/full-density.md`.
 public final class Seeder {
-    /// No producer has a negative id, and -1 is the empty checkpoint's.
-    private static final long WRITER = -2;
-
     /// Each lane begins with a tick, which is deleted. A bin whose checkpoints are all lost then waits, as in any
     /// trimmed lane, where it would otherwise replay the lane onto no state.
     private static final long FIRST_OFFSET = 1;
@@ -156,11 +153,11 @@ public final class Seeder {
     }
 
     public static boolean isSeed(CheckpointId id) {
-        return id.writer() == WRITER;
+        return id.writer() == CheckpointId.SEED_WRITER;
     }
 
     private static CheckpointId idOf(int shard) {
-        return new CheckpointId(WRITER, shard + 1L);
+        return new CheckpointId(CheckpointId.SEED_WRITER, shard + 1L);
     }
 
     private BinSet binsOf(Shard shard) {

@@ -61,6 +61,15 @@ final class LaneFigures {
         bytes[bin] = stateBytes;
     }
 
+    boolean isReported(int bin) {
+        return reporters[bin] != NOBODY;
+    }
+
+    /// The share of its horizon that the bin's reports cover.
+    double coverage(int bin) {
+        return Math.min(1, coveredMs[bin] / (double) (isExchange ? EXCHANGE_HORIZON_MS : SOURCE_HORIZON_MS));
+    }
+
     long bytes(BinSet which) {
         return which.stream().mapToLong(bin -> bytes[bin]).sum();
     }

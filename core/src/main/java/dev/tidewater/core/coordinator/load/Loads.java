@@ -1,6 +1,7 @@
 package dev.tidewater.core.coordinator.load;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
@@ -14,10 +15,14 @@ import dev.tidewater.core.plan.BinLoad;
 import dev.tidewater.core.plan.Host;
 import dev.tidewater.core.plan.Pacer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToDoubleBiFunction;
+import java.util.stream.IntStream;
 
 /// What the writers have measured: each one's last second, and smoothed figures for each bin.
 ///
@@ -168,6 +173,38 @@ public final class Loads {
 
     public Figures figures(LaneId lane) {
         return new Figures(lane, bins(lane).work.clone(), bins(lane).bytes.clone(), eventMicros[lane.stage()]);
+    }
+
+    /// The same for all lanes, with the stage's average for the time that a bin's reports do not cover. A new leader
+    /// has heard nothing of some bins, and of others only a moment with or without a closing.
+    public Map<LaneId, Figures> filledFigures() {
+        Map<LaneId, Figures> filled = new HashMap<>();
+        for (List<LaneId> stage :
+                lanes.keySet().stream().collect(groupingBy(LaneId::stage)).values()) {
+            double meanWork = mean(stage, (bins, bin) -> bins.work[bin]);
+            long meanBytes = Math.round(mean(stage, (bins, bin) -> bins.bytes[bin]));
+            for (LaneId lane : stage) {
+                LaneFigures bins = bins(lane);
+                Figures figures = figures(lane);
+                for (int bin = 0; bin < figures.bins(); bin++) {
+                    figures.work[bin] += (float) ((meanWork - bins.work[bin]) * (1 - bins.coverage(bin)));
+                    figures.bytes[bin] = bins.isReported(bin) ? bins.bytes[bin] : meanBytes;
+                }
+                filled.put(lane, figures);
+            }
+        }
+        return filled;
+    }
+
+    /// Over the bins that have been reported, or 0.
+    private double mean(List<LaneId> stage, ToDoubleBiFunction<LaneFigures, Integer> figure) {
+        return stage.stream()
+                .map(this::bins)
+                .flatMapToDouble(bins -> IntStream.range(0, bins.work.length)
+                        .filter(bins::isReported)
+                        .mapToDouble(bin -> figure.applyAsDouble(bins, bin)))
+                .average()
+                .orElse(0);
     }
 
     public long bytes(LaneId lane, BinSet which) {

@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator.planning;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import dev.tidewater.core.coordinator.cluster.ClusterState;
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
 import dev.tidewater.core.coordinator.lanes.Lane;
@@ -35,8 +37,15 @@ public final class Survey {
         BinSet of(Member owner, Lane lane);
 
         static Evacuees allOn(String worker) {
-            return (owner, lane) ->
-                    owner.worker().equals(worker) ? lane.ledger().all() : BinSet.EMPTY;
+            return new WholeWorker(worker);
+        }
+    }
+
+    /// A plan that empties a worker cannot wait for better figures, so it gets [Loads#filledFigures].
+    private record WholeWorker(String worker) implements Evacuees {
+        @Override
+        public BinSet of(Member owner, Lane lane) {
+            return owner.worker().equals(worker) ? lane.ledger().all() : BinSet.EMPTY;
         }
     }
 
@@ -98,6 +107,7 @@ public final class Survey {
             hosts.add(new Host(owner.slot(), loads.speed(owner), accepting.contains(owner), loads.diskBytes(owner)));
         }
         Map<LaneId, List<Step>> steps = expect ? promised().collect(Collectors.groupingBy(Step::lane)) : Map.of();
+        Map<LaneId, Loads.Figures> filled = evacuees instanceof WholeWorker ? loads.filledFigures() : Map.of();
         List<ClusterSnapshot.OfLane> pictured = new ArrayList<>();
         for (Lane lane : lanes) {
             List<ClusterSnapshot.Owned> owned = new ArrayList<>();
@@ -124,7 +134,8 @@ public final class Survey {
                     promised.add(new ClusterSnapshot.Promised(step.bins(), step.from(), to));
                 }
             }
-            pictured.add(new ClusterSnapshot.OfLane(loads.figures(lane.id()), owned, standbys, promised));
+            Loads.Figures figures = requireNonNullElseGet(filled.get(lane.id()), () -> loads.figures(lane.id()));
+            pictured.add(new ClusterSnapshot.OfLane(figures, owned, standbys, promised));
         }
         return new ClusterSnapshot(
                 hosts, owners.stream().map(loads::overloadBusy).toList(), pictured);

@@ -1,0 +1,86 @@
+package dev.tidewater.sim;
+
+import static dev.tidewater.sim.world.Scheduler.MS;
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.coordinator.view.MoveView;
+import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.plan.Step;
+import dev.tidewater.sim.cluster.Node;
+import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.state.StateHabits;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Workers come back to a job whose store is slow, as at the end of `experiments/slow-store`.
+class ReturningWorkersTest {
+    private static final int LANES = 4;
+    private static final int EVENTS = 200;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void theirRefillBeginsAfterAQuietSpellAndEveryStepIsListedAndEnds(int lost) {
+        try (Scene scene = new Scene(withSlowStore(Setup.standard(4, 1)), LANES)) {
+            IntStream.range(0, EVENTS).forEach(key -> scene.send("key" + key, "v" + key));
+            scene.pass(30);
+            List<? extends Node> returning = scene.cluster.workers().subList(0, lost);
+            returning.forEach(Node::kill);
+            scene.pass(30);
+            returning.forEach(Node::start);
+            scene.await(() -> looksSettled(scene.leader().status()));
+            assertThat(scene.leader().moves()).isEmpty();
+
+            int mostPending = 0;
+            for (long ns = 0; ns < 120 * SECOND; ns += 20 * MS) {
+                scene.world.scheduler().runFor(20 * MS);
+                int pending = scene.leader().status().movesPending();
+                assertThat(scene.leader().moves())
+                        .filteredOn(step -> step.state() == Step.State.PENDING)
+                        .hasSize(pending);
+                mostPending = Math.max(mostPending, pending);
+            }
+
+            assertThat(mostPending).isPositive();
+            assertThat(scene.leader().moves()).map(MoveView::state).containsOnly(Step.State.COMPLETED);
+            assertThat(scene.leader().status().workers()).allMatch(worker -> worker.bins() > 0);
+            assertThat(outputOfAllLanes(scene))
+                    .containsExactlyInAnyOrderElementsOf(IntStream.range(0, EVENTS)
+                            .mapToObj(key -> "v" + key + " 1")
+                            .toList());
+        }
+    }
+
+    private static List<String> outputOfAllLanes(Scene scene) {
+        return IntStream.range(0, LANES)
+                .mapToObj(lane -> scene.world.brokers().partition(new Partition("out", lane)))
+                .flatMap(sink -> sink.records().stream())
+                .map(record -> new String(requireNonNull(record.payload().value()), UTF_8))
+                .toList();
+    }
+
+    /// What the trial waits for before its last look.
+    private static boolean looksSettled(StatusView status) {
+        return status.running()
+                && status.movesPending() == 0
+                && status.workers().size() == 4
+                && status.workers().stream().allMatch(StatusView.WorkerView::alive);
+    }
+
+    private static Setup withSlowStore(Setup setup) {
+        return new Setup(
+                setup.workers(),
+                setup.threads(),
+                setup.coordinators(),
+                setup.worker(),
+                setup.coordinator(),
+                new StateHabits(false, 3 * SECOND, 0, 4, Integer.MAX_VALUE),
+                setup.delayUs(),
+                setup.batchRecords());
+    }
+}
