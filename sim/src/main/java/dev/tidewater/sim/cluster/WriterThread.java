@@ -1,5 +1,6 @@
 package dev.tidewater.sim.cluster;
 
+import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.Link;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /// Drives one [Worker] until it retires, and is its link to the coordinators.
 public final class WriterThread implements Link {
     private static final long PARKED_POLL_NS = 5_000_000;
+    private static final long ECHO_NS = 300_000_000;
 
     private final Cluster cluster;
     private final WorkerNode node;
@@ -25,6 +27,7 @@ public final class WriterThread implements Link {
     private final Worker worker;
     private final Queue<CoordinatorMessage> inbox = new ArrayDeque<>();
     private @Nullable CoordinatorNode leader;
+    private WorkerMessage.@Nullable Heartbeat heartbeat;
     private long term;
     private boolean leaving;
     private boolean parking;
@@ -66,6 +69,7 @@ public final class WriterThread implements Link {
             return PARKED_POLL_NS;
         }
         boolean worked = worker.doWork();
+        echoWhileBusy();
         if (worker.retired() == null) {
             long sleepNs = worked ? 0 : worker.idleNs();
             node.exitIfLeft();
@@ -78,6 +82,20 @@ public final class WriterThread implements Link {
         actor.stop();
         node.replace(writer.thread());
         return 0;
+    }
+
+    /// A worker's link repeats its last heartbeat while the thread is in job code.
+    private void echoWhileBusy() {
+        Scheduler scheduler = cluster.world().scheduler();
+        WorkerMessage last = heartbeat;
+        for (long afterNs = 0; last != null && afterNs < scheduler.spentNs() - ECHO_NS / 2; ) {
+            afterNs += ECHO_NS / 2;
+            scheduler.after(afterNs, () -> {
+                if (!actor.isStopped() && !node.machine().isPaused()) {
+                    sendToAll(last);
+                }
+            });
+        }
     }
 
     public WorkerNode node() {
@@ -131,6 +149,7 @@ public final class WriterThread implements Link {
 
     @Override
     public void sendToAll(WorkerMessage message) {
+        heartbeat = message instanceof WorkerMessage.Heartbeat latest ? latest : heartbeat;
         cluster.coordinators().forEach(coordinator -> cluster.send(this, coordinator, message));
     }
 

@@ -146,6 +146,6 @@ public final class SimLog implements Log {
     }
 
     long nowNs() {
-        return actor.machine().scheduler().nowNs();
+        return actor.machine().scheduler().nowNs() + actor.machine().scheduler().spentNs();
     }
 }

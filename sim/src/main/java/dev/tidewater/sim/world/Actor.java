@@ -20,6 +20,7 @@ public final class Actor {
     private final Queue<Runnable> inbox = new ArrayDeque<>();
     private LongSupplier dutyCycle = () -> LONGEST_SLEEP_NS;
     private long wakeNs = NEVER;
+    private long busyUntilNs;
     private int cyclesWithoutRest;
     private boolean stopped;
 
@@ -65,7 +66,8 @@ public final class Actor {
     }
 
     private void wakeIn(long sleepNs) {
-        long delayNs = sleepNs + dice.between(5, 100) * US;
+        long busyNs = Math.max(scheduler.nowNs(), busyUntilNs) - scheduler.nowNs();
+        long delayNs = busyNs + sleepNs + dice.between(5, 100) * US;
         long dueNs = scheduler.nowNs() + delayNs;
         if (dueNs + 100 * US < wakeNs) {
             wakeNs = dueNs;
@@ -88,6 +90,10 @@ public final class Actor {
         cyclesWithoutRest = sleepNs > 0 ? 0 : cyclesWithoutRest + 1;
         if (cyclesWithoutRest > MOST_CYCLES_WITHOUT_REST) {
             throw new Violation(Actor.class, "a thread of " + machine + " spins");
+        }
+        if (scheduler.spentNs() > 0) {
+            busyUntilNs = scheduler.nowNs() + scheduler.spentNs();
+            wakeNs = NEVER;
         }
         wakeIn(Math.clamp(sleepNs, 0, LONGEST_SLEEP_NS));
     }

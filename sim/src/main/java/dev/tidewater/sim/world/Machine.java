@@ -37,12 +37,12 @@ public final class Machine implements Clock {
 
     @Override
     public long nowNs() {
-        return bootNs + scheduler.nowNs() - missedNs;
+        return bootNs + scheduler.nowNs() + scheduler.spentNs() - missedNs;
     }
 
     @Override
     public long wallMs() {
-        return scheduler.wallMs() + skewMs - wallMissedMs;
+        return scheduler.wallMs() + scheduler.spentNs() / Scheduler.MS + skewMs - wallMissedMs;
     }
 
     public void setSkewMs(long newSkewMs) {

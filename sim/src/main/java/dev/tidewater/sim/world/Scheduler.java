@@ -25,6 +25,7 @@ public final class Scheduler {
     private final @Nullable PrintStream trace;
     private long nowNs;
     private long scheduled;
+    private long spentNs;
 
     /// Tells the story of the run to `trace`, if there is one.
     public Scheduler(@Nullable PrintStream trace) {
@@ -37,6 +38,17 @@ public final class Scheduler {
 
     public long wallMs() {
         return EPOCH_MS + nowNs / MS;
+    }
+
+    /// Has the running [Actor]'s code take time. Its clocks go ahead, and it does nothing more until the world has
+    /// caught up.
+    public void spend(long durationNs) {
+        spentNs += durationNs;
+    }
+
+    /// How far the running actor is ahead.
+    public long spentNs() {
+        return spentNs;
     }
 
     /// How many events there have been, or are still to come.
@@ -62,6 +74,7 @@ public final class Scheduler {
             Event event = events.remove();
             nowNs = event.dueNs();
             event.action().run();
+            spentNs = 0;
         }
         nowNs = endNs;
     }
