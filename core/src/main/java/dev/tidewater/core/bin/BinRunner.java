@@ -22,6 +22,7 @@ import dev.tidewater.core.wire.ExchangeValue;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -430,15 +431,17 @@ public final class BinRunner {
 
     /// Applies up to `limit` of the timers and records that wait for [Bin#nextTurn], which the record at
     /// `laneOffset` has made due. Returns the work done, in items, which is 0 only if a cell is cold.
-    public int applyDue(Bin bin, long laneOffset, int limit) {
+    ///
+    /// @param hasTime whether another call may follow the last
+    public int applyDue(Bin bin, long laneOffset, int limit, BooleanSupplier hasTime) {
         committer.offset = laneOffset;
-        return dueRunner.apply(bin, limit);
+        return dueRunner.apply(bin, limit, hasTime);
     }
 
     /// Runs up to `limit` of the timers and records that wait until `throughMs` to no effect, so that their cold cells
     /// are fetched together.
-    public Rehearsed rehearseDue(Bin bin, long throughMs, int limit) {
-        return dueRunner.rehearse(bin, throughMs, limit);
+    public Rehearsed rehearseDue(Bin bin, long throughMs, int limit, BooleanSupplier hasTime) {
+        return dueRunner.rehearse(bin, throughMs, limit, hasTime);
     }
 
     /// Runs a later event to no effect, so that the first cold cell which it needs is fetched beside the others.
@@ -485,8 +488,8 @@ public final class BinRunner {
     }
 
     /// The same for each key's first timer or waiting record, among up to `limit` that are due by `dueMs`.
-    public void tryDue(Bin bin, long dueMs, int limit) {
-        dueRunner.runAhead(bin, dueMs, limit, programs.suspects::hasRoom);
+    public void tryDue(Bin bin, long dueMs, int limit, BooleanSupplier hasTime) {
+        dueRunner.runAhead(bin, dueMs, limit, () -> programs.suspects.hasRoom() && hasTime.getAsBoolean());
     }
 
     /// A key's value states as text, or null if a cell is cold.

@@ -51,13 +51,13 @@ final class DueRunner {
     }
 
     /// See [BinRunner#applyDue].
-    int apply(Bin bin, int limit) {
-        return Math.ceilDiv(applyNext(bin, limit), LIGHT_PER_ITEM);
+    int apply(Bin bin, int limit, BooleanSupplier hasTime) {
+        return Math.ceilDiv(applyNext(bin, limit, hasTime), LIGHT_PER_ITEM);
     }
 
-    private int applyNext(Bin bin, int limit) {
+    private int applyNext(Bin bin, int limit, BooleanSupplier hasTime) {
         if (bin.windows.nextTurn() < bin.agenda.nextTurn()) {
-            return closeRows(bin, null, limit);
+            return closeRows(bin, null, limit, hasTime);
         }
         int light = bin.agenda.prepareFirst();
         Moment moment = bin.agenda.first();
@@ -66,25 +66,27 @@ final class DueRunner {
         }
         if (bin.windows.nextTurn() == bin.agenda.nextTurn()
                 && (!bin.windows.isSorted() || closer.hasRowBefore(bin, moment.entry(0)))) {
-            return closeRows(bin, moment.entry(0), limit);
+            return closeRows(bin, moment.entry(0), limit, hasTime);
         }
-        return isInOrder(moment) ? applyInTurn(bin, moment, limit) : light + 1;
+        return isInOrder(moment) ? applyInTurn(bin, moment, limit, hasTime) : light + 1;
     }
 
     private boolean isInOrder(Moment moment) {
         return moment.isSorted() && moment.arrange(programs.at(moment.timeMs).recordOrder);
     }
 
-    private int closeRows(Bin bin, @Nullable Slice nextTimer, int limit) {
+    private int closeRows(Bin bin, @Nullable Slice nextTimer, int limit, BooleanSupplier hasTime) {
         return bin.windows.isSorted()
-                ? closer.close(bin, nextTimer, limit) * LIGHT_PER_ITEM
+                ? closer.close(bin, nextTimer, limit, hasTime) * LIGHT_PER_ITEM
                 : Math.ceilDiv(bin.windows.sortStep(), LIGHT_PER_ITEM);
     }
 
-    private int applyInTurn(Bin bin, Moment moment, int limit) {
+    private int applyInTurn(Bin bin, Moment moment, int limit, BooleanSupplier hasTime) {
         int done = 0;
         int light = 0;
-        for (; done < moment.size() && light / LIGHT_PER_ITEM < limit; done = moment.afterRepeats(done)) {
+        for (boolean mayGoOn = true;
+                mayGoOn && done < moment.size() && light / LIGHT_PER_ITEM < limit;
+                done = moment.afterRepeats(done)) {
             if (closer.hasRowBefore(bin, moment.entry(done))) {
                 break;
             }
@@ -97,8 +99,9 @@ final class DueRunner {
             } else if (fire(bin, moment, moment.place(done), null)) {
                 light += LIGHT_PER_ITEM * committer.items();
                 coverIfTotal(moment);
+                mayGoOn = hasTime.getAsBoolean();
             } else {
-                rehearseIfStuck(bin, moment, light);
+                rehearseIfStuck(bin, moment, light, hasTime);
                 break;
             }
         }
@@ -152,15 +155,15 @@ final class DueRunner {
     }
 
     /// Has the cold cells of the next entries fetched together, once nothing else can be done.
-    private void rehearseIfStuck(Bin bin, Moment moment, int workDone) {
+    private void rehearseIfStuck(Bin bin, Moment moment, int workDone, BooleanSupplier hasTime) {
         if (workDone == 0 && Entries.compare(Slice.of(rehearsedFrom), moment.entry(0)) != 0) {
             rehearsedFrom = moment.entry(0).toArray();
-            rehearse(bin, moment.timeMs, REHEARSED_ENTRIES);
+            rehearse(bin, moment.timeMs, REHEARSED_ENTRIES, hasTime);
         }
     }
 
     /// See [BinRunner#rehearseDue].
-    Rehearsed rehearse(Bin bin, long throughMs, int limit) {
+    Rehearsed rehearse(Bin bin, long throughMs, int limit, BooleanSupplier hasTime) {
         if (!bin.cells.mayReadAhead()) {
             return new Rehearsed(0, 0, 0);
         }
@@ -168,16 +171,17 @@ final class DueRunner {
         rehearsals = 0;
         long lastMs = programs.awaitRows(bin, throughMs) ? bin.windows.nextMs() - 1 : throughMs;
         coldRehearsals = bin.agenda.loadAhead(lastMs, limit) ? 0 : 1;
-        int seen = visit(bin, lastMs, limit, (moment, index, isFirst) -> rehearse(bin, moment, index, isFirst));
+        int seen = visit(bin, lastMs, limit, (moment, index, isFirst) -> {
+            if (!moment.isRehearsed(index) && hasTime.getAsBoolean()) {
+                rehearse(bin, moment, index, isFirst);
+            }
+        });
         step.isRehearsal = false;
         return new Rehearsed(seen, rehearsals, coldRehearsals);
     }
 
     /// An entry is rehearsed again and again until it has found all of its cells, and then no more.
     private void rehearse(Bin bin, Moment moment, int index, boolean isFirstOfKey) {
-        if (moment.isRehearsed(index)) {
-            return;
-        }
         Program program = programs.at(moment.timeMs);
         if (isFirstOfKey) {
             run(bin, moment.timeMs, moment.entry(index));

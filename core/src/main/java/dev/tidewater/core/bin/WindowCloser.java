@@ -34,10 +34,10 @@ final class WindowCloser {
     }
 
     /// Closes up to `limit` of the sorted rows, as far as they come before a timer of their time. Returns how many.
-    int close(Bin bin, @Nullable Slice nextTimer, int limit) {
+    int close(Bin bin, @Nullable Slice nextTimer, int limit, BooleanSupplier hasTime) {
         int done = 0;
         for (WindowTable table; done < limit && (table = bin.windows.first()) != null; done++) {
-            if (nextTimer != null && !hasRowBefore(bin, nextTimer)) {
+            if ((nextTimer != null && !hasRowBefore(bin, nextTimer)) || (done > 0 && !hasTime.getAsBoolean())) {
                 break;
             }
             String rejection = run(bin, table, table.head());

@@ -109,6 +109,7 @@ public final class Worker implements AutoCloseable {
     public boolean doWork() {
         context.account().turnTo(Activity.UPKEEP);
         boolean worked = runCycle();
+        context.rota().endCycle();
         context.account().turnTo(worked ? Activity.LOG : Activity.IDLE);
         return worked;
     }
@@ -164,6 +165,7 @@ public final class Worker implements AutoCloseable {
         if (nowMs - tendedMs >= TEND_MS) {
             tend(nowMs);
         }
+        worked |= context.rota().isMidRound();
         if (worked) {
             meter.addBusy(context.clock().nowNs() - startNs);
             spareTime.onBusy(startNs);
@@ -304,7 +306,8 @@ public final class Worker implements AutoCloseable {
         for (LaneWorker lane : lanes) {
             idleMs = Math.min(idleMs, lane.idleMs());
         }
-        return (heartbeats.isFollowing() && spareTime.isResting() ? 1 : Math.max(idleMs, 1)) * 1_000_000;
+        boolean isResting = context.rota().isResting() || (heartbeats.isFollowing() && spareTime.isResting());
+        return (isResting ? 1 : Math.max(idleMs, 1)) * 1_000_000;
     }
 
     /// Says whether the machine has an idle core, so that standbys may take all of this thread's spare time.

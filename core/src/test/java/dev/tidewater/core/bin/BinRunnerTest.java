@@ -100,7 +100,7 @@ class BinRunnerTest {
 
         watched.cells.isCold = () -> true;
         watched.runner.rehearse(watched.bin, Event.of(2, "a", "say"), 1);
-        watched.runner.rehearseDue(watched.bin, 10, 100);
+        watched.runner.rehearseDue(watched.bin, 10, 100, () -> true);
 
         assertThat(seen).isEmpty();
     }
@@ -112,7 +112,7 @@ class BinRunnerTest {
         List.of(Event.of(1, "a", "1"), Event.of(2, "a", "0"), Event.of(3, "b", "0"))
                 .forEach(watched::applyInTurn);
 
-        watched.runner.rehearseDue(watched.bin, 10, 100);
+        watched.runner.rehearseDue(watched.bin, 10, 100, () -> true);
         watched.runner.rehearse(watched.bin, Event.of(15, "a", "say"), 15);
         watched.runner.rehearse(watched.bin, Event.of(15, "c", "say"), 15);
 
@@ -133,10 +133,10 @@ class BinRunnerTest {
         List.of(Event.of(1, "a", "1"), Event.of(2, "a", "2")).forEach(ordered::applyInTurn);
 
         ordered.cells.isCold = () -> true;
-        assertThat(ordered.runner.rehearseDue(ordered.bin, 20, 100)).isEqualTo(new Rehearsed(2, 2, 2));
+        assertThat(ordered.runner.rehearseDue(ordered.bin, 20, 100, () -> true)).isEqualTo(new Rehearsed(2, 2, 2));
         ordered.cells.isCold = () -> false;
-        assertThat(ordered.runner.rehearseDue(ordered.bin, 20, 100)).isEqualTo(new Rehearsed(2, 2, 0));
-        assertThat(ordered.runner.rehearseDue(ordered.bin, 20, 100)).isEqualTo(new Rehearsed(2, 0, 0));
+        assertThat(ordered.runner.rehearseDue(ordered.bin, 20, 100, () -> true)).isEqualTo(new Rehearsed(2, 2, 0));
+        assertThat(ordered.runner.rehearseDue(ordered.bin, 20, 100, () -> true)).isEqualTo(new Rehearsed(2, 0, 0));
         assertThat(seen).containsExactly("1");
 
         ordered.workOff(20);
@@ -192,7 +192,7 @@ class BinRunnerTest {
                 hasty.bin.prepareThrough(timeMs + 5);
             }
             if (random.nextInt(4) == 0) {
-                hasty.runner.rehearseDue(hasty.bin, (timeMs / 10 + 1) * 10, random.nextInt(100));
+                hasty.runner.rehearseDue(hasty.bin, (timeMs / 10 + 1) * 10, random.nextInt(100), () -> true);
             }
             passed += hasty.applyHastily(event, random) ? 1 : 0;
         }

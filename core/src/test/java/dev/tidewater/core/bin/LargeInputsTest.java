@@ -137,7 +137,7 @@ class LargeInputsTest {
         OneBin one = running(context -> LongStream.range(0, 100_000).forEach(tag -> context.setTimer(10, tag)));
         tryOnce(one);
         while (one.outputs.get(OUT).isEmpty()) {
-            one.runner.applyDue(one.bin, 0, 1);
+            one.runner.applyDue(one.bin, 0, 1, () -> true);
         }
 
         assertThat(one.heapBytes()).as("the heap that the crowd takes").isLessThan(2 << 20);

@@ -120,14 +120,14 @@ final class OneBin {
             applyInTurn(event);
         }
         if (bin.nextDueMs() <= event.timestampMs() && random.nextInt(3) == 0) {
-            runner.applyDue(bin, 0, 1 + random.nextInt(4));
+            runner.applyDue(bin, 0, 1 + random.nextInt(4), () -> true);
         }
         return hasPassed;
     }
 
     void workOff(long throughMs) {
         while (bin.nextDueMs() <= throughMs) {
-            runner.applyDue(bin, 0, 100);
+            runner.applyDue(bin, 0, 100, () -> true);
         }
     }
 

@@ -213,7 +213,7 @@ class WindowTablesTest {
         IntStream.range(0, 5).forEach(key -> one.applyInTurn(Event.of(1, "k" + key, "1")));
 
         assertThat(one.applyAhead(Event.of(13, "k0", "13"))).isEqualTo(Passing.WAITS_FOR_TIMERS);
-        one.runner.tryDue(one.bin, 13, 100);
+        one.runner.tryDue(one.bin, 13, 100, () -> true);
         assertThat(one.runner.suspects().waiting())
                 .filteredOn(suspect -> suspect.holdsUp(one.bin))
                 .hasSize(5)

@@ -28,6 +28,7 @@ import dev.tidewater.core.worker.output.HeldOutput;
 import dev.tidewater.core.worker.output.Outlet;
 import dev.tidewater.core.worker.output.OutputBudget;
 import dev.tidewater.core.worker.schedule.BulkScheduler;
+import dev.tidewater.core.worker.schedule.Rota;
 import dev.tidewater.core.worker.schedule.TimeAccount;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -74,7 +75,8 @@ public final class LaneRig {
                 new BulkScheduler(clock, WorkerSettings.DEFAULT.sliceItems()),
                 new TimeAccount(clock),
                 new AgendaBudget(agendaBytes),
-                new OutputBudget(Long.MAX_VALUE));
+                new OutputBudget(Long.MAX_VALUE),
+                new Rota(stub(Clock.class, _ -> 0L), log));
         outlet = new Outlet(log, layout, LANE, _ -> false);
         cursor = newCursor();
     }

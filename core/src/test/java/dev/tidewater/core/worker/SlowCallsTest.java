@@ -8,11 +8,12 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Lease;
-import dev.tidewater.testing.KnownBug;
+import dev.tidewater.core.log.Partition;
 import org.junit.jupiter.api.Test;
 
 class SlowCallsTest {
     private static final int EVENTS = 2_000;
+    private static final Partition OUT = new Partition("out", 0);
 
     private final WorkerRig rig = new WorkerRig(new Slow());
 
@@ -44,7 +45,6 @@ class SlowCallsTest {
 
     /// A lease is asked for, answered and used in different duty cycles.
     @Test
-    @KnownBug(id = "final-4", failsWith = "four duty cycles")
     void aBacklogOfVerySlowEventsLeavesTimeToUseALease() {
         eventMs = 150;
         assertThat(4 * longestCycleMs()).as("four duty cycles").isLessThan(Lease.TERM_MS);
@@ -56,8 +56,8 @@ class SlowCallsTest {
         rig.append(10, EVENTS);
 
         long longestMs = 0;
-        for (int cycle = 0; cycle < EVENTS; cycle++) {
-            long startMs = rig.time.nowMs;
+        for (int cycle = 0; cycle < 100 * EVENTS && rig.topics.of(OUT).size() < EVENTS; cycle++) {
+            long startMs = ++rig.time.nowMs;
             rig.worker.doWork();
             longestMs = Math.max(longestMs, rig.time.nowMs - startMs);
         }

@@ -1,6 +1,5 @@
 package dev.tidewater.sim.cluster;
 
-import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.Link;
@@ -10,6 +9,7 @@ import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.core.worker.Worker;
 import dev.tidewater.sim.log.SimLog;
 import dev.tidewater.sim.world.Actor;
+import dev.tidewater.sim.world.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;

@@ -11,6 +11,7 @@ import dev.tidewater.core.wire.Signer;
 import dev.tidewater.core.worker.output.HeldOutput;
 import dev.tidewater.core.worker.output.OutputBudget;
 import dev.tidewater.core.worker.schedule.BulkScheduler;
+import dev.tidewater.core.worker.schedule.Rota;
 import dev.tidewater.core.worker.schedule.TimeAccount;
 
 /// What all of a writer's lanes share.
@@ -27,7 +28,8 @@ public record WriterContext(
         BulkScheduler bulk,
         TimeAccount account,
         AgendaBudget agendas,
-        OutputBudget unacknowledged) {
+        OutputBudget unacknowledged,
+        Rota rota) {
     /// With the budgets that the settings give.
     public WriterContext(
             Writer writer,
@@ -54,7 +56,8 @@ public record WriterContext(
                 bulk,
                 account,
                 new AgendaBudget(settings.agendaBytes()),
-                new OutputBudget(settings.backlogBytes()));
+                new OutputBudget(settings.backlogBytes()),
+                new Rota(clock, log));
     }
 
     /// The present by the log's clock, with which a lane's time can be compared even if this machine's clock is wrong.

@@ -57,7 +57,8 @@ final class AgendaSearch {
     }
 
     private void rehearse(Holding holding, long throughMs) {
-        Rehearsed done = runner.rehearseDue(CursorMembers.binOf(holding), throughMs, ENTRIES_PER_BIN);
+        Rehearsed done =
+                runner.rehearseDue(CursorMembers.binOf(holding), throughMs, ENTRIES_PER_BIN, allowance::hasTime);
         timetable.setAlarm(holding);
         allowance.spend(holding, done.run());
         allowance.spendOnGlance();

@@ -3,6 +3,7 @@ package dev.tidewater.core.worker.cursor;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.schedule.Rota;
 
 /// The work that a cursor may still do before others get their turn. An item is one event or timer. Slow items use it
 /// up early, so that no job holds its thread's heartbeats and output back.
@@ -12,14 +13,8 @@ final class Allowance {
 
     private static final int BYTES_PER_SKIP = 128;
 
-    private static final long LONGEST_NS = 50_000_000;
-    private static final int ITEMS_BETWEEN_LOOKS = 8;
-    /// The clock is not looked at during one run of timers.
-    private static final int MOST_ITEMS_AT_ONCE = 64;
-
     private final Clock clock;
     private long endNs;
-    private int unseenItems;
     private int grantedSkips;
     private int skips;
     private boolean isLoad = true;
@@ -37,15 +32,20 @@ final class Allowance {
     void grant(int items) {
         grantedSkips = items * SKIPS_PER_ITEM;
         skips = grantedSkips;
-        endNs = clock.nowNs() + LONGEST_NS;
+        endNs = clock.nowNs() + Rota.LONGEST_NS;
     }
 
     boolean remains() {
         return skips > 0;
     }
 
+    /// To be asked between any two calls of job code, since each may take seconds.
+    boolean hasTime() {
+        return clock.nowNs() - endNs < 0;
+    }
+
     int items() {
-        return Math.min(MOST_ITEMS_AT_ONCE, Math.ceilDiv(skips, SKIPS_PER_ITEM));
+        return Math.ceilDiv(skips, SKIPS_PER_ITEM);
     }
 
     boolean isUsed() {
@@ -55,18 +55,13 @@ final class Allowance {
     /// Counts the items towards the bin's load too.
     void spend(Holding holding, int items) {
         holding.countItems(isLoad ? items : 0);
-        skips -= items * SKIPS_PER_ITEM;
-        unseenItems += items;
-        if (unseenItems >= ITEMS_BETWEEN_LOOKS) {
-            unseenItems = 0;
-            skips = clock.nowNs() - endNs < 0 ? skips : 0;
-        }
+        skips = hasTime() ? skips - items * SKIPS_PER_ITEM : 0;
     }
 
-    /// For a record that has only been put in the bin's agenda.
+    /// For a record that, as a rule, has only been put in the bin's agenda.
     void spendOnBuffering(Holding holding) {
         holding.countItems(isLoad ? 1 : 0);
-        skips -= SKIPS_PER_ITEM / 4;
+        skips = hasTime() ? skips - SKIPS_PER_ITEM / 4 : 0;
     }
 
     void spendOnPassing(LogRecord record) {

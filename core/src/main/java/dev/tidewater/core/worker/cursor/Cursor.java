@@ -26,6 +26,7 @@ import dev.tidewater.core.wire.ExchangeTime;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.holding.BinCursor;
 import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.schedule.Rota;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
@@ -65,6 +66,9 @@ public final class Cursor implements BinCursor, AutoCloseable {
     private final Listener listener;
     private final CursorMembers members;
     private final Allowance allowance;
+    private final Rota.Seat eventsSeat;
+    private final Rota.Seat timersSeat;
+    private final Rota.Seat awaitedTimersSeat;
     private final Inflow inflow = new Inflow();
     private final Timetable timetable;
     private final Dispatcher dispatcher;
@@ -106,6 +110,9 @@ public final class Cursor implements BinCursor, AutoCloseable {
     public Cursor(WriterContext context, LaneId lane, BinRunner runner, Listener listener, Checkpoint start) {
         this.context = context;
         this.allowance = new Allowance(context.clock());
+        this.eventsSeat = context.rota().newSeat();
+        this.timersSeat = context.rota().newSeat();
+        this.awaitedTimersSeat = context.rota().newSeat();
         this.lane = lane;
         this.stage = context.layout().stage(lane.stage());
         this.runner = runner;
@@ -141,6 +148,16 @@ public final class Cursor implements BinCursor, AutoCloseable {
             reader = open(position);
             reader.gather(gatherMs());
         }
+        boolean worked = eventsSeat.take() && applyEvents(reader, limit, items);
+        if (mayDefer ? isMidRecord || !isLogCongested : !isMidRecord) {
+            worked |= (isPrompt && mayDefer && !isMidRecord)
+                    ? context.bulk().offer(turnItems -> applyDue(Math.min(turnItems, items)))
+                    : applyDue(Math.ceilDiv(items, 2));
+        }
+        return worked;
+    }
+
+    private boolean applyEvents(LogReader records, long limit, int items) {
         long presentMs = context.presentMs();
         mayDefer = stage.kind() == Stage.Kind.SOURCE
                 && !order.waits()
@@ -152,7 +169,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
         allowance.grant(items);
         dispatcher.setLooksFar(isPrompt && !isWarm);
         try {
-            read(reader, settlesSoon ? Math.min(limit, position + 1) : limit, presentMs);
+            read(records, settlesSoon ? Math.min(limit, position + 1) : limit, presentMs);
             settlesSoon = false;
             dispatcher.setSettlingAwaited(false);
         } catch (LogGapException e) {
@@ -164,11 +181,6 @@ public final class Cursor implements BinCursor, AutoCloseable {
         hasFreshEventsWaiting = mayDefer && !isMidRecord && !allowance.remains();
         if (isMidRecord && !isInExchange() && !sending().isEmpty()) {
             context.account().onHeld(Hold.CELL_OR_TIMERS);
-        }
-        if (mayDefer ? isMidRecord || !isLogCongested : !isMidRecord) {
-            worked |= (isPrompt && mayDefer && !isMidRecord)
-                    ? context.bulk().offer(turnItems -> applyDue(Math.min(turnItems, items)))
-                    : applyDue(Math.ceilDiv(items, 2));
         }
         context.account().turnTo(before);
         return worked;
@@ -190,6 +202,9 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     /// Works off what is due, and then gets ready for what will be. Returns whether it got anywhere.
     private boolean applyDue(int items) {
+        if (!timersSeat.take()) {
+            return false;
+        }
         Activity before = context.account().turnTo(activity(Activity.TIMERS));
         allowance.grant(items);
         if (timetable.applyDue() && mayDefer) {
@@ -301,7 +316,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     @Override
     public boolean applyDueFirst(Holding holding, int items) {
-        allowance.grant(items);
+        allowance.grant(awaitedTimersSeat.take() ? items : 0);
         return timetable.applyDue(holding);
     }
 

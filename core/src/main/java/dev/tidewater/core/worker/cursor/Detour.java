@@ -28,6 +28,7 @@ final class Detour {
     private final Upgrades upgrades;
     private final Lookahead lookahead;
     private final CursorMembers members;
+    private final Allowance allowance;
     private final Applier applier;
     private final Applier passer;
     /// The offsets of the records that have been rehearsed since the detour began, and may need more cells.
@@ -52,12 +53,14 @@ final class Detour {
             Upgrades upgrades,
             Lookahead lookahead,
             CursorMembers members,
+            Allowance allowance,
             Applier applier,
             Applier passer) {
         this.runner = runner;
         this.upgrades = upgrades;
         this.lookahead = lookahead;
         this.members = members;
+        this.allowance = allowance;
         this.applier = applier;
         this.passer = passer;
     }
@@ -129,7 +132,7 @@ final class Detour {
     private void walk(LogReader records, int limit) {
         itemsLeft = 2 * Lookahead.MAX_RECORDS;
         records.preview(limit, record -> {
-            if (record.offset() > walkedThrough) {
+            if (record.offset() > walkedThrough && allowance.hasTime()) {
                 walkedThrough = record.offset();
                 pass(record);
                 seenThrough = Math.max(seenThrough, walkedThrough);
@@ -139,7 +142,8 @@ final class Detour {
     }
 
     private void rehearseAgain(LogRecord record) {
-        Holding holding = unfinished.remove(record.offset()) ? members.get(runner.binOf(record)) : null;
+        Holding holding =
+                allowance.hasTime() && unfinished.remove(record.offset()) ? members.get(runner.binOf(record)) : null;
         if (holding != null) {
             rehearse(holding, record);
         }

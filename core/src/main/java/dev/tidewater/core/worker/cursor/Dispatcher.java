@@ -40,7 +40,8 @@ final class Dispatcher {
         this.lookahead = new Lookahead(
                 new TimerPrefetcher(prefetcher, runner, stage, members, timetable),
                 keyHash -> members.get(stage.binOf(keyHash)) != null);
-        this.detour = new Detour(runner, upgrades, lookahead, members, this::applyAt, this::applyPastWindows);
+        this.detour =
+                new Detour(runner, upgrades, lookahead, members, allowance, this::applyAt, this::applyPastWindows);
     }
 
     /// Has the cells of the reader's next records brought near. Call [LogReader#peek] afterwards.
@@ -102,7 +103,7 @@ final class Dispatcher {
     /// A replay would then gain less of a busy lane's time than each trip takes, and might never catch up.
     private void awaitCell(Holding holding, LogReader records, long offset, boolean isFresh) {
         detour.take(records, holding, offset, timetable.timeMs(), isFresh);
-        SuspectSearch.inEvents(runner, members, upgrades, records, timetable.timeMs());
+        SuspectSearch.inEvents(runner, members, upgrades, records, timetable.timeMs(), allowance::hasTime);
         if (isFresh) {
             detour.extend(records, holding, offset, timetable.timeMs(), !isSettlingAwaited);
         } else if (looksFar && detour.extend(records, holding, offset, timetable.timeMs(), false)) {

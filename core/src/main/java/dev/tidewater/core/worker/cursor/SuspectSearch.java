@@ -7,6 +7,7 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.worker.holding.Holding;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /// Looks for more suspects while a cursor waits at a new one, so that their decisions share one trip to the ledger.
 ///
@@ -28,15 +29,21 @@ final class SuspectSearch {
     }
 
     /// Goes through the events that the reader has fetched.
-    static void inEvents(BinRunner runner, CursorMembers members, Upgrades upgrades, LogReader records, long laneMs) {
+    static void inEvents(
+            BinRunner runner,
+            CursorMembers members,
+            Upgrades upgrades,
+            LogReader records,
+            long laneMs,
+            BooleanSupplier hasTime) {
         if (runner.suspects().callForSearch()) {
             SuspectSearch search = new SuspectSearch(runner, members, laneMs);
-            records.preview(Lookahead.MAX_RECORDS, record -> search.pass(record, upgrades));
+            records.preview(Lookahead.MAX_RECORDS, record -> search.pass(record, upgrades, hasTime));
             runner.suspects().endSearch();
         }
     }
 
-    private void pass(LogRecord record, Upgrades upgrades) {
+    private void pass(LogRecord record, Upgrades upgrades, BooleanSupplier hasTime) {
         timeMs = Detour.timeAt(record, timeMs, upgrades, runner);
         Holding holding = members.get(runner.binOf(record));
         if (timeMs == Long.MAX_VALUE || holding == null || Detour.hasApplied(holding, record)) {
@@ -45,19 +52,20 @@ final class SuspectSearch {
         Bin bin = CursorMembers.binOf(holding);
         if (keys.add(record.keyHash())
                 && bin.nextDueMs() > timeMs
-                && runner.suspects().hasRoom()) {
+                && runner.suspects().hasRoom()
+                && hasTime.getAsBoolean()) {
             runner.tryEvent(bin, record, timeMs);
         }
     }
 
     /// Goes through the timers and waiting records that are due.
-    static void inAgendas(BinRunner runner, Timetable timetable) {
+    static void inAgendas(BinRunner runner, Timetable timetable, BooleanSupplier hasTime) {
         if (runner.suspects().callForSearch()) {
             long dueMs = timetable.untouchedMs() - 1;
             for (Holding holding = timetable.firstDueBy(dueMs, 0);
                     holding != null && runner.suspects().hasRoom();
                     holding = timetable.firstDueBy(dueMs, holding.number + 1)) {
-                runner.tryDue(CursorMembers.binOf(holding), dueMs, ENTRIES_PER_BIN);
+                runner.tryDue(CursorMembers.binOf(holding), dueMs, ENTRIES_PER_BIN, hasTime);
                 timetable.setAlarm(holding);
             }
             runner.suspects().endSearch();

@@ -8,6 +8,7 @@ import dev.tidewater.core.bin.Turn;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.worker.holding.Holding;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// A cursor's time, and the timers and waiting records that it makes due in the cursor's bins.
@@ -21,6 +22,7 @@ final class Timetable {
     private final BinRunner runner;
     private final CursorMembers members;
     private final Allowance allowance;
+    private final BooleanSupplier hasTime;
     private final Alarms alarms;
     private final AgendaSearch search;
     /// While work is due: each value that [#untouchedMs] has taken, with the offset of the record that brought it.
@@ -38,6 +40,7 @@ final class Timetable {
         this.runner = runner;
         this.members = members;
         this.allowance = allowance;
+        this.hasTime = allowance::hasTime;
         this.alarms = new Alarms(stage.binsPerLane());
         this.search = new AgendaSearch(runner, this, allowance);
         this.timeMs = startMs;
@@ -139,11 +142,11 @@ final class Timetable {
             return false;
         }
         Bin bin = CursorMembers.binOf(holding);
-        int done = runner.applyDue(bin, triggers.higherEntry(bin.nextDueMs()).getValue(), allowance.items());
+        int done = runner.applyDue(bin, triggers.higherEntry(bin.nextDueMs()).getValue(), allowance.items(), hasTime);
         allowance.spend(holding, done);
         headItems += done;
         setAlarm(holding);
-        SuspectSearch.inAgendas(runner, this);
+        SuspectSearch.inAgendas(runner, this, hasTime);
         if (done == 0) {
             search.whileWaiting(holding);
         }
