@@ -21,7 +21,7 @@ public final class Member {
     public static final long NEVER = Long.MIN_VALUE / 2;
     /// A writer that lasts this long has its thread's earlier troubles forgotten.
     private static final long LASTING_MS = 1_200_000;
-    /// A writer that lasts this long has got over whatever had its predecessors evicted.
+    /// A writer that is on time for this long has got over whatever had its predecessors evicted.
     private static final long RECOVERED_MS = 60_000;
 
     private static final int MOST_DOUBLINGS = 3;
@@ -39,6 +39,9 @@ public final class Member {
     private int returns;
     /// How many writers in quick succession its process has had before it on its thread.
     private int survivals;
+    /// When it was first heard, or last late before it had recovered.
+    private long unsteadyMs = NEVER;
+
     private SortedMap<LaneId, Trouble> troubles = new TreeMap<>();
 
     /// From the lanes' ledgers, and from decisions on their way there. Like all below, it is known only to a leader.
@@ -107,13 +110,22 @@ public final class Member {
     void succeed(Member earlier) {
         long lastedMs = earlier.lastHeardMs - earlier.firstHeardMs;
         returns = 1 + (lastedMs < LASTING_MS ? earlier.returns : 0);
-        survivals = heartbeat.first() ? 0 : 1 + (lastedMs < RECOVERED_MS ? earlier.survivals : 0);
+        survivals = heartbeat.first() ? 0 : 1 + (earlier.hasRecovered(earlier.lastHeardMs) ? 0 : earlier.survivals);
+    }
+
+    /// Notes that it has been silent, or without the log, for a good part of the time that gets a writer evicted.
+    void onLate(long nowMs) {
+        unsteadyMs = hasRecovered(nowMs) ? unsteadyMs : nowMs;
+    }
+
+    private boolean hasRecovered(long nowMs) {
+        return nowMs - unsteadyMs >= RECOVERED_MS;
     }
 
     /// How many times longer than usual to wait before evicting it. A thread that keeps coming back is slow and not
     /// dead, and each eviction throws away its replay.
     int patience(long nowMs) {
-        return nowMs - firstHeardMs < RECOVERED_MS ? 1 << Math.clamp(survivals - 1, 0, MOST_DOUBLINGS) : 1;
+        return hasRecovered(nowMs) ? 1 : 1 << Math.clamp(survivals - 1, 0, MOST_DOUBLINGS);
     }
 
     /// How many writers it has had before it on its thread, back to one that lasted.
@@ -140,7 +152,10 @@ public final class Member {
 
     void onHeartbeat(Heartbeat latest, long nowMs) {
         heartbeat = latest;
-        firstHeardMs = firstHeardMs == NEVER ? nowMs : firstHeardMs;
+        if (firstHeardMs == NEVER) {
+            firstHeardMs = nowMs;
+            unsteadyMs = nowMs;
+        }
         lastHeardMs = nowMs;
         isDisconnected = false;
         if (troubles.isEmpty() && latest.problems().isEmpty()) {

@@ -71,6 +71,9 @@ public final class Roster {
         if (!heartbeat.first() || member.firstHeardMs() != Member.NEVER) {
             noteSilence(slots.get(member.slot()), nowMs);
         }
+        if (nowMs - member.lastHeardMs() > silenceMs / 2 || heartbeat.logStalledMs() > SLUGGISH_MS) {
+            member.onLate(nowMs);
+        }
         member.onHeartbeat(heartbeat, nowMs);
         Member other = slots.get(member.slot());
         if (other == null

@@ -192,7 +192,7 @@ public final class AutoPlanner {
 
     private boolean refillWorkers() {
         List<Member> takers = survey.takers("");
-        SortedSet<String> back = rejoinDelay.takeDue(takers);
+        SortedSet<String> back = rejoinDelay.takeDue(takers, this::isPassedOver);
         if (!back.isEmpty()) {
             plans.start(
                     Plan.Kind.REBALANCE,
@@ -204,6 +204,16 @@ public final class AutoPlanner {
                                     .toList()));
         }
         return !back.isEmpty();
+    }
+
+    /// Whether it has no bins, and no plan has meant to give it any. One that an operator stopped is not made again.
+    private boolean isPassedOver(Member member) {
+        long arrivedMs = clock.wallMs() - (clock.nowMs() - member.firstHeardMs());
+        return member.count(LaneShare::newest) == 0
+                && ledger.state().plans().stream()
+                        .filter(stored -> stored.isApplied() && stored.plan().createdMs() >= arrivedMs)
+                        .flatMap(stored -> stored.plan().steps().stream())
+                        .noneMatch(step -> step.to().equals(member.slot()));
     }
 
     private void steer() {

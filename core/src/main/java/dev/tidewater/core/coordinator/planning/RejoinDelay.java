@@ -2,11 +2,12 @@ package dev.tidewater.core.coordinator.planning;
 
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.model.Clock;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /// Says when a worker that has come back from a restart or an eviction is to have its share of bins again. It first has
 /// to stay for a while, and the more often it has come back lately, the longer.
@@ -19,18 +20,24 @@ public final class RejoinDelay {
 
     private final long firstWaitMs;
     private final Clock clock;
-    private final Set<Long> welcomed = new HashSet<>();
+    /// When each writer's time last came.
+    private final Map<Long, Long> welcomedMs = new HashMap<>();
 
     public RejoinDelay(long silenceMs, Clock clock) {
         this.firstWaitMs = SILENCES * silenceMs;
         this.clock = clock;
     }
 
-    /// The workers whose time has come. Each writer counts once.
-    public SortedSet<String> takeDue(List<Member> takers) {
+    /// The workers whose time has come. Each writer counts once, unless nothing came of that: no plan can be made
+    /// at a moment when the bins' owners are late with their heartbeats.
+    public SortedSet<String> takeDue(List<Member> takers, Predicate<Member> isPassedOver) {
         SortedSet<String> due = new TreeSet<>();
         for (Member taker : takers) {
-            if (taker.returns() > 0 && isDue(taker) && welcomed.add(taker.id())) {
+            Long lastMs = welcomedMs.get(taker.id());
+            if (taker.returns() > 0
+                    && isDue(taker)
+                    && (lastMs == null || (clock.nowMs() - lastMs >= firstWaitMs && isPassedOver.test(taker)))) {
+                welcomedMs.put(taker.id(), clock.nowMs());
                 due.add(taker.worker());
             }
         }

@@ -1,0 +1,119 @@
+package dev.tidewater.sim;
+
+import static dev.tidewater.sim.world.Scheduler.MS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.log.Stored;
+import dev.tidewater.sim.world.Dice;
+import dev.tidewater.sim.world.Machine;
+import dev.tidewater.testing.KnownBug;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// Workers get the processor only in short bursts, while events keep coming.
+class StarvedWorkersTest {
+    private static final int LANES = 4;
+
+    private final Dice dice = new Dice(7);
+    private final Set<Long> writers = new HashSet<>();
+    private boolean isStarving = true;
+    private int sent;
+
+    @ParameterizedTest
+    @CsvSource({"2, 1200", "2, 2500", "3, 2500", "3, 5000"})
+    void evictionsOfTwoStarvedWorkersEnd(int workers, int longestWaitMs) {
+        try (Scene scene = starve(workers, 2, longestWaitMs)) {
+            assertThatEvictionsEnd(scene);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "K2-18", failsWith = "writers after the first minutes")
+    void soDoThoseOfWorkersThatWaitForLongerThanAnyTimeOut() {
+        try (Scene scene = starve(3, 2, 20_000)) {
+            assertThatEvictionsEnd(scene);
+        }
+    }
+
+    @Test
+    void workersThatWereEvictedGetBinsAgainAlthoughTheOthersAreOftenLate() {
+        try (Scene scene = starve(4, 4, 2_500)) {
+            feed(scene, 240);
+
+            assertThat(writers).hasSizeGreaterThan(4);
+            assertThat(scene.leader().status().workers())
+                    .extracting(StatusView.WorkerView::bins)
+                    .containsExactly(1, 1, 1, 1);
+        }
+    }
+
+    @Test
+    void aWorkerThatIsNoLongerStarvedIsEvictedAsSoonAsAnyOther() {
+        try (Scene scene = starve(3, 2, 5_000)) {
+            feed(scene, 240);
+            isStarving = false;
+            feed(scene, 70);
+            assertThat(scene.leader().status().workers().getFirst().bins()).isPositive();
+
+            scene.cluster.workers().getFirst().machine().pause();
+            feed(scene, 3);
+
+            assertThat(scene.leader().status().workers().getFirst().bins()).isZero();
+        }
+    }
+
+    private void assertThatEvictionsEnd(Scene scene) {
+        feed(scene, 180);
+        int before = writers.size();
+        int due = sent;
+        feed(scene, 300);
+
+        assertThat(writers.size()).as("writers after the first minutes").isEqualTo(before);
+        assertThat(IntStream.range(0, LANES)
+                        .map(lane -> scene.world
+                                .brokers()
+                                .partition(new Partition("out", lane))
+                                .records()
+                                .size())
+                        .sum())
+                .as("outputs")
+                .isBetween(due, sent);
+    }
+
+    private Scene starve(int workers, int starved, int longestWaitMs) {
+        Scene scene = new Scene(Setup.standard(workers, 1).withColdShare(0.05), LANES);
+        scene.cluster.tap((writer, _) -> writers.add(writer.id()));
+        scene.pass(15);
+        scene.cluster.workers().subList(0, starved).forEach(worker -> stutter(worker.machine(), longestWaitMs));
+        return scene;
+    }
+
+    private void stutter(Machine machine, int longestWaitMs) {
+        if (isStarving) {
+            machine.pause();
+            machine.scheduler().after(dice.between(0, longestWaitMs) * MS, () -> {
+                machine.resume();
+                machine.scheduler().after(dice.between(20, 400) * MS, () -> stutter(machine, longestWaitMs));
+            });
+        }
+    }
+
+    private void feed(Scene scene, int seconds) {
+        for (int i = 0; i < 5 * seconds; i++) {
+            byte[] key = ("k" + sent++ % 500).getBytes(UTF_8);
+            int lane = scene.world.layout().stage(0).laneOf(KeyHash.of(key, 0, key.length));
+            scene.world.brokers().partition(new Partition("in", lane)).produce(new Stored.Payload(key, key, Map.of()));
+            scene.world.scheduler().runFor(200 * MS);
+        }
+    }
+}
