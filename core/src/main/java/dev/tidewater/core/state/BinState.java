@@ -25,6 +25,12 @@ public interface BinState extends AutoCloseable {
         return get(cell, into);
     }
 
+    /// Whether [#getNow] has been [Lookup#COLD], and the disk fails to take the files that would prevent that. A call
+    /// that reads more than memory holds then cannot end on this worker.
+    default boolean needsRoom() {
+        return false;
+    }
+
     /// After a [#get] that was [Lookup#COLD]: whether it started the fetch, and did not find one under way.
     default boolean hasStartedFetch() {
         return false;

@@ -41,6 +41,7 @@ public final class CachedBin implements BinState {
     private boolean closed;
     private long lastFrozenBytes;
     private int lastPlace;
+    private boolean hasLackedFiles;
     /// Whether every cell that exists is in memory, so that a miss needs no look at the files.
     private boolean resident;
     /// Whether the [Warmer] may add cells. It adds what is not in memory, newest file first, which is right only
@@ -93,11 +94,19 @@ public final class CachedBin implements BinState {
         boolean isFiled = reference == 0 ? !resident : Cell.flags(table.pages.address(reference)) == Cell.PENDING;
         Slice value = isFiled ? files.readLocal(hash, key) : null;
         if (value == null) {
-            return get(key, into);
+            Lookup lookup = get(key, into);
+            hasLackedFiles |= lookup == Lookup.COLD;
+            return lookup;
         }
         lastPlace = NOWHERE;
         value.copyTo(into);
         return value.isNull() ? Lookup.ABSENT : Lookup.FOUND;
+    }
+
+    @Override
+    public boolean needsRoom() {
+        RestoreCopy underWay = copy;
+        return hasLackedFiles && underWay != null && underWay.diskFails();
     }
 
     private boolean isCell(int reference, Slice key) {

@@ -96,6 +96,11 @@ public final class RestoreCopy {
         return isUrgent && firstParts.get() > 0 && !copier.diskFails();
     }
 
+    /// See [Copier#diskFails].
+    public boolean diskFails() {
+        return copier.diskFails();
+    }
+
     private void onFirstPartEnded() {
         if (firstParts.decrementAndGet() == 0) {
             for (int bin = 0; isUrgent && !older.isEmpty() && bin < trees.size(); bin++) {

@@ -90,9 +90,19 @@ public final class LaneHoldings implements AutoCloseable {
     }
 
     public Stream<WorkerMessage.Problem> problems() {
-        return diverged.isEmpty()
-                ? Stream.empty()
-                : Stream.of(new WorkerMessage.Problem(lane, BinSet.copyOf(diverged), WorkerMessage.Problem.DIVERGED));
+        BinSet cramped = BinSet.of(all.stream().filter(LaneHoldings::needsRoom).mapToInt(holding -> holding.number));
+        return Stream.of(
+                        new WorkerMessage.Problem(lane, BinSet.copyOf(diverged), WorkerMessage.Problem.DIVERGED),
+                        new WorkerMessage.Problem(
+                                lane,
+                                cramped,
+                                "an input reads so much state that it needs the disk, which has no room for the bin's files"))
+                .filter(problem -> !problem.bins().isEmpty());
+    }
+
+    private static boolean needsRoom(Holding holding) {
+        Holding.Copy copy = holding.copy();
+        return copy != null && copy.bin.cells().needsRoom();
     }
 
     /// In ascending order.
