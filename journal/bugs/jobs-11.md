@@ -10,10 +10,18 @@
 - **Cost.** The thread's other keys wait for those reads, one at a time. Their processor time counts as the call's.
 - **Test.** `LargeInputsTest.anInputThatReadsMoreThanMemoryHoldsEnds` and `WaitingReadTest`
 
+## On a full disk
+
+A call still starts again at each cell that is only in the store. That ends once the files are copied, so it lasted for ever on a disk with no room for them.
+
+- **Fix.** Such a bin is now a problem in `status` (`BinState.needsRoom`), so the leader moves it after 10 s, as it does any stuck bin.
+- **Ruled out, by reasoning.** Waiting for the store would hold all of the thread's keys while the store is away. Its client's processor time would count as the call's, so good inputs could be rejected.
+- **Cost.** An owner that cannot release the bin is evicted. A bin is also moved if its long call would have ended.
+- **Test.** `LargeCallTest`, in the simulator with the real state backend. It was not run on a cluster.
+
 ## Still open
 
-A call still starts again at each cell that is only in the store. That ends once the files are copied, so it lasts only on a disk with no room for them.
-Waiting for the store instead would hold all of the thread's keys for as long as the store is away, and was not tried.
+The call starts over for as long as no worker has room. Nor is the bin moved if it was copied whole, and the full disk then loses one of its files.
+A call whose first 1,024 reads or 4 MiB do not fit in the cache never gets to wait: that showed with the simulator's cache of 1 MiB, far less than a worker has.
 
-`WaitingReadTest.soDoesOneOnANewOwnerThatHasNotCopiedTheFiles` is expected to fail.
-It shows that the read does not wait, and not that a call goes on for ever.
+`WaitingReadTest.soDoesOneOnANewOwnerThatHasNotCopiedTheFiles` is expected to fail. It shows that the read does not wait for the store.
