@@ -37,3 +37,19 @@ They were [traced later](standbys.md#why-other-keys-suffered-more-in-020).
 | Thousands of events per CPU-second | 194, 375, 157 | 187, 180, 194 |
 
 The medians are 4% apart, but the runs of 0.3.0 differ by over a factor of two. So this shows no cost, and cannot rule one out.
+
+## A takeover in 0.4.0
+
+`bench F1-peak --seconds 10 --extra-warm-up 10` ran on 0.3.0 (83441dd) and 0.4.0 (20195909) in turn, on the same kind of machine, with a directory as the store. Every output was checked.
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Until `status` shows every bin running again, s | 0.76, 0.93, 0.74 | **3.93, 1.86, 3.44** |
+| The lost keys' longest wait, s | 0.8, 3.2, 0.7 | 4.0, 2.0, 3.5 |
+| Their p99 is under 50 ms again after, s | 7, 4, 1 | 6, 3, 20 |
+| Scores' steady p99, ms | 34.3, 18.9, 14.0 | 19.5, 21.1, 23.3 |
+| Other keys' p99, over steady | 1.13, 1.46, 1.84 | **5.21, 2.97, 3.76** |
+| Of 1,152 bins, those without a warm standby at the kill | 172, 176, 0 | 512, 340, 586 |
+| Seconds that the processors waited for the host's | 21, 29, 6 | 27, 22, 14 |
+
+A takeover is two to five times as slow, in every run. In each, more bins had no warm standby when the worker was killed.
