@@ -23,4 +23,22 @@
 | CPU time of a run, median and range, in s | 1,490 (1,309 to 1,499) | 1,551 (1,547 to 1,670) |
 
 The move's ratio was 1.07, 1.11 and 1.09 for scores, and at most 1.57 for another sink. The cost is a drain of 8 to 9 s.
-The CPU time includes all other fixes, and the longer drain. The bug stays open, since the other cases were not run.
+The CPU time includes all other fixes, and the longer drain.
+
+## P2 with the pace
+
+`bench P2 --seconds 10 --extra-warm-up 10` ran on 0.3.0 (83441dd) and 0.4.0 (20195909) in the same way.
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Seconds that the processors waited for the host's | 302, 25, 4 | 1, 23, 121 |
+| Of 1,152 bins, those without a warm standby before the drain | 766, 264, 418 | 711, 940, 1,024 |
+| Scores, steady | 117.8, 19.5, 19.5 | 22.9, 25.9, 39.9 |
+| Scores, in the move alone | 327.7, 37.6, 36.9 | 37.4, 28.9, 260.1 |
+| The drain, in s | 14.2, 5.3, 7.5 | 22.5, 26.4, 30.8 |
+| Vehicles' windows, steady | 660, 490, 614 | 967, 950, 1,679 |
+| Vehicles' windows, in the move alone | 2,196, 983, 639 | 2,834, 5,276, 4,686 |
+
+The drain takes three times as long. Scores kept 2x in two runs of three with each release, and missed it in the run that the host disturbed most.
+In 0.4.0, windows' outputs missed it in every run, at 2.8 to 7.2 times. No control run shows how slow they are on three workers without a move.
+The bug stays open for them, and for the cases that were not run.
