@@ -44,6 +44,9 @@ final class ProtobufForms {
             case ENUM -> formOf(field.getEnumType());
             default -> Form.of(field.getType().name().toLowerCase(Locale.ROOT));
         };
+        if (field.getType() == FieldDescriptor.Type.GROUP) {
+            form = Form.around("group", form);
+        }
         // These decide whether a 0 is written, and how a list is.
         if (field.isPacked()) {
             form = Form.around("packed", form);

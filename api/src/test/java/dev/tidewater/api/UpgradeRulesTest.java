@@ -183,6 +183,18 @@ class UpgradeRulesTest {
     }
 
     @Test
+    void aProtobufGroupIsNoNestedMessage() throws DescriptorValidationException {
+        Graph group = holding(message(FieldDescriptorProto.Type.TYPE_GROUP, "cents 1 int64"));
+        Graph nested = holding(message("cents 1 int64"));
+        assertThat(obstacles(group, nested)).singleElement().asString().contains("group");
+        assertThat(obstacles(nested, group)).singleElement().asString().contains("group");
+        assertThat(obstacles(
+                        group,
+                        holding(message(FieldDescriptorProto.Type.TYPE_GROUP, "cents 1 int64", "note 2 string"))))
+                .isEmpty();
+    }
+
+    @Test
     void avroIsComparedWithItsLogicalTypes() {
         IntFunction<Graph> withScale = scale -> holding(Codecs.avro(new Schema.Parser().parse("""
                 {"type": "record", "name": "R", "fields": [{"name": "sum", "type": ["null",
@@ -268,6 +280,11 @@ class UpgradeRulesTest {
 
     /// A message whose field `inner` is a message of these fields, each given as name, number and type.
     private static Codec<?> message(String... fields) throws DescriptorValidationException {
+        return message(FieldDescriptorProto.Type.TYPE_MESSAGE, fields);
+    }
+
+    private static Codec<?> message(FieldDescriptorProto.Type encoding, String... fields)
+            throws DescriptorValidationException {
         DescriptorProto.Builder inner = DescriptorProto.newBuilder().setName("Inner");
         for (String field : fields) {
             String[] words = field.split(" ", -1);
@@ -277,7 +294,7 @@ class UpgradeRulesTest {
                     .setType(FieldDescriptorProto.Type.valueOf("TYPE_" + words[2].toUpperCase(Locale.ROOT)));
         }
         DescriptorProto.Builder outer = DescriptorProto.newBuilder().setName("Outer");
-        outer.addFieldBuilder().setName("inner").setNumber(1).setTypeName("Inner");
+        outer.addFieldBuilder().setName("inner").setNumber(1).setType(encoding).setTypeName("Inner");
         FileDescriptorProto file = FileDescriptorProto.newBuilder()
                 .addMessageType(outer)
                 .addMessageType(inner)
