@@ -19,10 +19,13 @@ import dev.tidewater.api.graph.Rules;
 import java.math.BigDecimal;
 import java.sql.Timestamp;
 import java.time.DayOfWeek;
+import java.util.Calendar;
+import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TimeZone;
 import java.util.function.LongSupplier;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -289,6 +292,88 @@ class JsonExactlyTest {
                 .contains("00:00:01.000123");
         assertThat(read(Padded.class, "{'at':'1970-01-01 00:00:01.000123'}")).isEqualTo(padded);
         refused(() -> read(Padded.class, "{'at':'1970-01-01 00:00:01.123000'}"), "is no Timestamp");
+    }
+
+    record Ping(
+            @JsonFormat(pattern = "yyyy-MM-dd'T'HH:mm:ss") Date at,
+            @JsonFormat(pattern = "yyyy-MM-dd'T'HH:mm:ss") List<Calendar> all,
+
+            @JsonFormat(pattern = "yyyy-MM-dd'T'HH:mm:ssXXX")
+            Timestamp zoned,
+
+            @JsonFormat(pattern = "d MMMM yyyy", locale = "de")
+            Date day,
+
+            Date plain) {}
+
+    @ParameterizedTest
+    @ValueSource(strings = {"+05:00", " PM", ".750"})
+    void aDateHasNoMoreThanItsPattern(String rest) {
+        String at = "{'at':'1970-01-01T00:00:01" + rest + "'}";
+        refused(() -> read(Ping.class, at), "is no Date");
+        refused(() -> read(Ping.class, "{'all':['1970-01-01T00:00:01" + rest + "']}"), "is no Calendar");
+        refused(() -> read(Ping.class, "{'zoned':'1970-01-01T00:00:01Z" + rest + "'}"), "is no Timestamp");
+        assertThat(Rules.during(3, () -> read(Ping.class, at)).at).hasTime(1000);
+    }
+
+    @Test
+    void aDateThatFitsItsPatternIsRead() {
+        Ping ping = read(
+                Ping.class,
+                "{'at':' 1970-1-1T00:00:01 ','zoned':'1970-01-01T05:00:02+05:00','day':'1 Januar 1970','all':[3]}");
+        assertThat(ping.at).hasTime(1000);
+        assertThat(ping.zoned).hasTime(2000);
+        assertThat(ping.day).hasTime(0);
+        assertThat(ping.all.getFirst().getTimeInMillis()).isEqualTo(3);
+    }
+
+    @Test
+    void aDateWithNoPatternIsReadWholeToo() {
+        assertThat(read(Ping.class, "{'plain':'Thu, 01 Jan 1970 00:00:01 GMT'}").plain)
+                .hasTime(1000);
+        assertThat(read(Ping.class, "{'plain':'1970-01-01T05:00:01+05:00'}").plain)
+                .hasTime(1000);
+        assertThat(read(Ping.class, "{'plain':'1970-01-02'}").plain).hasTime(86_400_000);
+        assertThat(read(Ping.class, "{'plain':'1000'}").plain).hasTime(1000);
+        refused(() -> read(Ping.class, "{'plain':'Thu, 01 Jan 1970 00:00:01 +0000 PM'}"), "is no Date");
+    }
+
+    record Fine(
+            @JsonFormat(pattern = "yyyy-MM-dd HH:mm:ss.SSS") Date at) {}
+
+    @Test
+    void halfASecondIsNotFiveMilliseconds() {
+        refused(() -> read(Fine.class, "{'at':'1970-01-01 00:00:01.5'}"), "is no Date");
+        refused(() -> read(Fine.class, "{'at':'1970-01-01 00:00:01.05'}"), "is no Date");
+        assertThat(read(Fine.class, "{'at':'1970-01-01 00:00:01.005'}").at).hasTime(1005);
+        assertThat(read(Fine.class, "{'at':'1970-01-01 00:00:01.0'}").at).hasTime(1000);
+    }
+
+    record Keyed(Map<Byte, Long> bytes, Map<Float, Long> reals, Map<Date, Long> dates, Map<DayOfWeek, Long> days) {}
+
+    @Test
+    void aMapsKeysAreNotBentToFit() {
+        refused(() -> read(Keyed.class, "{'bytes':{'200':1}}"), "200 is no Byte");
+        refused(() -> read(Keyed.class, "{'reals':{'1e99':1}}"), "1e99 is no Float");
+        refused(() -> read(Keyed.class, "{'dates':{'1970-01-01T00:00:01.123456Z':1}}"), "is no Date");
+        refused(() -> read(Keyed.class, "{'days':{'1':1}}"), "DayOfWeek");
+        Keyed keyed = read(Keyed.class, "{'bytes':{'-56':1,'127':2},'reals':{'Infinity':3},'days':{'MONDAY':4}}");
+        assertThat(keyed).hasToString("Keyed[bytes={-56=1, 127=2}, reals={Infinity=3}, dates=null, days={MONDAY=4}]");
+        assertThat(Rules.during(3, () -> read(Keyed.class, "{'bytes':{'200':1}}")).bytes)
+                .hasToString("{-56=1}");
+    }
+
+    @Test
+    void anUnknownTimeZoneIsNotGmt() {
+        refused(() -> read(TimeZone.class, "'Europe/Berlinn'"), "is no TimeZone");
+        refused(() -> read(TimeZone.class, "'+05:00'"), "is no TimeZone");
+        for (String id : List.of("GMT", "UTC", "Europe/Berlin", "GMT+05:00")) {
+            assertThat(read(TimeZone.class, "'" + id + "'").getID()).isEqualTo(id);
+        }
+        assertThat(read(TimeZone.class, "'GMT+5'").getID()).isEqualTo("GMT+05:00");
+        assertThat(Rules.during(3, () -> read(TimeZone.class, "'Europe/Berlinn'"))
+                        .getID())
+                .isEqualTo("GMT");
     }
 
     static final class Real {

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.KeyDeserializer;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.deser.std.NumberDeserializers;
@@ -29,7 +30,8 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
+import java.util.TimeZone;
+import org.jspecify.annotations.Nullable;
 
 /// Refuses the input that Jackson would turn into another value: 200 into the byte -56, 1e999 into infinity, 7 into
 /// true, and 1 into an enum's second constant.
@@ -44,9 +46,8 @@ final class ExactInput extends SimpleModule {
             public JsonDeserializer<?> modifyDeserializer(
                     DeserializationConfig config, BeanDescription type, JsonDeserializer<?> standard) {
                 Class<?> primitive = ClassUtil.primitiveType(type.getBeanClass());
-                boolean isDate = Date.class.isAssignableFrom(type.getBeanClass())
-                        || Calendar.class.isAssignableFrom(type.getBeanClass());
-                return (primitive != null && CHECKED.contains(primitive)) || (isDate && isThorough)
+                boolean isTime = isDate(type.getBeanClass()) || type.getBeanClass() == TimeZone.class;
+                return (primitive != null && CHECKED.contains(primitive)) || (isTime && isThorough)
                         ? new Checked(standard, isThorough)
                         : isThorough ? PresentPrimitives.around(standard) : EarlierPrimitives.around(standard, type);
             }
@@ -84,31 +85,67 @@ final class ExactInput extends SimpleModule {
                     JsonDeserializer<?> standard) {
                 return isThorough ? DistinctKeys.around(standard, type.getKeyType()) : standard;
             }
+
+            @Override
+            public KeyDeserializer modifyKeyDeserializer(
+                    DeserializationConfig config, JavaType type, KeyDeserializer standard) {
+                Class<?> primitive = ClassUtil.primitiveType(type.getRawClass());
+                boolean isChecked = (primitive != null && CHECKED.contains(primitive)) || isDate(type.getRawClass());
+                return isThorough && isChecked ? new CheckedKey(standard, type.getRawClass()) : standard;
+            }
         });
     }
 
-    private static final class Checked extends DelegatingDeserializer {
-        private static final Pattern BELOW_MILLISECONDS = Pattern.compile(":\\d\\d\\.\\d{3}0*[1-9]");
+    private static boolean isDate(Class<?> type) {
+        return Date.class.isAssignableFrom(type) || Calendar.class.isAssignableFrom(type);
+    }
 
-        /// In a date's pattern `SSSSSS` is a count of milliseconds with zeros in front, and no fraction.
-        private static final Pattern OVER_A_SECOND = Pattern.compile(":\\d\\d\\.0*[1-9]\\d{3}");
+    private static boolean says(String text, @Nullable Object value, DateTexts dates) {
+        return switch (value) {
+            case Byte small -> small >= 0 || text.contains("-");
+            case Number real -> !Double.isInfinite(real.doubleValue()) || text.contains("I");
+            case Date _, Calendar _ -> text.isBlank() || dates.fit(text.trim());
+            // The JDK gives GMT for a name that it does not know.
+            case TimeZone zone -> !zone.getID().equals("GMT") || text.trim().equals("GMT");
+            case null, default -> true;
+        };
+    }
 
-        private final boolean isThorough;
-        private final Pattern unfitTime;
+    private static final class CheckedKey extends KeyDeserializer {
+        private final KeyDeserializer standard;
+        private final Class<?> type;
 
-        Checked(JsonDeserializer<?> standard, boolean isThorough) {
-            this(standard, isThorough, BELOW_MILLISECONDS);
+        CheckedKey(KeyDeserializer standard, Class<?> type) {
+            this.standard = standard;
+            this.type = type;
         }
 
-        private Checked(JsonDeserializer<?> standard, boolean isThorough, Pattern unfitTime) {
+        @Override
+        public Object deserializeKey(String name, DeserializationContext context) throws IOException {
+            Object key = standard.deserializeKey(name, context);
+            return says(name, key, DateTexts.STANDARD)
+                    ? key
+                    : context.reportInputMismatch(type, "%s is no %s", name, type.getSimpleName());
+        }
+    }
+
+    private static final class Checked extends DelegatingDeserializer {
+        private final boolean isThorough;
+        private final DateTexts dates;
+
+        Checked(JsonDeserializer<?> standard, boolean isThorough) {
+            this(standard, isThorough, DateTexts.STANDARD);
+        }
+
+        private Checked(JsonDeserializer<?> standard, boolean isThorough, DateTexts dates) {
             super(standard);
             this.isThorough = isThorough;
-            this.unfitTime = unfitTime;
+            this.dates = dates;
         }
 
         @Override
         protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
-            return new Checked(standard, isThorough, unfitTime);
+            return new Checked(standard, isThorough, dates);
         }
 
         @Override
@@ -116,8 +153,8 @@ final class ExactInput extends SimpleModule {
                 throws JsonMappingException {
             JsonFormat.Value format = findFormatOverrides(context, property, handledType());
             Checked checked = (Checked) super.createContextual(context, property);
-            if (format.getPattern().contains("SSSS")) {
-                return new Checked(checked.getDelegatee(), isThorough, OVER_A_SECOND);
+            if (isDate(handledType())) {
+                return new Checked(checked.getDelegatee(), isThorough, DateTexts.of(format));
             }
             return handledType().isEnum() && format.getShape().isNumeric() ? checked.getDelegatee() : checked;
         }
@@ -126,11 +163,8 @@ final class ExactInput extends SimpleModule {
         public Object deserialize(JsonParser json, DeserializationContext context) throws IOException {
             Object value = super.deserialize(json, context);
             boolean fits = switch (value) {
-                case Byte small -> small >= 0 || json.getText().contains("-");
                 case Boolean _ ->
                     !json.hasToken(JsonToken.VALUE_NUMBER_INT) || json.getText().matches("[01]");
-                case Number real ->
-                    !Double.isInfinite(real.doubleValue()) || json.getText().contains("I");
                 case Enum<?> constant -> {
                     // Jackson trims a name that it does not know.
                     String text = isThorough ? json.getText().trim() : json.getText();
@@ -139,8 +173,8 @@ final class ExactInput extends SimpleModule {
                                     && (text.equals(nameOf(constant))
                                             || json.getText().equals(nameOf(constant))));
                 }
-                case Date _, Calendar _ -> !unfitTime.matcher(json.getText()).find();
-                case null, default -> true;
+                case Date _, Calendar _ when !json.hasToken(JsonToken.VALUE_STRING) -> true;
+                case null, default -> says(json.getText(), value, dates);
             };
             return fits
                     ? value
