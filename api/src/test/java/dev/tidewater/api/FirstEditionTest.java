@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.junit.jupiter.api.Named.named;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.protobuf.StringValue;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Rules;
@@ -264,6 +266,174 @@ class FirstEditionTest {
         assertThat(Codecs.decode(codec, Codecs.encode(codec, sentence)).words)
                 .extracting(word -> word.position)
                 .containsExactly(1, 2);
+    }
+
+    static final class Team {
+        private List<Player> players = List.of();
+
+        @JsonIgnore
+        private final Map<String, Player> byName = new HashMap<>();
+
+        public List<Player> getPlayers() {
+            return players;
+        }
+
+        public void setPlayers(List<Player> all) {
+            players = all;
+            all.forEach(player -> byName.put(player.name, player));
+        }
+    }
+
+    @Test
+    void anIndexThatASetterBuildsStillPointsIntoItsList() {
+        Team team = new Team();
+        team.setPlayers(List.of(player("ana", 1)));
+        Team back = putAndGet(Team.class, team);
+        back.byName.get("ana").score++;
+        assertThat(back.players.getFirst().score).isEqualTo(2);
+    }
+
+    static final class Match {
+        public Player winner;
+        private List<Player> players = List.of();
+
+        public List<Player> getPlayers() {
+            return players;
+        }
+
+        public void setPlayers(List<Player> all) {
+            players = all;
+        }
+
+        public void setWinner(Player copy) {
+            winner = players.stream()
+                    .filter(each -> each.name.equals(copy.name))
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+
+    @Test
+    void aSetterStillLinksTwoProperties() {
+        Match match = new Match();
+        match.setPlayers(List.of(player("ana", 1)));
+        match.setWinner(player("ana", 1));
+        Match back = putAndGet(Match.class, match);
+        assertThat(back.winner).isSameAs(back.players.getFirst());
+    }
+
+    record Tier(@JsonValue String code) {
+        static final Tier GOLD = new Tier("gold");
+
+        @JsonCreator
+        static Tier of(String code) {
+            return code.equals("gold") ? GOLD : new Tier(code);
+        }
+    }
+
+    record Member(Tier tier) {}
+
+    record Grade(String code) {
+        static final Grade TOP = new Grade("top");
+
+        @JsonCreator
+        static Grade of(@JsonProperty("code") String code) {
+            return code.equals("top") ? TOP : new Grade(code);
+        }
+    }
+
+    @Test
+    void aCreatorStillGivesItsConstants() {
+        assertThat(putAndGet(Member.class, new Member(Tier.GOLD)).tier).isSameAs(Tier.GOLD);
+        assertThat(putAndGet(Grade.class, Grade.TOP)).isSameAs(Grade.TOP);
+    }
+
+    static final class Stop {
+        public String name = "";
+
+        @JsonIgnore
+        Trip trip;
+    }
+
+    static final class Trip {
+        private List<Stop> stops = List.of();
+
+        public List<Stop> getStops() {
+            return stops;
+        }
+
+        public void setStops(List<Stop> all) {
+            stops = all;
+            all.forEach(stop -> stop.trip = this);
+        }
+    }
+
+    @Test
+    void aSetterStillTellsChildrenTheirParent() {
+        Codec<Trip> codec = codec(Rules.FOURTH, Trip.class, Use.STORED);
+        Trip trip = Codecs.decode(codec, "{\"stops\":[{},{},{},{},{}]}".getBytes(UTF_8));
+        Trip back = putAndGet(Trip.class, trip);
+        assertThat(back.stops).hasSize(5).allMatch(stop -> back.equals(stop.trip));
+    }
+
+    static final class Lazy {
+        public List<Player> players = List.of();
+        Player found;
+    }
+
+    @Test
+    void aLinkThatTheJsonLeftOutIsNotStoredAsACopy() {
+        Lazy lazy = new Lazy();
+        lazy.players = List.of(player("ana", 1));
+        lazy.found = lazy.players.getFirst();
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> putAndGet(Lazy.class, lazy))
+                .withMessageContaining("field 'found' of Lazy");
+    }
+
+    static final class Plain {
+        private Set<String> recent = Set.of();
+        private long count;
+
+        public Set<String> getRecent() {
+            return recent;
+        }
+
+        public void setRecent(Set<String> recent) {
+            this.recent = recent;
+        }
+    }
+
+    static final class Plains {
+        public final Map<String, List<Plain>> all;
+        public final long since;
+
+        @JsonCreator
+        Plains(@JsonProperty("since") long since, @JsonProperty("all") Map<String, List<Plain>> all) {
+            this.all = all;
+            this.since = since;
+        }
+    }
+
+    record Shelf(Plains plains) {}
+
+    @Test
+    void accessorsThatOnlyCopyDoNotKeepAClassOnJson() {
+        Plain plain = new Plain();
+        plain.setRecent(new LinkedHashSet<>(List.of("b", "a")));
+        plain.count = 3;
+        Plain back = putAndGet(Shelf.class, new Shelf(new Plains(1, Map.of("k", List.of(plain)))))
+                .plains
+                .all
+                .get("k")
+                .getFirst();
+        assertThat(back.recent).containsExactly("b", "a");
+        assertThat(back.count).isEqualTo(3);
+    }
+
+    private static <T> T putAndGet(Class<T> type, T value) {
+        Codec<T> codec = codec(Rules.FOURTH, type, Use.STORED);
+        return Codecs.decode(codec, Codecs.encode(codec, value));
     }
 
     static final class Cached {

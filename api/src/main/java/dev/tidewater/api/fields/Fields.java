@@ -1,5 +1,6 @@
 package dev.tidewater.api.fields;
 
+import com.fasterxml.jackson.databind.JavaType;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Form;
 import dev.tidewater.api.graph.Rules;
@@ -27,12 +28,14 @@ public final class Fields {
 
     private final boolean isExact;
     private final List<Field> transients;
+    private final List<JavaType> types;
 
     /// @param rules the number of the [Rules] by which it writes. It reads what any have written.
     public Fields(Class<?> type, int rules) {
         Storers storers = new Storers(true, false);
         root = storers.slotFor(type);
         transients = List.copyOf(storers.transients);
+        types = List.copyOf(storers.met);
         earlier = new Storers(false, false).slotFor(type);
         blind = new Storers(true, true).slotFor(type);
         isExact = rules >= Rules.FOURTH;
@@ -41,6 +44,11 @@ public final class Fields {
     /// The fields that it leaves out, at any depth.
     public List<Field> transients() {
         return transients;
+    }
+
+    /// All that a value may be made of.
+    public List<JavaType> types() {
+        return types;
     }
 
     /// The same by any rules. A flaw that only the later ones find is tolerated.

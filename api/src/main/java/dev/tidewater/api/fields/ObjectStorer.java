@@ -42,6 +42,7 @@ final class ObjectStorer implements Storer {
     }
 
     static Storer of(JavaType type, Storers storers) {
+        storers.met.add(type);
         Class<?> raw = type.getRawClass();
         List<String> components = raw.isRecord()
                 ? Arrays.stream(raw.getRecordComponents())

@@ -8,9 +8,11 @@ import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// Picks the storer for each type that one class is made of.
@@ -28,6 +30,9 @@ final class Storers {
 
     /// Those that it has met.
     final List<Field> transients = new ArrayList<>();
+
+    /// The declared types that it has met, and their cases.
+    final Set<JavaType> met = new LinkedHashSet<>();
 
     /// Whether it writes a container with no order as one that was filled in sorted order. That is only to compare.
     final boolean isBlind;
@@ -62,6 +67,7 @@ final class Storers {
     }
 
     private Storer storerFor(JavaType type) {
+        met.add(type);
         Class<?> raw = type.getRawClass();
         Scalar scalar = Scalar.of(raw);
         if (scalar != null) {

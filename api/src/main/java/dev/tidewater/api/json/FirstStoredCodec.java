@@ -16,15 +16,20 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /// State and values between stages in a job of the first edition, which began by storing them as JSON. It reads both
-/// that and [Fields], so a value changes over when it is next put.
-record FirstStoredCodec<T>(Codec<T> json, Codec<T> fields, boolean writesFields) implements Codec<T> {
-    /// It goes on writing JSON if there is a transient field at any depth. Reading JSON may fill that through a setter
-    /// or creator, even one of another class, and [Fields] calls neither.
+/// that and [Fields], so a value of [PlainClasses] changes over when it is next put. Any other goes on as JSON, since
+/// [Fields] calls no setter or creator, and makes two copies of an object that is reached twice.
+///
+/// @param triesFields whether a value that [Fields] refuses is rejected, unless its JSON is exact
+record FirstStoredCodec<T>(Codec<T> json, Codec<T> fields, boolean triesFields, boolean writesFields)
+        implements Codec<T> {
     static <T> Codec<T> of(Codec<T> json, FieldsCodec<T> fields, int rules) {
+        boolean triesFields =
+                rules >= Rules.FOURTH && fields.fields().transients().isEmpty();
         return new FirstStoredCodec<>(
                 json,
                 fields,
-                rules >= Rules.FOURTH && fields.fields().transients().isEmpty());
+                triesFields,
+                triesFields && PlainClasses.areAll(fields.fields().types()));
     }
 
     @Override
@@ -50,7 +55,7 @@ record FirstStoredCodec<T>(Codec<T> json, Codec<T> fields, boolean writesFields)
 
     @Override
     public void encode(T value, ByteWriter out) {
-        if (!writesFields) {
+        if (!triesFields) {
             json.encode(value, out);
             return;
         }
@@ -60,6 +65,11 @@ record FirstStoredCodec<T>(Codec<T> json, Codec<T> fields, boolean writesFields)
         } catch (IllegalArgumentException refusal) {
             out.truncate(from);
             out.putBytes(exactJson(value).orElseThrow(() -> refusal));
+            return;
+        }
+        if (!writesFields) {
+            out.truncate(from);
+            json.encode(value, out);
         }
     }
 
