@@ -23,8 +23,10 @@ final class Committer {
     long offset;
     /// Whether the job's format lets a checkpoint hold [WindowTables].
     boolean mayAddRows;
-    /// How many inputs have been rejected since one was last committed.
+    /// How many inputs have been rejected since one was last committed. A timer that succeeds makes up only for timers.
     long rejectsInARow;
+    /// How many of them were records.
+    private long rejectedRecords;
 
     private final Layout layout;
     private final LaneId lane;
@@ -59,6 +61,14 @@ final class Committer {
     /// Commits the step, or rejects its input. The output goes to `kept` instead of the bin, if that is given. Returns
     /// false if the step met a cold cell.
     boolean finish(Bin bin, @Nullable String rejection, Slice input, @Nullable ByteWriter kept) {
+        if (!step.isCold) {
+            rejectedRecords = rejection == null ? 0 : rejectedRecords + 1;
+        }
+        return finishTimer(bin, rejection, input, kept);
+    }
+
+    /// The same for a timer or a window's closing, which says nothing about the lane's records.
+    boolean finishTimer(Bin bin, @Nullable String rejection, Slice input, @Nullable ByteWriter kept) {
         if (step.isCold) {
             return false;
         }
@@ -83,7 +93,7 @@ final class Committer {
     }
 
     private void commit(Bin bin, @Nullable ByteWriter kept) {
-        rejectsInARow = 0;
+        rejectsInARow = rejectedRecords;
         step.cells.commit();
         step.windows.commit(bin, step.timeMs, mayAddRows);
         List<Effects.Timer> timers = step.effects.timers;
@@ -117,6 +127,7 @@ final class Committer {
 
     /// Rejects a record that no step has run.
     void reject(Bin bin, long timeMs, LogRecord record, String reason) {
+        rejectedRecords++;
         setReject(record.key(), record.value(), reason);
         produce(bin, Stage.REJECTS, timeMs, null);
     }

@@ -128,7 +128,12 @@ final class DueRunner {
     /// Applies an entry. Its output is kept in `output`, if that is given. Returns false if a cell is cold.
     private boolean fire(Bin bin, Moment moment, long place, @Nullable ByteWriter output) {
         kept.truncate(0);
-        return committer.finish(bin, run(bin, moment.timeMs, moment.entryIn(place)), entry.value, output);
+        Slice due = moment.entryIn(place);
+        boolean isTimer = Entries.isTimer(due);
+        String rejection = run(bin, moment.timeMs, due);
+        return isTimer
+                ? committer.finishTimer(bin, rejection, entry.value, output)
+                : committer.finish(bin, rejection, entry.value, output);
     }
 
     /// Returns why the entry is rejected, or null. Nothing reaches the bin yet.

@@ -41,7 +41,7 @@ final class WindowCloser {
                 break;
             }
             String rejection = run(bin, table, table.head());
-            if ((rejection != null && !keepTotal(bin)) || !committer.finish(bin, rejection, NO_VALUE, null)) {
+            if ((rejection != null && !keepTotal(bin)) || !committer.finishTimer(bin, rejection, NO_VALUE, null)) {
                 break;
             }
             bin.windows.removeFirst();

@@ -353,7 +353,9 @@ public final class Leader {
         for (Member doomed; (doomed = roster.pollDoomed()) != null; ) {
             toPlace.addAll(doomed.holdings().keySet());
             if (!doomed.holdings().isEmpty()) {
-                history.onEviction();
+                if (!doomed.isLeftOver()) {
+                    history.onEviction();
+                }
                 followers.onEviction();
             }
         }

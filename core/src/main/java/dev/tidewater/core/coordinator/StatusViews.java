@@ -94,12 +94,21 @@ final class StatusViews {
                 state.handoffs(),
                 state.fellBack(),
                 state.autopilot(),
-                exchanges,
+                exchanges.stream().map(this::asApplied).toList(),
                 upgrades,
                 RejectedView.of(
                         lanes.stream().map(lane -> lane.ledger().rejections()).toList()),
                 store,
                 problems);
+    }
+
+    /// A later stage has got no further than its senders, and no further than its own slowest bin.
+    private StatusView.ExchangeView asApplied(StatusView.ExchangeView sent) {
+        long reachedMs = roster.members().stream()
+                .filter(roster::isAlive)
+                .mapToLong(member -> loads.reachedMs(member, sent.stage()))
+                .reduce(sent.frontierMs(), Math::min);
+        return new StatusView.ExchangeView(sent.stage(), sent.topic(), reachedMs);
     }
 
     private List<String> unreachedByAll() {
@@ -161,7 +170,7 @@ final class StatusViews {
                         .map(WorkerMessage.Load::account)
                         .orElse(null),
                 writers.stream()
-                        .filter(Member::isDoomed)
+                        .filter(member -> member.isDoomed() && !member.isLeftOver())
                         .max(Comparator.comparingLong(Member::doomedMs))
                         .map(member -> new StatusView.EvictionView(member.doomedMs(), requireNonNull(member.doom())))
                         .orElse(null));

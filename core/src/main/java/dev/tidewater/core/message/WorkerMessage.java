@@ -109,7 +109,8 @@ public sealed interface WorkerMessage {
     ///
     /// @param busy the share of the time that the thread spent working
     /// @param p50Us from an event's log time until its output is acknowledged
-    /// @param lagMs how far the slowest owned bin is behind its lane's end
+    /// @param lagMs how far the slowest owned bin is behind, of those that the writer does not keep up with
+    /// @param stageLagsMs by stage, how far its slowest owned bin is behind, even if that only waits for others
     /// @param diskBytes see [dev.tidewater.core.state.StateBackend#diskBytes]
     /// @param account null from a writer of the first format
     /// @param bins figures for some or all bins, every few reports and after ownership changed; otherwise null
@@ -121,10 +122,21 @@ public sealed interface WorkerMessage {
             long p50Us,
             long p99Us,
             long lagMs,
+            Map<Integer, Long> stageLagsMs,
             long diskBytes,
             @Nullable Account account,
             @Nullable List<LaneLoad> bins)
-            implements WorkerMessage {}
+            implements WorkerMessage {
+        /// Releases before the fourth format send no lags of stages.
+        public Load {
+            stageLagsMs = Objects.requireNonNullElse(stageLagsMs, Map.of());
+        }
+
+        /// The lag that an operator is shown, whoever causes it.
+        public long wholeLagMs() {
+            return stageLagsMs.values().stream().reduce(lagMs, Math::max);
+        }
+    }
 
     /// Figures for a writer's own bins in a lane. The lists follow the bins' ascending order.
     ///

@@ -26,6 +26,7 @@ import dev.tidewater.core.model.Writer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -52,6 +53,7 @@ public final class StubWriter {
     /// If it is set, the writer reports this disk, and that every bin of its lanes has a mebibyte.
     public long diskBytes;
     public long lagMs;
+    public Map<Integer, Long> stageLagsMs = Map.of();
     public long missingBytes;
     /// How far behind it says that its followers are, whether or not it [#copies].
     public Long behindMs;
@@ -136,7 +138,8 @@ public final class StubWriter {
             lanes.add(new WorkerMessage.LaneLoad(
                     lane, clock.wallMs(), bins, idle, idle, Collections.nCopies(bins.size(), 1L << 20)));
         });
-        return new WorkerMessage.Load(writer.id(), busy, eventsPerSecond, 0, 0, 0, lagMs, diskBytes, null, lanes);
+        return new WorkerMessage.Load(
+                writer.id(), busy, eventsPerSecond, 0, 0, 0, lagMs, stageLagsMs, diskBytes, null, lanes);
     }
 
     private void act(LaneId lane, LaneLedger ledger, LaneLedger.Group group, Tenure head) {

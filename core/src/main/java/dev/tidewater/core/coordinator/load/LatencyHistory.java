@@ -53,7 +53,7 @@ public final class LatencyHistory {
                 mean(all, WorkerMessage.Load::p50Us),
                 mean(all, WorkerMessage.Load::p99Us),
                 highest(all, WorkerMessage.Load::p99Us),
-                highest(all, WorkerMessage.Load::lagMs),
+                highest(all, WorkerMessage.Load::wholeLagMs),
                 movingSteps,
                 evictions));
         evictions = 0;

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToDoubleBiFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /// What the writers have measured: each one's last second, and smoothed figures for each bin.
@@ -129,13 +130,24 @@ public final class Loads {
 
     /// How far it lags at most. One whose reports are overdue may have stood still since its last.
     public long worstLagMs(Member member) {
+        return worstLagMs(member, WorkerMessage.Load::wholeLagMs);
+    }
+
+    /// The time that the writer's bins of a stage have reached, or [Long#MAX_VALUE] if they do not lag.
+    public long reachedMs(Member member, int stage) {
+        long lagMs = worstLagMs(member, load -> load.stageLagsMs().getOrDefault(stage, Long.MIN_VALUE));
+        return lagMs > Pacer.LAGGING_MS ? clock.wallMs() - lagMs : Long.MAX_VALUE;
+    }
+
+    private long worstLagMs(Member member, ToLongFunction<WorkerMessage.Load> lagMs) {
         WriterMeter meter = meters.get(member.id());
         if (meter == null) {
             return 0;
         }
-        return meter.last().lagMs() + (fresh(member).isPresent() ? 0 : clock.nowMs() - meter.timeMs());
+        return lagMs.applyAsLong(meter.last()) + (fresh(member).isPresent() ? 0 : clock.nowMs() - meter.timeMs());
     }
 
+    /// Whether it does not keep up. One whose bins only wait for other writers does.
     public boolean isLagging(Member member) {
         return last(member).filter(load -> load.lagMs() > Pacer.LAGGING_MS).isPresent();
     }

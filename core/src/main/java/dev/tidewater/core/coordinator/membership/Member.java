@@ -50,6 +50,7 @@ public final class Member {
     private @Nullable String doom;
     private long doomedMs;
     private boolean evicted;
+    private boolean isLeftOver;
     private long shunnedUntilMs;
     private long burdenedUntilMs = Long.MIN_VALUE;
 
@@ -229,6 +230,15 @@ public final class Member {
         doom = reason;
     }
 
+    /// Whether it ended with the whole cluster, and its worker was back in time. Its eviction is then no event.
+    public boolean isLeftOver() {
+        return isLeftOver;
+    }
+
+    void markLeftOver() {
+        isLeftOver = true;
+    }
+
     /// Whether some ledger shows its eviction.
     public boolean isEvicted() {
         return evicted;
@@ -260,6 +270,7 @@ public final class Member {
         holdings.clear();
         doom = null;
         evicted = false;
+        isLeftOver = false;
     }
 
     @Override

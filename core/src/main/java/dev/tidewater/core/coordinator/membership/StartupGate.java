@@ -3,6 +3,8 @@ package dev.tidewater.core.coordinator.membership;
 import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
 import dev.tidewater.core.model.Clock;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /// Holds back evictions and placement while the job is not running, until the expected workers have come. Without
@@ -72,7 +74,13 @@ public final class StartupGate {
             return "workers to start: %d of %d are here".formatted(present, Math.max(present, expected));
         }
         coldStartMs = nowMs;
-        owners.forEach(owner -> roster.doom(owner, "it was not there when the job resumed"));
+        Set<String> back = roster.responsive().stream().map(Member::worker).collect(Collectors.toSet());
+        for (Member owner : owners) {
+            if (owner.firstHeardMs() == Member.NEVER && back.contains(owner.worker())) {
+                owner.markLeftOver();
+            }
+            roster.doom(owner, "it was not there when the job resumed");
+        }
         return null;
     }
 

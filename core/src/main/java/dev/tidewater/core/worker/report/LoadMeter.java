@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Measures a writer's load and latency, for the planner and the pacing of moves.
 public final class LoadMeter {
-    private static final long REPORT_MS = 1_000;
+    static final long REPORT_MS = 1_000;
     private static final long DETAIL_MS = 3_000;
     /// Bounds what a writer with very many bins sends, and for how long writing one report holds its thread.
     private static final int DETAILED_BINS_PER_REPORT = 2_048;
@@ -34,6 +34,7 @@ public final class LoadMeter {
     private record Sample(long timeMs, long appliedMs, AckBarrier sent) {}
 
     private final WriterContext context;
+    private final LagMeter lagMeter = new LagMeter();
     private final Histogram latencyMs = new Histogram(LONGEST_LATENCY_MS, 2);
     private final Histogram applyMs = new Histogram(LONGEST_LATENCY_MS, 2);
     private final Histogram sendMs = new Histogram(LONGEST_LATENCY_MS, 2);
@@ -103,7 +104,7 @@ public final class LoadMeter {
         return us;
     }
 
-    private static @Nullable Cursor slowest(LaneWorker lane) {
+    static @Nullable Cursor slowest(LaneWorker lane) {
         Cursor slowest = null;
         for (Cursor cursor : lane.cursors.all()) {
             if (!cursor.sending().isEmpty() && (slowest == null || cursor.position() < slowest.position())) {
@@ -126,6 +127,7 @@ public final class LoadMeter {
         if (elapsedMs < REPORT_MS) {
             return null;
         }
+        LagMeter.Lags lags = lagMeter.measure(lanes, context.presentMs(), elapsedMs);
         WorkerMessage.Load load = new WorkerMessage.Load(
                 context.writer().id(),
                 Math.min(1, busyNs / 1e6 / elapsedMs),
@@ -133,10 +135,8 @@ public final class LoadMeter {
                 stateBytes,
                 latencyMs.getValueAtPercentile(50) * 1000,
                 takeP99Us(latencyMs),
-                lanes.stream()
-                        .mapToLong(lane -> Math.max(lagMs(lane), unseenMs(lane, elapsedMs)))
-                        .max()
-                        .orElse(0),
+                lags.ownMs(),
+                lags.stagesMs(),
                 context.state().diskBytes(),
                 context.account()
                         .take(
@@ -183,22 +183,5 @@ public final class LoadMeter {
             detailedBins = bins;
         }
         countedMs = nowMs;
-    }
-
-    /// A thread that has missed a report has not looked at its lanes' ends for as long, and may only seem to be there.
-    private static long unseenMs(LaneWorker lane, long sinceReportMs) {
-        boolean isHeldUp = sinceReportMs >= 2 * REPORT_MS && lane.stage.kind() == Stage.Kind.SOURCE;
-        return isHeldUp && slowest(lane) != null ? sinceReportMs - REPORT_MS : 0;
-    }
-
-    private long lagMs(LaneWorker lane) {
-        Cursor slowest = lane.stage.kind() == Stage.Kind.EXCHANGE ? null : slowest(lane);
-        if (slowest != null && slowest.isAtEnd() && slowest.order().waits()) {
-            // The events that it holds back lie among its timers.
-            return context.presentMs() - Math.min(context.presentMs(), slowest.nextDueMs());
-        }
-        return slowest == null || slowest.isAtEnd() || slowest.timeMs() <= SourceOrder.FIRST_MS
-                ? lane.bridgeLagMs()
-                : Math.max(0, context.presentMs() - slowest.timeMs());
     }
 }

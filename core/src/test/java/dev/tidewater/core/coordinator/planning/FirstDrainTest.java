@@ -64,7 +64,8 @@ class FirstDrainTest {
                 .map(lane -> loadOf(worker, lane, lane.stage() == 0 ? STEADY_EVENTS : exchangeEvents))
                 .toList();
         rig.leader()
-                .onMessage(new WorkerMessage.Load(rig.writer(worker).writer.id(), 0.1, 0, 0, 0, 0, 0, 0, null, lanes));
+                .onMessage(new WorkerMessage.Load(
+                        rig.writer(worker).writer.id(), 0.1, 0, 0, 0, 0, 0, Map.of(), 0, null, lanes));
     }
 
     private WorkerMessage.LaneLoad loadOf(String worker, LaneId lane, float events) {

@@ -43,7 +43,7 @@ function frontier({frontierMs}, latest, status) {
   if (frontierMs === 0 || !latest) return 'waits for every bin that feeds it to report';
   const behindMs = latest.timeMs - frontierMs;
   const isIdle = status.running && status.problems.length === 0 && latest.eventsPerSecond === 0;
-  if (behindMs < 1000) return 'up to date';
+  if (behindMs < 1000) return status.running ? 'up to date' : 'unknown';
   return isIdle ? `at ${moment(frontierMs)}, with no input now` : `${millis(behindMs)} behind`;
 }
 

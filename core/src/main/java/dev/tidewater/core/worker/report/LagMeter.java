@@ -1,0 +1,66 @@
+package dev.tidewater.core.worker.report;
+
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.SourceOrder;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.plan.Pacer;
+import dev.tidewater.core.worker.cursor.Cursor;
+import dev.tidewater.core.worker.lane.LaneWorker;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/// Measures how late a writer's work is, and whether that is its own doing. In an exchange, or a source that waits,
+/// work is also late while other writers hold back the frontier, and taking bins from this one would not help.
+final class LagMeter {
+    /// See [dev.tidewater.core.message.WorkerMessage.Load].
+    record Lags(long ownMs, Map<Integer, Long> stagesMs) {}
+
+    private record Lag(long ownMs, long wholeMs) {}
+
+    /// The time of each exchange lane's first waiting work, at the last report.
+    private final Map<LaneId, Long> reportedDueMs = new HashMap<>();
+
+    Lags measure(List<LaneWorker> lanes, long presentMs, long sinceReportMs) {
+        long ownMs = 0;
+        Map<Integer, Long> stagesMs = new TreeMap<>();
+        for (LaneWorker lane : lanes) {
+            Cursor slowest = LoadMeter.slowest(lane);
+            Lag lag = slowest == null ? own(lane.bridgeLagMs()) : lagOf(lane, slowest, presentMs);
+            long unseenMs = slowest == null ? 0 : unseenMs(lane, sinceReportMs);
+            ownMs = Math.max(ownMs, Math.max(lag.ownMs(), unseenMs));
+            stagesMs.merge(lane.id.stage(), Math.max(lag.wholeMs(), unseenMs), Math::max);
+        }
+        return new Lags(ownMs, stagesMs);
+    }
+
+    /// A thread that has missed a report has not looked at its lanes' ends for as long, and may only seem to be there.
+    private static long unseenMs(LaneWorker lane, long sinceReportMs) {
+        boolean isHeldUp = sinceReportMs >= 2 * LoadMeter.REPORT_MS && lane.stage.kind() != Stage.Kind.BRIDGE;
+        return isHeldUp ? sinceReportMs - LoadMeter.REPORT_MS : 0;
+    }
+
+    private Lag lagOf(LaneWorker lane, Cursor cursor, long presentMs) {
+        boolean hasTime = cursor.timeMs() > SourceOrder.FIRST_MS;
+        boolean isExchange = lane.stage.kind() == Stage.Kind.EXCHANGE;
+        if (!isExchange && !cursor.order().waits()) {
+            return own(hasTime && !cursor.isAtEnd() ? Math.max(0, presentMs - cursor.timeMs()) : lane.bridgeLagMs());
+        }
+        long unreadMs = hasTime ? cursor.behindMs() : 0;
+        // The records that it has read and not applied lie among its timers.
+        long dueMs = cursor.nextDueMs();
+        long wholeMs = Math.max(unreadMs, presentMs - Math.min(presentMs, dueMs));
+        // Like a source, an exchange is given time to work off a crowd of one millisecond, such as a closing.
+        boolean isInCrowd = isExchange
+                && Objects.equals(reportedDueMs.put(lane.id, dueMs), dueMs)
+                && dueMs < cursor.timeMs()
+                && wholeMs < Cursor.CROWD_WAIT_MS;
+        return new Lag(unreadMs > Pacer.LAGGING_MS && !isInCrowd ? wholeMs : 0, wholeMs);
+    }
+
+    private static Lag own(long lagMs) {
+        return new Lag(lagMs, lagMs);
+    }
+}
