@@ -29,6 +29,8 @@ public final class Bin implements AutoCloseable {
     private Map<LaneId, Long> forwarded = Map.of();
 
     private final Consumer<Output> receiver;
+    /// See [#takeAwaitedRecords].
+    int awaitedRecords;
 
     /// An empty bin, which hands its output to `receiver`.
     public Bin(BinState cells, Stage stage, AgendaBudget budget, Consumer<Output> receiver) {
@@ -43,6 +45,13 @@ public final class Bin implements AutoCloseable {
 
     public BinState cells() {
         return cells;
+    }
+
+    /// How many records that waited in its agenda it has applied or rejected since the last call.
+    public int takeAwaitedRecords() {
+        int taken = awaitedRecords;
+        awaitedRecords = 0;
+        return taken;
     }
 
     /// The time of its first timer, open window or waiting record, or [Long#MAX_VALUE].

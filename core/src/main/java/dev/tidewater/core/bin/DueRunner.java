@@ -131,9 +131,12 @@ final class DueRunner {
         Slice due = moment.entryIn(place);
         boolean isTimer = Entries.isTimer(due);
         String rejection = run(bin, moment.timeMs, due);
-        return isTimer
-                ? committer.finishTimer(bin, rejection, entry.value, output)
-                : committer.finish(bin, rejection, entry.value, output);
+        if (isTimer) {
+            return committer.finishTimer(bin, rejection, entry.value, output);
+        }
+        boolean isDone = committer.finish(bin, rejection, entry.value, output);
+        bin.awaitedRecords += isDone ? 1 : 0;
+        return isDone;
     }
 
     /// Returns why the entry is rejected, or null. Nothing reaches the bin yet.

@@ -70,7 +70,20 @@ class ReportedLagTest {
     }
 
     @Test
-    void soIsALaterStageThatWaitsForItsSenders() {
+    void heldEventsAreLoadOnceTheyAreApplied() {
+        rig.append(1_000, 0);
+        append(new Control.Await(), LANE);
+        rig.append(2_000, 50);
+        run(3_000);
+        assertThat(rig.leader.loads).map(Load::eventsPerSecond).containsOnly(0.0);
+
+        append(new Control.Frontier(2_001), LANE);
+        run(3_000);
+        assertThat(rig.leader.loads).map(Load::eventsPerSecond).containsOnlyOnce(50.0);
+    }
+
+    @Test
+    void aLaterStageThatWaitsForItsSendersIsLateButKeepsUp() {
         rig.append(2_000, 1);
         run(6_000);
 

@@ -70,7 +70,6 @@ final class Dispatcher {
         boolean isDone =
                 runner.applyOrKeep(CursorMembers.binOf(holding), holding.number, record, timetable.timeMs(), stampMs);
         if (isDone) {
-            holding.countEvents(1);
             allowance.spendOnBuffering(holding);
         }
         timetable.setAlarm(holding);

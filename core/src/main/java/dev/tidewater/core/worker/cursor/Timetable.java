@@ -144,6 +144,9 @@ final class Timetable {
         Bin bin = CursorMembers.binOf(holding);
         int done = runner.applyDue(bin, triggers.higherEntry(bin.nextDueMs()).getValue(), allowance.items(), hasTime);
         allowance.spend(holding, done);
+        // A waiting source reads in bursts, so its events count when they cost time. An exchange's have counted.
+        int records = bin.takeAwaitedRecords();
+        holding.countEvents(isExchange ? 0 : records);
         headItems += done;
         setAlarm(holding);
         SuspectSearch.inAgendas(runner, this, hasTime);
