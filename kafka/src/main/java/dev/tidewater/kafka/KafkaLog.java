@@ -209,8 +209,13 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Long> provenEnd(Partition partition) {
+        return offsets.provenEnd(routes.route(partition));
+    }
+
+    @Override
     public CompletableFuture<Long> leadersEnd(Partition partition) {
-        return offsets.leadersEnd(routes.route(partition));
+        return offsets.provenLeadersEnd(routes.route(partition));
     }
 
     @Override

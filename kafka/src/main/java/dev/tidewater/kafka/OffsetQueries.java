@@ -2,7 +2,6 @@ package dev.tidewater.kafka;
 
 import static dev.tidewater.kafka.LoopTime.MS;
 
-import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Partition;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,12 +16,13 @@ import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.jspecify.annotations.Nullable;
 
 /// Asks leaders where partitions start and end. An answer is always to a request sent after the question was put.
 final class OffsetQueries {
     private static final long RETRY_NS = 20 * MS;
 
-    /// Kafka tells a consumer only of what is replicated.
+    /// Kafka tells a consumer only of what is replicated. Followers answer only the last of these.
     private enum Bound {
         START(ListOffsetsRequest.EARLIEST_TIMESTAMP, ListOffsetsRequest.CONSUMER_REPLICA_ID),
         END(ListOffsetsRequest.LATEST_TIMESTAMP, ListOffsetsRequest.CONSUMER_REPLICA_ID),
@@ -37,13 +37,16 @@ final class OffsetQueries {
         }
     }
 
-    private record Query(Route route, Bound bound, long notBeforeNs, CompletableFuture<Long> result) {}
+    /// @param replica whom to ask, or null for whichever leads
+    private record Query(
+            Route route, Bound bound, @Nullable Broker replica, long notBeforeNs, CompletableFuture<Long> result) {}
 
     private record Destination(Broker broker, Bound bound) {}
 
     private final Routes routes;
     private final LoopTime time;
     private final List<Query> unsent = new ArrayList<>();
+    private final List<EndProof> proofs = new ArrayList<>();
 
     OffsetQueries(Routes routes, LoopTime time) {
         this.routes = routes;
@@ -51,26 +54,45 @@ final class OffsetQueries {
     }
 
     CompletableFuture<Long> start(Route route) {
-        return ask(route, Bound.START);
+        return ask(route, Bound.START, null);
     }
 
     /// The high watermark, which open transactions do not hold back.
     CompletableFuture<Long> end(Route route) {
-        return ask(route, Bound.END);
+        return ask(route, Bound.END, null);
     }
 
     /// The end of the leader's own log, replicated or not.
     CompletableFuture<Long> leadersEnd(Route route) {
-        return ask(route, Bound.LEADERS_END);
+        return ask(route, Bound.LEADERS_END, null);
     }
 
-    private CompletableFuture<Long> ask(Route route, Bound bound) {
-        unsent.add(new Query(route, bound, 0, new CompletableFuture<>()));
+    /// As [#end], but never a deposed leader's.
+    CompletableFuture<Long> provenEnd(Route route) {
+        return prove(route, Bound.END);
+    }
+
+    /// As [#leadersEnd], but never a deposed leader's.
+    CompletableFuture<Long> provenLeadersEnd(Route route) {
+        return prove(route, Bound.LEADERS_END);
+    }
+
+    private CompletableFuture<Long> prove(Route route, Bound bound) {
+        proofs.add(new EndProof(
+                route, replica -> ask(route, replica.equals(route.leader) ? bound : Bound.LEADERS_END, replica)));
+        time.wakeAt(time.nowNs());
+        return proofs.getLast().result;
+    }
+
+    private CompletableFuture<Long> ask(Route route, Bound bound, @Nullable Broker replica) {
+        unsent.add(new Query(route, bound, replica, 0, new CompletableFuture<>()));
         time.wakeAt(time.nowNs());
         return unsent.getLast().result();
     }
 
     void step() {
+        proofs.removeIf(EndProof::step);
+        unsent.removeIf(query -> query.result().isCancelled());
         if (unsent.isEmpty()) {
             return;
         }
@@ -79,12 +101,12 @@ final class OffsetQueries {
         unsent.clear();
         for (Query query : queries) {
             Route route = query.route();
-            if (route.gap != null) {
-                query.result().completeExceptionally(new LogGapException(route.partition + ": " + route.gap));
-            } else if (route.refusal != null) {
-                query.result().completeExceptionally(new KafkaException(route.refusal));
+            RuntimeException failure = route.failure();
+            if (failure != null) {
+                query.result().completeExceptionally(failure);
             } else if (route.leader != null && time.reached(query.notBeforeNs())) {
-                requests.computeIfAbsent(new Destination(route.leader, query.bound()), _ -> new HashMap<>())
+                Broker asked = query.replica() == null ? route.leader : query.replica();
+                requests.computeIfAbsent(new Destination(asked, query.bound()), _ -> new HashMap<>())
                         .computeIfAbsent(route.partition, _ -> new ArrayList<>())
                         .add(query);
             } else {
@@ -135,7 +157,8 @@ final class OffsetQueries {
                 .flatMap(List::stream)
                 .filter(query -> !query.result().isDone())
                 .forEach(query -> {
-                    unsent.add(new Query(query.route(), query.bound(), time.nowNs() + RETRY_NS, query.result()));
+                    unsent.add(new Query(
+                            query.route(), query.bound(), query.replica(), time.nowNs() + RETRY_NS, query.result()));
                     routes.refreshSoon();
                 });
     }

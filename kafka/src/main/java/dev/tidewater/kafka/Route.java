@@ -1,6 +1,9 @@
 package dev.tidewater.kafka;
 
+import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Partition;
+import java.util.List;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +14,8 @@ final class Route {
 
     @Nullable
     Broker leader;
+    /// The leader, and those that may succeed it. Empty unless all their addresses are known.
+    List<Broker> inSync = List.of();
     /// A broker with old metadata cannot lower it, and so send the client back to a former leader. All replicas can.
     int leaderEpoch = -1;
     /// The highest epoch from which the partition is known to have gone back.
@@ -26,6 +31,15 @@ final class Route {
 
     Route(Partition partition) {
         this.partition = partition;
+    }
+
+    /// Why a question about the partition gets no answer, if it gets none.
+    @Nullable
+    RuntimeException failure() {
+        if (gap != null) {
+            return new LogGapException(partition + ": " + gap);
+        }
+        return refusal == null ? null : new KafkaException(refusal);
     }
 
     /// Where to send requests, if anywhere.

@@ -265,6 +265,11 @@ final class Routes {
                 }
                 route.topicId = described.topicId();
                 route.leader = leader;
+                route.inSync = everListed.keySet().containsAll(partition.isrNodes())
+                        ? partition.isrNodes().stream()
+                                .map(id -> requireNonNull(everListed.get(id)))
+                                .toList()
+                        : List.of();
                 route.leaderEpoch = partition.leaderEpoch();
             }
         }

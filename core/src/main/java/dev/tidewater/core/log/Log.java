@@ -49,9 +49,16 @@ public interface Log {
                 .thenApply(_ -> ends.stream().map(CompletableFuture::resultNow).toList());
     }
 
-    /// Where the leader's own log ends. Records before that may not be replicated yet, and some may never be.
-    default CompletableFuture<Long> leadersEnd(Partition partition) {
+    /// The replicated end, with all that was acknowledged before the call below it. For a caller that concludes
+    /// something from a record's absence. It waits while any in-sync replica is silent.
+    default CompletableFuture<Long> provenEnd(Partition partition) {
         return endOffset(partition);
+    }
+
+    /// Where the leader's own log ends, proved as for [#provenEnd]. Records before that may not be replicated yet, and
+    /// some may never be.
+    default CompletableFuture<Long> leadersEnd(Partition partition) {
+        return provenEnd(partition);
     }
 
     /// Stops another producer id from ever appending to a partition. The result is the offset of a marker that has

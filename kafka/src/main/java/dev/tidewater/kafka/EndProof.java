@@ -1,0 +1,67 @@
+package dev.tidewater.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/// Passes on a leader's answer once it is known that the leader had not been replaced when the question was put.
+///
+/// A leader that is cut off does not hear of the election, and goes on answering. But its successor is one of the
+/// in-sync replicas, and refuses a request that names an earlier epoch than its own. So each of them is asked too.
+final class EndProof {
+    final CompletableFuture<Long> result = new CompletableFuture<>();
+
+    private final Route route;
+    private final Function<Broker, CompletableFuture<Long>> ask;
+    /// All are for `leaderEpoch`.
+    private final Map<Broker, CompletableFuture<Long>> answers = new HashMap<>();
+
+    private int leaderEpoch;
+
+    /// @param ask puts the question to one replica, naming the route's epoch
+    EndProof(Route route, Function<Broker, CompletableFuture<Long>> ask) {
+        this.route = route;
+        this.ask = ask;
+    }
+
+    /// Returns whether it is over.
+    boolean step() {
+        if (leaderEpoch != route.leaderEpoch || route.leader == null) {
+            leaderEpoch = route.leaderEpoch;
+            withdraw();
+        }
+        RuntimeException failure = route.failure();
+        if (failure != null) {
+            result.completeExceptionally(failure);
+        } else if (route.leader != null && route.inSync.contains(route.leader)) {
+            collect(route.leader);
+        }
+        if (result.isDone()) {
+            withdraw();
+        }
+        return result.isDone();
+    }
+
+    private void collect(Broker leader) {
+        boolean isProved = true;
+        for (Broker replica : route.inSync) {
+            CompletableFuture<Long> answer = answers.computeIfAbsent(replica, ask);
+            if (answer.isCompletedExceptionally()) {
+                result.completeExceptionally(answer.exceptionNow());
+                return;
+            }
+            isProved &= answer.isDone();
+        }
+        if (isProved) {
+            result.complete(requireNonNull(answers.get(leader)).resultNow());
+        }
+    }
+
+    private void withdraw() {
+        answers.values().forEach(answer -> answer.cancel(false));
+        answers.clear();
+    }
+}

@@ -1,0 +1,83 @@
+package dev.tidewater.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.kafka.ScriptedBroker.Belief;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/// Broker 0 leads, as far as it ever learns, and the log has had an answer from it.
+class DeposedLeaderTest {
+    private static final Partition PARTITION = new Partition(ScriptedBroker.TOPIC, 0);
+
+    private final List<ScriptedBroker> brokers = new CopyOnWriteArrayList<>();
+    private KafkaLog log;
+
+    @BeforeEach
+    void start() throws IOException {
+        for (int id = 0; id < 3; id++) {
+            brokers.add(new ScriptedBroker(brokers, new Belief(0, 4, List.of(0, 1, 2), 10, 11)));
+        }
+        log = KafkaLog.open(new KafkaConfig(brokers.getFirst().address()));
+        assertThat(join(log.leadersEnd(PARTITION))).isEqualTo(11);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        log.close();
+        for (ScriptedBroker broker : brokers) {
+            broker.close();
+        }
+    }
+
+    @Test
+    void aBridgeIsToldTheEndOfTheNewLeader() {
+        elect(1, 2);
+        assertThat(join(log.leadersEnd(PARTITION))).isEqualTo(21);
+    }
+
+    @Test
+    void aScanIsToldWhatTheNewLeaderHasReplicated() {
+        elect(1, 2);
+        assertThat(join(log.provenEnd(PARTITION))).isEqualTo(20);
+    }
+
+    @Test
+    void aFollowerThatWasCutOffWithTheOldLeaderProvesNothing() {
+        elect(2);
+        assertThat(join(log.leadersEnd(PARTITION))).isEqualTo(21);
+    }
+
+    @Test
+    void aSilentReplicaIsWaitedForUntilItIsOutOfSync() throws IOException {
+        brokers.get(2).close();
+        int before = brokers.getFirst().offsetRequests.get();
+        CompletableFuture<Long> end = log.leadersEnd(PARTITION);
+        log.await(
+                "the question",
+                Rig.TIMEOUT,
+                () -> brokers.getFirst().offsetRequests.get() > before);
+        assertThat(join(log.endOffset(PARTITION))).isEqualTo(10);
+        assertThat(end).isNotDone();
+        brokers.forEach(broker -> broker.belief = new Belief(0, 4, List.of(0, 1), 10, 11));
+        assertThat(join(end)).isEqualTo(11);
+    }
+
+    /// Broker 2 takes over, and only these know.
+    private void elect(Integer... inSync) {
+        for (int id : inSync) {
+            brokers.get(id).belief = new Belief(2, 5, List.of(inSync), 20, 21);
+        }
+    }
+
+    private long join(CompletableFuture<Long> end) {
+        log.await("the end", Rig.TIMEOUT, end::isDone);
+        return end.join();
+    }
+}

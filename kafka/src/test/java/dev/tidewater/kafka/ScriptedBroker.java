@@ -1,0 +1,147 @@
+package dev.tidewater.kafka;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.utils.Utils;
+
+/// A replica of one partition, which tells of its leader and its end by whatever a test has it believe.
+final class ScriptedBroker implements AutoCloseable {
+    static final String TOPIC = "in";
+    private static final String HOST = "127.0.0.1";
+    private static final Uuid TOPIC_ID = Uuid.randomUuid();
+
+    record Belief(int leader, int epoch, List<Integer> inSync, long replicatedEnd, long end) {}
+
+    final AtomicInteger offsetRequests = new AtomicInteger();
+    volatile Belief belief;
+
+    private final ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    private final List<ScriptedBroker> cluster;
+
+    /// @param cluster all brokers, by id
+    ScriptedBroker(List<ScriptedBroker> cluster, Belief belief) throws IOException {
+        this.cluster = cluster;
+        this.belief = belief;
+        Thread.ofVirtual().start(this::accept);
+    }
+
+    String address() {
+        return HOST + ":" + server.getLocalPort();
+    }
+
+    private void accept() {
+        try {
+            while (true) {
+                Socket client = server.accept();
+                Thread.ofVirtual().start(() -> serve(client));
+            }
+        } catch (IOException _) {
+            // It was closed.
+        }
+    }
+
+    private void serve(Socket client) {
+        try (client) {
+            DataInputStream in = new DataInputStream(client.getInputStream());
+            DataOutputStream out = new DataOutputStream(client.getOutputStream());
+            while (true) {
+                ByteBuffer request = ByteBuffer.wrap(in.readNBytes(in.readInt()));
+                if (server.isClosed()) {
+                    return;
+                }
+                RequestHeader header = RequestHeader.parse(request);
+                var reply = header.toResponseHeader();
+                byte[] bytes = Utils.toArray(RequestUtils.serialize(
+                        reply.data(), reply.headerVersion(), answer(header, request), header.apiVersion()));
+                out.writeInt(bytes.length);
+                out.write(bytes);
+            }
+        } catch (IOException _) {
+            // The client has gone.
+        }
+    }
+
+    private ApiMessage answer(RequestHeader header, ByteBuffer body) {
+        return switch (header.apiKey()) {
+            case API_VERSIONS -> versions();
+            case INIT_PRODUCER_ID -> new InitProducerIdResponseData().setProducerId(1);
+            case METADATA -> metadata(belief);
+            case LIST_OFFSETS ->
+                offsets(belief, ListOffsetsRequest.parse(new ByteBufferAccessor(body), header.apiVersion()));
+            default -> throw new AssertionError(header);
+        };
+    }
+
+    private static ApiMessage versions() {
+        var answer = new ApiVersionsResponseData();
+        ApiKeys.clientApis().forEach(key -> answer.apiKeys().add(ApiVersionsResponse.toApiVersion(key)));
+        return answer;
+    }
+
+    private ApiMessage metadata(Belief now) {
+        var answer = new MetadataResponseData();
+        cluster.forEach(broker -> answer.brokers()
+                .add(new MetadataResponseBroker()
+                        .setNodeId(cluster.indexOf(broker))
+                        .setHost(HOST)
+                        .setPort(broker.server.getLocalPort())));
+        var partition = new MetadataResponsePartition()
+                .setLeaderId(now.leader())
+                .setLeaderEpoch(now.epoch())
+                .setReplicaNodes(cluster.stream().map(cluster::indexOf).toList())
+                .setIsrNodes(now.inSync());
+        answer.topics()
+                .add(new MetadataResponseTopic()
+                        .setName(TOPIC)
+                        .setTopicId(TOPIC_ID)
+                        .setPartitions(List.of(partition)));
+        return answer;
+    }
+
+    private ApiMessage offsets(Belief now, ListOffsetsRequest request) {
+        offsetRequests.incrementAndGet();
+        int epoch = request.topics().getFirst().partitions().getFirst().currentLeaderEpoch();
+        boolean isConsumer = request.replicaId() == ListOffsetsRequest.CONSUMER_REPLICA_ID;
+        var result = new ListOffsetsPartitionResponse();
+        if (epoch != now.epoch()) {
+            result.setErrorCode(
+                    (epoch < now.epoch() ? Errors.FENCED_LEADER_EPOCH : Errors.UNKNOWN_LEADER_EPOCH).code());
+        } else if (isConsumer && now.leader() != cluster.indexOf(this)) {
+            result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+        } else {
+            result.setOffset(isConsumer ? now.replicatedEnd() : now.end());
+        }
+        return new ListOffsetsResponseData()
+                .setTopics(List.of(new ListOffsetsTopicResponse().setName(TOPIC).setPartitions(List.of(result))));
+    }
+
+    @Override
+    public void close() throws IOException {
+        server.close();
+    }
+}
