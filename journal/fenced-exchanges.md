@@ -26,7 +26,7 @@ while a sleeping coordinator held the frontier. When `ExchangesAreFenced` came t
 | **One lease for each lane that feeds exchanges, renewed at half of its term** | Chosen. |
 
 A writer that keeps sending pays one request every 2 s for each such lane and never waits. After four quiet seconds, or on a new connection, one record waits for one request. An idle
-writer pays nothing. Unlike a sink's, this confirmation does not first ask who leads the ledger, so a broker that slept beside the writer could still give it.
+writer pays nothing. The ledger's in-sync replicas [confirm its leader](bugs/tally-1.md), so a broker that slept beside the writer cannot give it.
 
 We first asked every lane whose ledger the writer was reading. One that it had just joined then held up the others' records until that ledger was read, and seed 4195699 had a
 healthy writer evicted for it. Such a lane has no output, and is now left out.

@@ -48,7 +48,7 @@ final class AddedPartitions {
     void advance(long sentOffset) {
         switch (phase) {
             case Measuring(var ends) when ends.isCompletedExceptionally() -> phase = new Idle();
-            case Measuring(var ends) when hasAnswer(ends) -> phase = new Waiting(ends.resultNow(), log.endOffset(own));
+            case Measuring(var ends) when hasAnswer(ends) -> phase = new Waiting(ends.resultNow(), log.provenEnd(own));
             case Waiting(var _, var ownEnd) when ownEnd.isCompletedExceptionally() -> phase = new Idle();
             case Waiting(var ends, var ownEnd)
             when hasAnswer(ownEnd) && ownEnd.resultNow() <= sentOffset -> {

@@ -30,7 +30,7 @@ public final class TailReader implements AutoCloseable {
         this.log = log;
         this.partition = partition;
         this.visitor = visitor;
-        this.end = log.endOffset(partition);
+        this.end = log.provenEnd(partition);
     }
 
     /// Reads up to `limit` records, and returns whether it got anywhere. A lane that cannot be read has nothing to

@@ -56,6 +56,9 @@ public final class MemoryLog implements Log {
     /// Questions about these partitions' ends wait for [#elect].
     public final Set<Partition> leaderless = new HashSet<>();
 
+    /// Where these partitions end for a deposed leader, which answers until an end has to be proved.
+    public final Map<Partition, Integer> deposed = new HashMap<>();
+
     private final List<Runnable> questions = new ArrayList<>();
 
     public MemoryLog(Topics topics, long producerId, Clock clock) {
@@ -119,7 +122,7 @@ public final class MemoryLog implements Log {
 
             @Override
             public boolean atEnd() {
-                return next >= records.size();
+                return next >= deposed.getOrDefault(partition, records.size());
             }
 
             @Override
@@ -198,11 +201,20 @@ public final class MemoryLog implements Log {
     public CompletableFuture<Long> endOffset(Partition partition) {
         return answer(
                 partition,
-                () -> hidden.getOrDefault(partition, topics.of(partition).size()));
+                () -> deposed.getOrDefault(
+                        partition,
+                        hidden.getOrDefault(partition, topics.of(partition).size())));
+    }
+
+    @Override
+    public CompletableFuture<Long> provenEnd(Partition partition) {
+        deposed.remove(partition);
+        return endOffset(partition);
     }
 
     @Override
     public CompletableFuture<Long> leadersEnd(Partition partition) {
+        deposed.remove(partition);
         return answer(partition, topics.of(partition)::size);
     }
 

@@ -17,7 +17,8 @@ import dev.tidewater.core.message.CoordinatorMessage;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyInspectorTest {
     private static final byte[] KEY = "truck".getBytes(UTF_8);
@@ -48,14 +49,18 @@ class KeyInspectorTest {
         }
     }
 
-    @Test
-    void anAnswerWaitsUntilTheBinHasAppliedAllEarlierInput() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAnswerWaitsUntilTheBinHasAppliedAllEarlierInput(boolean isLeaderDeposed) {
         WorkerRig rig = new WorkerRig(new Counter());
         rig.assign(1, WorkerRig.SELF, Tenure.AT_ONCE);
         rig.work();
         rig.time.wallMs = 10;
         for (int event = 0; event < 5_000; event++) {
             rig.log.appender(rig.layout.stage(0).partition(0)).append(Slice.of(KEY), Slice.of(KEY));
+        }
+        if (isLeaderDeposed) {
+            rig.log.deposed.put(rig.layout.stage(0).partition(0), 100);
         }
 
         rig.leader.messages.add(

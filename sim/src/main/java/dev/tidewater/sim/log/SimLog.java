@@ -90,6 +90,12 @@ public final class SimLog implements Log {
     }
 
     @Override
+    public CompletableFuture<Long> provenEnd(Partition name) {
+        SimPartition partition = brokers.partition(name);
+        return ask(partition, partition::end, new CompletableFuture<>());
+    }
+
+    @Override
     public CompletableFuture<Long> fence(Partition name, long zombie) {
         SimPartition partition = brokers.partition(name);
         return ask(partition, () -> partition.fence(zombie), new CompletableFuture<>());

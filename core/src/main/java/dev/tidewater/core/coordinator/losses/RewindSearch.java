@@ -29,7 +29,7 @@ final class RewindSearch {
         this.log = log;
         this.lost = lost;
         this.goesByTime = isStamped;
-        this.end = log.endOffset(lost.partition());
+        this.end = log.provenEnd(lost.partition());
     }
 
     /// @throws java.util.concurrent.CompletionException if the partition cannot be asked

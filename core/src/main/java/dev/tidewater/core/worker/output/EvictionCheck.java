@@ -21,7 +21,7 @@ public final class EvictionCheck {
     }
 
     public CompletableFuture<Void> ask() {
-        questions.add(new Question(log.endOffset(ledger), new CompletableFuture<>()));
+        questions.add(new Question(log.provenEnd(ledger), new CompletableFuture<>()));
         return questions.getLast().answer();
     }
 
@@ -42,7 +42,7 @@ public final class EvictionCheck {
     /// Asks again where the log has refused.
     public void retry() {
         questions.replaceAll(question -> question.end().isCompletedExceptionally()
-                ? new Question(log.endOffset(ledger), question.answer())
+                ? new Question(log.provenEnd(ledger), question.answer())
                 : question);
     }
 }

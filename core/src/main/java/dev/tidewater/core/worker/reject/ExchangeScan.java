@@ -68,13 +68,13 @@ final class ExchangeScan implements AutoCloseable {
         this.suspect = suspect;
         this.untilMs = untilMs;
         this.start = context.layout().spec().startOffset(partition);
-        this.end = context.log().endOffset(partition);
+        this.end = context.log().provenEnd(partition);
     }
 
     /// Reads a slice, and returns whether it got anywhere.
     boolean advance() {
         if (end.isCompletedExceptionally()) {
-            end = context.log().endOffset(partition);
+            end = context.log().provenEnd(partition);
         }
         if (isOver || !end.isDone()) {
             return false;

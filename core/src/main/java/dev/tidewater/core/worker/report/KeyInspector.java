@@ -54,7 +54,7 @@ public final class KeyInspector {
             int hash = KeyHash.of(key.array(), 0, key.length());
             lane = new LaneId(stage.index(), stage.laneOf(hash));
             bin = stage.binOf(hash);
-            end = context.log().endOffset(stage.partition(lane.index()));
+            end = context.log().provenEnd(stage.partition(lane.index()));
             askedMs = context.clock().nowMs();
             isOfExchange = stage.kind() == Stage.Kind.EXCHANGE;
             boolean mayFollowBridge =

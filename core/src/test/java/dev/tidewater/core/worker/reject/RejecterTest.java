@@ -238,6 +238,22 @@ class RejecterTest {
         }
     }
 
+    @Test
+    void notEvenIfADeposedLeaderOfTheExchangeLacksItsRecord() {
+        Partition exchange = rig.layout.stage(1).partition(0);
+        rig.time.wallMs = 10;
+        ownerThatGot(null)
+                .topics
+                .of(exchange)
+                .subList(0, 2)
+                .forEach(record -> rig.log.appender(exchange).append(record.key(), record.value()));
+        rig.log.deposed.put(exchange, 1);
+        job.error = new NoClassDefFoundError("Rare");
+        takeOver(cut(0));
+        send(rig, "a", "!");
+        assertWaits("its output was sent");
+    }
+
     /// It says that the bin had nothing more to send at its time, which might not be so without the input.
     @ParameterizedTest
     @CsvSource({"0, 11, true", "0, 9, false", "1, 11, false"})

@@ -1,0 +1,21 @@
+# tally-1: a deposed leader was believed about a partition's end
+
+- **Found by** the outside check of clients' records.
+- **How it showed.** A bridged partition's leader was cut off from the other brokers, but not from the workers. Prompt records that went to its successor took a time up to 0.6 s later, and window totals were wrong.
+- **Cause.** The old leader had not heard of the election and went on giving its old end. `Drainage` took that as proof that the partition was idle.
+- **Fix.** `EndProof` puts each question to every in-sync replica, under one leader epoch. A successor is one of them and refuses that epoch, so the question waits for the new leader. Most replicas would not do: a follower can be cut off with the leader.
+- **The same mistake,** found by reading and shown only in unit tests. These now use `Log.provenEnd`:
+
+| User | What a low end did |
+|---|---|
+| `ExchangeScan` | An input was rejected although an exchange had its output |
+| `TailReader` | A takeover's replay check, or `accept-loss`, missed an exchange's latest records |
+| `EvictionCheck` | A writer got a lease although it had been evicted |
+| `AddedPartitions` | In a job of 0.1.0, a key's records overtook its older ones |
+| `RewindSearch` | Records that had survived a loss were taken for new ones |
+| `KeyInspector` | `key` answered before earlier input was applied |
+
+- **Left as they are.** A low end only makes a later read start earlier in `Checkpointer`, `Marker`, `Stillness`, `SinkScan`, `FenceWatch`, `Election` and `LedgerCursor`. `Resumption` takes the highest of it and a fence, `PartitionWatch` ignores it, and `WriteOnceRecord.read` settles nothing. What `SendGuard` sends to a deposed leader is never replicated.
+- **Cost.** Each such question takes one request for each in-sync replica, side by side. While one of them is silent, a bridge's clock, leases, rejections and takeovers wait until Kafka drops it, as appends do. A worker that alone cannot reach a follower waits for as long as that lasts.
+- **What it rests on.** The in-sync replicas are those that a broker last named. A successor goes unasked only if it joined them later, and all that were named have missed its election.
+- **Tests.** `DeposedLeaderTest`, `RejecterTest.notEvenIfADeposedLeaderOfTheExchangeLacksItsRecord`, `TailReaderTest`, `EvictionCheckTest`, `AddedPartitionsTest`, `RewindSearchTest` and `KeyInspectorTest`.
