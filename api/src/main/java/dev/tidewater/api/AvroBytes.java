@@ -11,14 +11,18 @@ import org.apache.avro.Schema;
 final class AvroBytes {
     private final byte[] bytes;
     private final ByteBuffer in;
+    private int entries;
 
     private AvroBytes(byte[] bytes, int offset, int length) {
         this.bytes = bytes;
         this.in = ByteBuffer.wrap(bytes, offset, length);
     }
 
-    static void check(Schema schema, byte[] bytes, int offset, int length) throws IOException {
-        new AvroBytes(bytes, offset, length).value(schema, 0);
+    /// Returns how many entries its maps have.
+    static int check(Schema schema, byte[] bytes, int offset, int length) throws IOException {
+        AvroBytes checked = new AvroBytes(bytes, offset, length);
+        checked.value(schema, 0);
+        return checked.entries;
     }
 
     private void value(Schema schema, int depth) throws IOException {
@@ -64,6 +68,7 @@ final class AvroBytes {
                 }
             }
         }
+        entries += keys.size();
     }
 
     /// A negative count is followed by the block's size.

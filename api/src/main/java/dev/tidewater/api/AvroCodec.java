@@ -148,12 +148,17 @@ final class AvroCodec<T> implements Codec<T> {
     private T read(byte[] bytes, int offset, int length) {
         BinaryDecoder in = DecoderFactory.get().binaryDecoder(bytes, offset, length, null);
         try {
-            if (readsExactly) {
-                AvroBytes.check(schema, bytes, offset, length);
-            }
+            int entries = readsExactly ? AvroBytes.check(schema, bytes, offset, length) : 0;
             T value = reader.read(null, in);
             if (!in.isEnd()) {
                 throw new IOException("bytes are left over");
+            }
+            // Two texts may give one key of a `java-key-class`, such as 7 and 007.
+            if (entries > 1 && !textClasses.isEmpty()) {
+                byte[] kept = write(value);
+                if (AvroBytes.check(schema, kept, 0, kept.length) != entries) {
+                    throw new IOException("a map has a key twice");
+                }
             }
             return value;
         } catch (IOException | AvroRuntimeException | IllegalArgumentException e) {

@@ -13,14 +13,9 @@ import java.io.UncheckedIOException;
 /// Standard Protobuf, with map entries in order.
 ///
 /// @param rules the number of its [Rules]
-/// @param refusesExtensions since the job reads the bytes back
+/// @param isReadBack whether it refuses what its own parser would not give back
 record ProtobufCodec<T extends Message>(
-        Descriptor message,
-        Parser<T> parser,
-        Edition edition,
-        int rules,
-        ProtobufLimits limits,
-        boolean refusesExtensions)
+        Descriptor message, Parser<T> parser, Edition edition, int rules, ProtobufLimits limits, boolean isReadBack)
         implements Codec<T> {
     ProtobufCodec(T prototype) {
         this(prototype, Edition.ofCaller(), Rules.ofCaller());
@@ -40,8 +35,8 @@ record ProtobufCodec<T extends Message>(
 
     @Override
     public Codec<T> forUse(Use use) {
-        boolean isReadBack = use == Use.STORED || use == Use.KEY;
-        return new ProtobufCodec<>(message, parser, edition, rules, limits, isReadBack && rules >= Rules.FOURTH);
+        boolean isOwn = use == Use.STORED || use == Use.KEY;
+        return new ProtobufCodec<>(message, parser, edition, rules, limits, isOwn && rules >= Rules.FOURTH);
     }
 
     @Override
@@ -57,8 +52,12 @@ record ProtobufCodec<T extends Message>(
     @Override
     public void encode(T value, ByteWriter out) {
         limits.checkBeforeWriting(value);
-        if (refusesExtensions) {
+        if (isReadBack) {
             limits.checkNoExtension(value);
+            if (!value.isInitialized()) {
+                throw new IllegalArgumentException(
+                        "the message could not be read again, since it lacks " + value.getInitializationErrorString());
+            }
         }
         int size = value.getSerializedSize();
         int at = out.reserve(size);

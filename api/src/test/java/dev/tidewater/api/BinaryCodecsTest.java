@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.google.protobuf.DescriptorProtos.FeatureSet;
 import com.google.protobuf.DescriptorProtos.FieldOptions;
+import com.google.protobuf.DescriptorProtos.UninterpretedOption;
 import com.google.protobuf.JavaFeaturesProto;
 import com.google.protobuf.ListValue;
 import com.google.protobuf.StringValue;
@@ -89,6 +90,29 @@ class BinaryCodecsTest {
         assertThat(back.get(1)).isEqualTo(Map.of(new File("b"), 1));
         assertThat(Codecs.encode(codec, back)).isEqualTo(bytes);
         assertThat(ClassSecurityValidator.getGlobal().isTrusted(URI.class)).isFalse();
+    }
+
+    @Test
+    void avroRefusesTwoTextsForOneKey() {
+        Codec<Linked> codec = Codecs.avro(Linked.class);
+        refused(() -> decode(codec, "00" + "04" + "026202" + "04622f04" + "00"), "a key twice");
+        assertThat(decode(codec, "00" + "04" + "026202" + "04632f04" + "00").get(1))
+                .isEqualTo(Map.of(new File("b"), 1, new File("c"), 2));
+    }
+
+    @Test
+    void protobufStoresNoMessageThatLacksARequiredField() {
+        UninterpretedOption partial = UninterpretedOption.newBuilder()
+                .addName(UninterpretedOption.NamePart.newBuilder()
+                        .setNamePart("a")
+                        .buildPartial())
+                .buildPartial();
+        Codec<UninterpretedOption> codec = Codecs.protobuf(partial);
+        refused(() -> Codecs.encode(codec.forUse(Use.STORED), partial), "name[0].is_extension");
+        refused(() -> Codecs.encode(codec.forUse(Use.KEY), partial), "name[0].is_extension");
+        assertThat(Codecs.encode(codec.forUse(Use.SINK), partial)).isEqualTo(partial.toByteArray());
+        assertThat(Codecs.encode(Rules.during(3, () -> Codecs.protobuf(partial)).forUse(Use.STORED), partial))
+                .isEqualTo(partial.toByteArray());
     }
 
     @Test

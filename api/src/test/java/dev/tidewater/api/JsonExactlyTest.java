@@ -11,6 +11,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.OptBoolean;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
@@ -139,6 +140,33 @@ class JsonExactlyTest {
         assertThat(read(PartlyCreated.class, "{'amount':7,'shop':'a'}").cents).isEqualTo(7);
         assertThat(read(Sparse.class, "{}").cents).isZero();
         assertThat(read(Without.class, "{'inner':{}}").inner.cents).isZero();
+    }
+
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    @JsonPropertyOrder({"shop", "cents", "count", "note"})
+    static final class Row {
+        public String note;
+        public int count = 1;
+        public long cents;
+        public String shop;
+    }
+
+    record Rows(
+            @JsonFormat(shape = JsonFormat.Shape.ARRAY) Aliased first,
+            @JsonFormat(shape = JsonFormat.Shape.ARRAY) Built second) {}
+
+    @Test
+    void anArrayMayNotEndBeforeAPrimitive() {
+        refused(() -> read(Row.class, "['a']"), "cents is missing");
+        refused(() -> read(Rows.class, "{'first':[]}"), "cents is missing");
+        refused(() -> read(Rows.class, "{'second':[]}"), "cents is missing");
+        Row row = read(Row.class, "['a',7]");
+        assertThat(row.cents * row.count).isEqualTo(7);
+        assertThat(read(Row[].class, "[['a',0,2,'n'],['b',1]]"))
+                .extracting(each -> each.note)
+                .containsExactly("n", null);
+        assertThat(read(Rows.class, "{'first':[0],'second':[5]}").second).isEqualTo(new Built(5, 1));
+        assertThat(Rules.during(3, () -> read(Row.class, "['a']")).cents).isZero();
     }
 
     static final class Checked {

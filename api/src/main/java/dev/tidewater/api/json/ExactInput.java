@@ -49,7 +49,9 @@ final class ExactInput extends SimpleModule {
                 boolean isTime = isDate(type.getBeanClass()) || type.getBeanClass() == TimeZone.class;
                 return (primitive != null && CHECKED.contains(primitive)) || (isTime && isThorough)
                         ? new Checked(standard, isThorough)
-                        : isThorough ? PresentPrimitives.around(standard) : EarlierPrimitives.around(standard, type);
+                        : isThorough
+                                ? PresentPrimitives.around(standard, type)
+                                : EarlierPrimitives.around(standard, type);
             }
 
             @Override

@@ -3,19 +3,25 @@ package dev.tidewater.api.json;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BuilderBasedDeserializer;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
+import com.fasterxml.jackson.databind.deser.impl.BeanAsArrayBuilderDeserializer;
+import com.fasterxml.jackson.databind.deser.impl.BeanAsArrayDeserializer;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.introspect.AnnotatedWithParams;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import dev.tidewater.api.fields.Instances;
 import java.io.IOException;
 import java.lang.reflect.Executable;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /// Refuses an object that lacks a primitive property of its class, as Jackson does only for a constructor's arguments.
@@ -23,13 +29,16 @@ import java.util.Set;
 /// out.
 final class PresentPrimitives extends DelegatingDeserializer {
     private final PrimitiveFields fields;
+    /// The properties' names, as they come in a class that has the shape of an array.
+    private final List<String> order;
 
-    private PresentPrimitives(JsonDeserializer<?> standard, PrimitiveFields fields) {
+    private PresentPrimitives(JsonDeserializer<?> standard, PrimitiveFields fields, List<String> order) {
         super(standard);
         this.fields = fields;
+        this.order = order;
     }
 
-    static JsonDeserializer<?> around(JsonDeserializer<?> standard) {
+    static JsonDeserializer<?> around(JsonDeserializer<?> standard, BeanDescription type) {
         if (!(standard instanceof BeanDeserializerBase bean)
                 || bean.getValueInstantiator().canCreateUsingDelegate()) {
             return standard;
@@ -37,22 +46,27 @@ final class PresentPrimitives extends DelegatingDeserializer {
         AnnotatedWithParams creator = bean.getValueInstantiator().getWithArgsCreator();
         PrimitiveFields fields = new PrimitiveFields(
                 bean.handledType(), bean::properties, creator == null ? null : (Executable) creator.getMember());
-        return fields.isEmpty() ? standard : new PresentPrimitives(standard, fields);
+        List<String> order = type.findProperties().stream()
+                .map(BeanPropertyDefinition::getName)
+                .toList();
+        return fields.isEmpty() ? standard : new PresentPrimitives(standard, fields, order);
     }
 
     @Override
     protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
-        return new PresentPrimitives(standard, fields);
+        return new PresentPrimitives(standard, fields, order);
     }
 
     @Override
     public JsonDeserializer<Object> unwrappingDeserializer(NameTransformer names) {
-        return new PresentPrimitives(getDelegatee().unwrappingDeserializer(names), fields);
+        return new PresentPrimitives(getDelegatee().unwrappingDeserializer(names), fields, order);
     }
 
     @Override
     public Object deserialize(JsonParser json, DeserializationContext context) throws IOException {
-        if (!json.hasToken(JsonToken.START_OBJECT)
+        if (json.isExpectedStartArrayToken() && isArrayShaped()) {
+            return fromArray(json, context);
+        } else if (!json.hasToken(JsonToken.START_OBJECT)
                 && !json.hasToken(JsonToken.FIELD_NAME)
                 && !json.hasToken(JsonToken.END_OBJECT)) {
             return super.deserialize(json, context);
@@ -68,6 +82,28 @@ final class PresentPrimitives extends DelegatingDeserializer {
             copy.copyCurrentStructure(json);
         }
         copy.writeEndObject();
+        return read(copy, given, context);
+    }
+
+    private boolean isArrayShaped() {
+        return getDelegatee() instanceof BeanAsArrayDeserializer
+                || getDelegatee() instanceof BeanAsArrayBuilderDeserializer;
+    }
+
+    private Object fromArray(JsonParser json, DeserializationContext context) throws IOException {
+        BeanDeserializerBase bean = (BeanDeserializerBase) getDelegatee();
+        TokenBuffer copy = context.bufferForInputBuffering(json);
+        copy.writeStartArray();
+        int length = 0;
+        for (; json.nextToken() != JsonToken.END_ARRAY; length++) {
+            copy.copyCurrentStructure(json);
+        }
+        copy.writeEndArray();
+        return read(copy, order.stream().filter(bean::hasProperty).limit(length).toList(), context);
+    }
+
+    private Object read(TokenBuffer copy, Collection<String> given, DeserializationContext context) throws IOException {
+        BeanDeserializerBase bean = (BeanDeserializerBase) getDelegatee();
         Object value = super.deserialize(copy.asParserOnFirstToken(), context);
         for (SettableBeanProperty property : (Iterable<SettableBeanProperty>) bean::properties) {
             if (fields.has(property) && !given.contains(property.getName()) && !isExempt(property, value, context)) {
@@ -79,7 +115,9 @@ final class PresentPrimitives extends DelegatingDeserializer {
     }
 
     private boolean isExempt(SettableBeanProperty property, Object value, DeserializationContext context) {
-        Object holder = getDelegatee() instanceof BuilderBasedDeserializer ? Instances.spare(handledType()) : value;
+        boolean isBuilt = getDelegatee() instanceof BuilderBasedDeserializer
+                || getDelegatee() instanceof BeanAsArrayBuilderDeserializer;
+        Object holder = isBuilt ? Instances.spare(handledType()) : value;
         if (fields.hasDefault(property, holder)) {
             return true;
         }
