@@ -2,6 +2,7 @@ package dev.tidewater.cli;
 
 import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.node.Operator;
+import dev.tidewater.node.config.UserError;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,7 +29,10 @@ final class AcceptLossCommand extends ClusterAction {
         } else {
             say(table(losses).toString());
             losses.stream().filter(loss -> loss.acceptedMs() == null).forEach(loss -> say(loss.text() + "."));
-            say(conclusion(losses));
+        }
+        String conclusion = conclusion(losses, yes);
+        if (!json && !losses.isEmpty()) {
+            say(conclusion);
         }
     }
 
@@ -43,9 +47,15 @@ final class AcceptLossCommand extends ClusterAction {
         return table;
     }
 
-    private static String conclusion(List<Loss> losses) {
-        return losses.stream().allMatch(loss -> loss.acceptedMs() != null)
-                ? "Every loss has been accepted, and stops no bin."
-                : "Nothing has been changed. To go on without the lost records, add --yes.";
+    /// @throws UserError if a loss is open even after an acceptance
+    static String conclusion(List<Loss> losses, boolean hasAccepted) {
+        if (losses.stream().allMatch(loss -> loss.acceptedMs() != null)) {
+            return "Every loss has been accepted, and stops no bin.";
+        }
+        if (hasAccepted) {
+            throw new UserError("More losses were found meanwhile, and their bins are still stopped."
+                    + " To go on without those records too, give the command again.");
+        }
+        return "Nothing has been changed. To go on without the lost records, add --yes.";
     }
 }

@@ -77,7 +77,7 @@ public final class Logbook {
 
     /// An operator has had the job go on after these losses.
     ///
-    /// @param number counts from 1
+    /// @param number counts from 1, and skips those that a restore has taken back
     public record Accepted(int number, long wallMs, List<Found> losses) implements Entry {
         @Override
         public String name() {
@@ -93,8 +93,20 @@ public final class Logbook {
     private final SortedMap<Integer, Accepted> accepted = new TreeMap<>();
     private final List<Found> open = new ArrayList<>();
 
+    /// The most acceptances that a stored entry counts. A restore may have taken those themselves.
+    private final int counted;
+
     public Logbook(List<Entry> entries) {
+        counted = entries.stream().mapToInt(Logbook::countIn).max().orElse(0);
         entries.stream().sorted(Comparator.comparing(Entry::name)).forEach(this::add);
+    }
+
+    private static int countIn(Entry entry) {
+        return switch (entry) {
+            case Page page -> page.acceptances();
+            case Found found -> found.acceptances();
+            case Accepted acceptance -> acceptance.number();
+        };
     }
 
     public void add(Entry entry) {
@@ -123,7 +135,12 @@ public final class Logbook {
 
     /// How many times losses have been accepted.
     public int acceptances() {
-        return accepted.isEmpty() ? 0 : accepted.lastKey();
+        return Math.max(counted, accepted.isEmpty() ? 0 : accepted.lastKey());
+    }
+
+    /// Whether no acceptance that it holds has come since the page.
+    public boolean isCurrent(Page page) {
+        return accepted.tailMap(page.acceptances() + 1).isEmpty();
     }
 
     /// Oldest first.

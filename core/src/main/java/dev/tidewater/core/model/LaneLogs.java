@@ -2,6 +2,7 @@ package dev.tidewater.core.model;
 
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Partition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -45,6 +46,14 @@ public record LaneLogs(Layout layout, LaneId lane) {
     /// Whether the lane has to start afresh once the partition has lost records.
     public boolean isHaltedBy(Partition partition) {
         return contains(partition) || copiesTo(partition);
+    }
+
+    /// Its sinks, the exchanges that it feeds, and its ledger.
+    public List<Partition> written() {
+        List<Partition> all = new ArrayList<>(stage().sinks(lane.index()));
+        all.addAll(layout.exchangesFedBy(lane.stage()));
+        all.add(layout.ledger(lane));
+        return all;
     }
 
     /// All of them, as far as the log knows of partitions that a bridged topic has gained.

@@ -9,6 +9,7 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.VersionSpan;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,23 @@ final class LaneVersions {
     private List<JobVersion> in(Lane lane) {
         List<JobVersion> heard = reported.getOrDefault(lane.id(), List.of());
         return newestOf(heard).number() > newestOf(checkpointedIn(lane)).number() ? heard : checkpointedIn(lane);
+    }
+
+    /// The versions beyond a number that any lane has, with no gap in their numbers. Lanes forget a version that has
+    /// been replaced. Its number then goes to a copy of its successor, which replaces it before it begins.
+    List<JobVersion> after(int number) {
+        List<JobVersion> known = lanes.stream()
+                .flatMap(lane -> in(lane).stream())
+                .filter(version -> version.number() > number)
+                .sorted(Comparator.comparingInt(JobVersion::number).thenComparingLong(JobVersion::fromMs))
+                .toList();
+        List<JobVersion> all = new ArrayList<>();
+        for (JobVersion version : known) {
+            for (int next = number + all.size() + 1; next <= version.number(); next++) {
+                all.add(new JobVersion(next, version.id(), version.fromMs(), version.rules()));
+            }
+        }
+        return all;
     }
 
     /// A version, put off until every lane that sends to a stage has left the earlier ones. Null if that is not known.

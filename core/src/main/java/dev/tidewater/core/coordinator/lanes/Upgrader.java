@@ -74,6 +74,7 @@ public final class Upgrader {
                             RefusedException.Kind.NOT_LEADER,
                             "the leader is still looking for losses; try again shortly");
         }
+        relist();
         if (number != JobVersion.FIRST + ledger.state().upgrades().size() + 1
                 || ledger.hasUnread(ClusterRecord.Upgraded.class)) {
             throw new RefusedException(
@@ -92,6 +93,14 @@ public final class Upgrader {
     /// again.
     private boolean mayHaveLostVersions() {
         return lanes.stream().noneMatch(lane -> lane.hold() == Lane.Hold.NONE);
+    }
+
+    /// Records again the versions that lanes have, and that both the cluster's ledger and the logbook have lost.
+    private void relist() {
+        if (!ledger.hasUnread(ClusterRecord.Upgraded.class)) {
+            versions.after(JobVersion.newestOf(ledger.state().upgrades()).number())
+                    .forEach(version -> ledger.decide(new ClusterRecord.Upgraded(version)));
+        }
     }
 
     /// Gives a job of an earlier release the newest [Rules], once no older node can read any of its lanes. That is one
@@ -116,6 +125,7 @@ public final class Upgrader {
 
     /// For when lanes may have lost what was announced.
     public void announceAgain() {
+        relist();
         announced.clear();
         versions.forgetReports();
         announce();
@@ -130,6 +140,9 @@ public final class Upgrader {
     /// Appends the upgrades that lanes lack and may have. An exchange's frontier waits for them, so as not to make
     /// them late.
     public void announce() {
+        if (!mayHaveLostVersions()) {
+            relist();
+        }
         List<JobVersion> upgrades = ledger.state().upgrades();
         boolean mayCombine = ledger.state().format() >= Formats.THIRD;
         Map<LaneId, Long> limitsMs = new HashMap<>();

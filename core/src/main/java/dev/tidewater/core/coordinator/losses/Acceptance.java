@@ -60,7 +60,7 @@ final class Acceptance {
             when lanes.stream().filter(Resumption::advance).toList().size() == lanes.size()
                     && !context.ledger().hasUnread(ClusterRecord.Upgraded.class) -> {
                 Logbook.Accepted accepted = new Logbook.Accepted(
-                        lookout.logbook().acceptances() + 1, context.clock().wallMs(), losses);
+                        lookout.nextAcceptance(), context.clock().wallMs(), losses);
                 copies.record(accepted);
                 phase = new Recording(accepted, context.logbook().write(accepted));
             }

@@ -42,19 +42,22 @@ final class LogbookPages {
                         lane.landmark(),
                         footing,
                         lane.holders().stream().map(Member::id).toList()),
+                false,
                 () -> context.logbookCheckpoints().onDurable(id, footing));
         if (isTaken) {
             context.logbookCheckpoints().onWriting(id, footing);
         }
     }
 
-    void writeCluster(List<Sighting> held) {
+    /// @param isRoundNew whether to write versions though they have not changed, since the store may have been put back
+    void writeCluster(List<Sighting> held, boolean isRoundNew) {
         ClusterLedger ledger = context.ledger();
         var _ = write(
                 new Logbook.ClusterPage(
                         logbook.acceptances(),
                         withLedger(held, context.layout().clusterLedger(), ledger.landmark()),
                         ledger.state().upgrades()),
+                isRoundNew && !ledger.state().upgrades().isEmpty(),
                 () -> {});
     }
 
@@ -65,11 +68,11 @@ final class LogbookPages {
     }
 
     /// Returns false, and skips the page, while the one before is on its way. That could otherwise land later.
-    private boolean write(Logbook.Page page, Runnable then) {
+    private boolean write(Logbook.Page page, boolean evenIfSame, Runnable then) {
         if (writing.containsKey(page.name())) {
             return false;
         }
-        CompletableFuture<?> written = logbook.has(page)
+        CompletableFuture<?> written = !evenIfSame && logbook.has(page)
                 ? CompletableFuture.completedFuture(page)
                 : context.logbook().write(page);
         writing.put(page.name(), new Writing(page, written, then));

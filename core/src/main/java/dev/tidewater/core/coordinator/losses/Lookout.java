@@ -52,6 +52,8 @@ final class Lookout {
 
     private final List<CompletableFuture<?>> recording = new ArrayList<>();
     private int turn;
+    /// The most acceptances that any evidence has counted. A restore may have taken some of them from the logbook.
+    private int witnessed;
 
     /// @param lanes all of them, which are held so far
     Lookout(CoordinatorContext context, List<Lane> lanes, Logbook logbook, Consumer<Lane> onHoldChanged) {
@@ -76,6 +78,7 @@ final class Lookout {
 
     /// @param acceptances how many there had been when the evidence was gathered
     void onLoss(Sighting lost, int acceptances) {
+        witnessed = Math.max(witnessed, acceptances);
         if (logbook.isNews(lost.partition(), acceptances)) {
             LOG.error("{}. The bins that use it stop.", lost.lossText());
             Logbook.Found found =
@@ -84,6 +87,11 @@ final class Lookout {
             recording.add(context.logbook().write(found));
             findHalted();
         }
+    }
+
+    /// A number that outdates all evidence so far, and ends every writer that has given some.
+    int nextAcceptance() {
+        return Math.max(witnessed, logbook.acceptances()) + 1;
     }
 
     void onAccepted(Logbook.Accepted accepted) {
@@ -136,7 +144,7 @@ final class Lookout {
         looks.put(lanes.get(turn), look(partitionsOf(lanes.get(turn)), PATIENCE_MS));
         List<Partition> ledger = List.of(layout.clusterLedger());
         if (watches.haveLooked(ledger) && logbook.lossIn(layout.clusterLedger()) == null) {
-            pages.writeCluster(watches.held(ledger));
+            pages.writeCluster(watches.held(ledger), turn == 0);
         }
         if (turn == 0) {
             var _ = watches.ask(ledger);

@@ -79,8 +79,7 @@ final class Resumption {
                 : null;
         Logbook.LanePage stored = logbook.page(lane.id());
         this.page = logbook.lossIn(ledger) == null ? null : stored;
-        this.sightings =
-                stored != null && stored.acceptances() == logbook.acceptances() ? stored.sightings() : List.of();
+        this.sightings = stored != null && logbook.isCurrent(stored) ? stored.sightings() : List.of();
     }
 
     static boolean hasLostCopies(LaneLogs bridge, Logbook logbook) {

@@ -9,9 +9,8 @@ import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.message.CoordinatorMessage.LossNotice;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.LaneLogs;
 import dev.tidewater.core.model.Stage;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,10 +75,6 @@ final class Salvages {
     }
 
     private List<Partition> written(LaneId lane) {
-        Layout layout = context.layout();
-        List<Partition> all = new ArrayList<>(layout.stage(lane.stage()).sinks(lane.index()));
-        all.addAll(layout.exchangesFedBy(lane.stage()));
-        all.add(layout.ledger(lane));
-        return all;
+        return new LaneLogs(context.layout(), lane).written();
     }
 }

@@ -54,9 +54,14 @@ public final class LossWitness {
                                 .anyMatch(new LaneLogs(context.layout(), lane)::contains));
     }
 
-    /// Whether a lane that it stops is to have a last checkpoint, and has not had it.
+    /// Whether a lane that it stops is to have a last checkpoint, and has not had it. The leader may not have heard
+    /// yet that the lane has lost more than its input.
     public boolean salvages(LaneId lane) {
-        return toSalvage.contains(lane) && !salvaged.contains(lane);
+        return toSalvage.contains(lane)
+                && !salvaged.contains(lane)
+                && losses().stream()
+                        .map(Sighting::partition)
+                        .noneMatch(new LaneLogs(context.layout(), lane).written()::contains);
     }
 
     public void onSalvaged(LaneId lane) {
