@@ -7,5 +7,5 @@
 - **Fix.** Every such wait counts as sleep. While the call waits for a task and some thread of a pool wants to run, it counts only as fast as the
   busiest of those runs (`Helpers`), so that a starved machine rejects nothing. The script's input now costs one record.
 - **It caused** [order-3](order-3.md).
-- **Cost.** None seen.
+- **Cost.** Two restarts for such an input, by [feeds-3](feeds-3.md).
 - **Test.** `GuardTest.aCallThatSleepsForEverIsStopped` and `aCallIsStoppedWhoseParallelStreamLoopsOnAnotherThread`

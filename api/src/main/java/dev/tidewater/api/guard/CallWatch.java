@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 ///
 /// Only the call's own doing counts as time: its thread's processor time in user mode, and half of what it spends
 /// asleep. A paused process, a starved thread and a slow disk add nothing. A call that outlasts its stops, or
-/// waits for as long where none would reach it, or would leave work behind in the common pool, is a [Hang].
+/// waits for as long where none would reach it, or runs out of time while it depends on other threads, is a [Hang].
 final class CallWatch {
     /// The most that one look adds, in case a virtual machine was frozen and its clocks have jumped.
     private static final long MOST_NS_PER_LOOK = 10 * Watchdog.TICK.toNanos();
@@ -101,7 +101,8 @@ final class CallWatch {
         }
         long addedNs = Math.clamp(nowUserNs - userNs, 0, MOST_NS_PER_LOOK);
         userNs = nowUserNs;
-        addedNs += asleepNs(thread, sleptNs) / 2;
+        long asleepNs = asleepNs(thread, sleptNs);
+        addedNs += asleepNs / 2;
         spentNs += addedNs;
         boolean isBlocked = addedNs == 0 && !isGivenUp && Waits.isBlocked(guard, Meters.THREADS);
         blockedNs += isBlocked ? sleptNs : 0;
@@ -111,10 +112,10 @@ final class CallWatch {
         }
         checkHeap(thread, limits, allocated);
         if (spentNs >= limits.time().toNanos()) {
-            checkTime(thread, limits);
+            checkTime(thread, limits, asleepNs > 0);
         }
         if (!isGivenUp && spentNs + blockedNs - GRACE_NS >= stoppedAtNs) {
-            giveUp("it went on after every error that was thrown in it", thread.getStackTrace(), true);
+            giveUp("it went on after every error that was thrown in it", thread.getStackTrace(), true, false);
         } else if (isBlocked && blockedNs >= limits.time().toNanos()) {
             checkWait(thread, limits);
         }
@@ -124,15 +125,14 @@ final class CallWatch {
         StackTraceElement[] stack = thread.getStackTrace();
         if (blockedNs >= limitNs(stack, limits)) {
             String place = thread.getState() == Thread.State.BLOCKED ? "for a monitor" : "in native code";
-            giveUp("it had waited " + place + " for " + blockedNs / 1_000_000 + " ms", stack, false);
+            giveUp("it had waited " + place + " for " + blockedNs / 1_000_000 + " ms", stack, false, false);
         }
     }
 
-    private void giveUp(String why, StackTraceElement[] stack, boolean isOwnDoing) {
+    private void giveUp(String why, StackTraceElement[] stack, boolean isOwnDoing, boolean isInPool) {
         isGivenUp = true;
         if (guard.call() == call) {
-            isReplaced = guard.giveUp(
-                    new Hang(why, methodOf(stack), Failure.textOf(stack), isOwnDoing, Helpers.areBusyFor(stack)));
+            isReplaced = guard.giveUp(new Hang(why, methodOf(stack), Failure.textOf(stack), isOwnDoing, isInPool));
         }
     }
 
@@ -169,15 +169,15 @@ final class CallWatch {
         }
     }
 
-    private void checkTime(Thread thread, Limits limits) {
+    private void checkTime(Thread thread, Limits limits, boolean isAsleep) {
         StackTraceElement[] stack = thread.getStackTrace();
         if (spentNs < limitNs(stack, limits) || isReplaced) {
             return;
         }
         String why = "it had run for " + spentNs / 1_000_000 + " ms";
-        if (!isGivenUp && Helpers.areBusyFor(stack)) {
-            // No stop reaches them, and the task that holds them may be another input's.
-            giveUp(why + ", with the threads of Java's common pool still busy", stack, false);
+        if (!isGivenUp && (isAsleep || Helpers.areAwaitedIn(stack))) {
+            // Any sleep may be a wait for other threads. No stop reaches those, and another input may be holding them.
+            giveUp(why + ", and was asleep or waiting for other threads", stack, false, true);
         }
         if (!isReplaced) {
             stop(thread, new LimitExceeded(why), () -> true);

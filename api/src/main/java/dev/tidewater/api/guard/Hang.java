@@ -6,7 +6,7 @@ package dev.tidewater.api.guard;
 /// @param method the innermost one of the job
 /// @param stack one frame on each line
 /// @param isOwnDoing it used up its own time and swallowed every stop; a mere wait may be the machine's fault
-/// @param isInPool it waited for the common pool, where another input's work may have been in its way
+/// @param isInPool it may have waited for other threads of its process, where another input's work was in its way
 public record Hang(String why, String method, String stack, boolean isOwnDoing, boolean isInPool) {
     public Hang(String why, String method, String stack, boolean isOwnDoing) {
         this(why, method, stack, isOwnDoing, false);

@@ -3,7 +3,6 @@ package dev.tidewater.api.guard;
 import com.sun.management.ThreadMXBean;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 
 /// The threads of Java's pools, which run the parts of a parallel stream while a call waits for them.
@@ -15,11 +14,6 @@ final class Helpers {
     static boolean areAwaitedIn(StackTraceElement[] stack) {
         return CallWatch.passesThrough(stack, "java.util.concurrent.ForkJoinTask")
                 || CallWatch.passesThrough(stack, "java.util.concurrent.CompletableFuture");
-    }
-
-    /// Whether it does so while the common pool, which all calls share, has work.
-    static boolean areBusyFor(StackTraceElement[] stack) {
-        return areAwaitedIn(stack) && !ForkJoinPool.commonPool().isQuiescent();
     }
 
     /// How much of a wait for them counts: as much as the busiest has run, since they may be starved. All of it does

@@ -2,6 +2,7 @@ package dev.tidewater.api.guard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
@@ -14,12 +15,16 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +104,38 @@ class GuardTest {
         } finally {
             isOver.set(true);
         }
+    }
+
+    static Stream<Consumer<Future<?>>> waitsForATask() {
+        return Stream.of(task -> new FutureTask<>(task::get).run(), task -> {
+            while (!task.isDone()) {
+                sleep(1_000);
+            }
+        });
+    }
+
+    /// The pool's only thread is taken by what an earlier input has left behind.
+    @ParameterizedTest
+    @MethodSource("waitsForATask")
+    void norDoesAWaitForAnyOtherThread(Consumer<Future<?>> wait) throws Exception {
+        try (ExecutorService pool = Executors.newSingleThreadExecutor()) {
+            CompletableFuture<Boolean> isOver = new CompletableFuture<>();
+            pool.execute(isOver::join);
+            try {
+                Hang hang =
+                        hangOf(() -> wait.accept(pool.submit(() -> {})), SHORT).get();
+
+                assertThat(hang.isInPool()).isTrue();
+                assertThat(hang.isOwnDoing()).isFalse();
+            } finally {
+                isOver.complete(true);
+            }
+        }
+    }
+
+    @Test
+    void aLoopOnTheCallsOwnThreadCostsNoProcess() {
+        assertThatThrownBy(() -> hangOf(GuardTest::halveZero, SHORT).get()).hasRootCauseMessage("the call has ended");
     }
 
     /// The caller's own part ends as soon as the other has begun.
