@@ -6,7 +6,10 @@ A bridge rejected a record of more than 1,000,000 bytes, although a source takes
 `max.message.bytes`. `FerryTest.aRecordThatASourceWouldTakeIsCopiedWhole` shows it.
 
 The script that found it sends 5,000,000 bytes to a source and demands that they count, so it still shows. That is over the limit, and gets a reject with the limit and its offset, and `verify` passes.
-Compression can pass any limit, so the script was replaced by one that demands this of a source and a bridge, and that all up to 4 MiB counts. The bridge fails it, by its reason.
+Compression can pass any limit, so the script was replaced by one that demands this of a source and a bridge, and that all up to 4 MiB counts.
+
+The bridge failed that by its reason, "the key is null or empty, or the record is too large to copy". It now marks the copy that stands for a large record, and the reject gives the job's limit.
+The cost is one more header on such a copy. `OddInputsTest.theRejectOfABridgedRecordGivesTheLimitThatItPassed` shows it.
 
 ## Still open
 
@@ -15,6 +18,3 @@ which is worse than a reject that names it. `FerryTest.alsoInAnOlderJob` is expe
 
 No fix was built. It needs one recorded offset for each bridged partition, past all that any older release has copied, which every lane of the bridge waits for and `verify` reads.
 A time would not do, since two copies of a record can have different times. The limit of `JOB.bridge.TOPIC` would have to rise first.
-
-A bridge's reject has the offset, but says "the key is null or empty, or the record is too large to copy". The bridge has to mark the copy that stands for a large record.
-`OddInputsTest.theRejectOfABridgedRecordGivesTheLimitThatItPassed` is expected to fail.

@@ -227,7 +227,6 @@ class OddInputsTest {
 
     @ParameterizedTest
     @CsvSource({"3, 1000000", "4, 4194304"})
-    @KnownBug(id = "connectors-4", failsWith = "or the record is too large to copy")
     void theRejectOfABridgedRecordGivesTheLimitThatItPassed(int format, int limit) {
         try (Run run = new Run(
                 new JobSpec(1, 1, 1, 1, "secret", Map.of("in", List.of(0L)), format),

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Rules;
+import dev.tidewater.core.bridge.Copies;
 import dev.tidewater.core.bridge.Leftovers;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.LogRecord;
@@ -46,6 +47,7 @@ public final class BinRunner {
     private final int forwardChannel;
     private final Stage home;
     private final boolean mayHaveStrays;
+    private final int mostBridgedBytes;
     private final Committer committer;
     private final DueRunner dueRunner;
 
@@ -70,6 +72,7 @@ public final class BinRunner {
         this.forwardChannel = stage.channels().size() - 1;
         this.home = stage.channels().getLast() instanceof Channel.Forward(int to) ? layout.stage(to) : stage;
         this.mayHaveStrays = layout.mayHaveStrays(stage);
+        this.mostBridgedBytes = Copies.mostBytes(layout.spec());
         this.eventCause = out -> Entries.writeEventCause(out, lane, committer.offset);
         setFormat(layout.spec().format());
     }
@@ -350,19 +353,21 @@ public final class BinRunner {
         return (long) record.key().length() + Math.max(record.value().length(), 0);
     }
 
-    /// A bridge leaves it to this lane to reject what cannot be an event. See [dev.tidewater.core.bridge.Copies].
+    /// A bridge leaves it to this lane to reject what cannot be an event. See [Copies].
     private void rejectKeyless(Bin bin, LogRecord record, long timeMs) {
         Origin origin = originOf(record);
-        if (record.header(TOO_LARGE_HEADER) != null) {
+        boolean isTooLarge = record.header(TOO_LARGE_HEADER) != null;
+        if (origin == null) {
             String where = "; see offset " + record.offset() + " of " + partition;
-            committer.reject(bin, timeMs, record, TOO_LARGE + where);
-        } else if (origin == null) {
-            committer.reject(bin, timeMs, record, "the key is null or empty");
+            committer.reject(bin, timeMs, record, isTooLarge ? TOO_LARGE + where : "the key is null or empty");
         } else if (bin.isFirstCopy(origin)) {
             bin.noteCopy(origin);
-            String reason = "the key is null or empty, or the record is too large to copy; see offset "
-                    + origin.offset() + " of the bridged topic's partition "
-                    + origin.lane().index();
+            // Releases before 0.4.0 mark nothing.
+            String why = isTooLarge
+                    ? "the record has more than " + mostBridgedBytes + " bytes"
+                    : "the key is null or empty, or the record is too large to copy";
+            String reason = why + "; see offset " + Rewinds.plainOffset(origin.offset())
+                    + " of the bridged topic's partition " + origin.lane().index();
             committer.reject(bin, timeMs, record, reason);
         }
     }

@@ -1,6 +1,9 @@
 package dev.tidewater.core.bridge;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
@@ -11,16 +14,28 @@ import dev.tidewater.core.model.Topic;
 /// What a merged record's copy holds, and where it goes. One that cannot be an event is copied without its key to the
 /// first lane, which rejects it once, however often it comes.
 public final class Copies {
+    private static final byte[] TOO_LARGE_HEADER = Topic.TOO_LARGE_HEADER.getBytes(UTF_8);
+
     private Copies() {}
 
     /// Cuts a record's key and value down to those of its copy, and returns the copy's lane.
     public static int shape(Slice key, Slice value, Stage home, JobSpec spec) {
-        if (key.length() > 0 && (long) key.length() + value.length() <= mostBytes(spec)) {
+        if (key.length() > 0 && fits(key, value, spec)) {
             return home.laneOf(KeyHash.of(key.array(), key.offset(), key.length()));
         }
         key.set(key.array(), key.offset(), key.length() == 0 ? 0 : -1);
         value.set(value.array(), value.offset(), Math.min(value.length(), Topic.MAX_FORWARD_BYTES));
         return 0;
+    }
+
+    /// Whether a record passes the limit, or its reader has left out its contents for their size.
+    static boolean isTooLarge(LogRecord record, JobSpec spec) {
+        return (record.key().isNull() && record.header(TOO_LARGE_HEADER) != null)
+                || !fits(record.key(), record.value(), spec);
+    }
+
+    private static boolean fits(Slice key, Slice value, JobSpec spec) {
+        return (long) key.length() + value.length() <= mostBytes(spec);
     }
 
     /// It is fixed for a job. A record's copy and its reject may be up to different ferries, and if those disagreed

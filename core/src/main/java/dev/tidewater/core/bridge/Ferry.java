@@ -14,6 +14,7 @@ import dev.tidewater.core.model.BridgeShare;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
@@ -52,6 +53,7 @@ public final class Ferry implements AutoCloseable {
     private final ByteWriter origin = new ByteWriter();
     private final Slice originBytes = new Slice();
     private final Header[] headers = {new Header(Origin.HEADER, originBytes)};
+    private final Header[] tooLargeHeaders = {headers[0], new Header(Topic.TOO_LARGE_HEADER, Slice.of(new byte[0]))};
 
     private int partitions;
     private long probedMs = Long.MIN_VALUE / 2;
@@ -151,7 +153,7 @@ public final class Ferry implements AutoCloseable {
                             toldMs[home])
                     .write(origin, signer, new LaneId(share.home().index(), home), key, value);
             originBytes.set(origin);
-            homes[home].append(key, value, headers);
+            homes[home].append(key, value, Copies.isTooLarge(record, spec) ? tooLargeHeaders : headers);
         }
     }
 

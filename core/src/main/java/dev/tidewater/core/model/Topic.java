@@ -8,7 +8,8 @@ public record Topic(String name, int partitions, Use use) {
     /// any input that is not too large for the job.
     public static final int MAX_INPUT_BYTES = Graph.MAX_RECORD_BYTES + (64 << 10);
 
-    /// Stands in for the contents of a compressed record that is larger.
+    /// Stands in for the contents of a compressed record that is larger. It also marks what a bridge sends in place
+    /// of a record that is too large.
     public static final String TOO_LARGE_HEADER = "tidewater.too-large";
 
     /// The largest key and value, together, that a source copies before the fourth rules, and the bridge of a job that
