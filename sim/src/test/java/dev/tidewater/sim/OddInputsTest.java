@@ -144,17 +144,24 @@ class OddInputsTest {
 
     @Test
     void aJobOfTheFirstFormatKeepsAKeysOrderAcrossAnAddedPartition() {
-        demandOrderInTheFirstFormat(1);
+        demandOrderInTheFirstFormat(1, 0, 1);
     }
 
     @Test
     @KnownBug(id = "K1-8", failsWith = "the key's last output")
     void alsoIfTheKeyMovesBetweenTwoOfTheFirstPartitions() {
-        demandOrderInTheFirstFormat(2);
+        demandOrderInTheFirstFormat(2, 0, 1);
     }
 
-    /// A key has a backlog in partition 0 when it moves to partition 1.
-    private static void demandOrderInTheFirstFormat(int firstPartitions) {
+    /// As it does when a topic that has grown from one partition to two grows to three.
+    @Test
+    @KnownBug(id = "feeds-4", failsWith = "the key's last output")
+    void alsoIfTheKeyMovesBackFromAnAddedPartition() {
+        demandOrderInTheFirstFormat(1, 1, 0);
+    }
+
+    /// A key has a backlog in one partition when it moves to another.
+    private static void demandOrderInTheFirstFormat(int firstPartitions, int from, int to) {
         try (Run run = new Run(
                 new JobSpec(
                         1, 1, 1, 1, "secret", Map.of("in", Collections.nCopies(firstPartitions, 0L)), Formats.FIRST),
@@ -162,10 +169,10 @@ class OddInputsTest {
             run.pass(20);
             run.cluster.workers().forEach(WorkerNode::kill);
             for (int i = 0; i < 20_000; i++) {
-                run.send("in", 0, "older", Map.of());
+                run.send("in", from, "older", Map.of());
             }
             run.pass(1);
-            run.send("in", 1, "newest", Map.of());
+            run.send("in", to, "newest", Map.of());
             run.cluster.workers().forEach(WorkerNode::start);
             run.pass(60);
 
