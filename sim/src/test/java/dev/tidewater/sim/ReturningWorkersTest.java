@@ -6,15 +6,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.plan.Step;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.state.StateHabits;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,6 +57,24 @@ class ReturningWorkersTest {
                     .containsExactlyInAnyOrderElementsOf(IntStream.range(0, EVENTS)
                             .mapToObj(key -> "v" + key + " 1")
                             .toList());
+        }
+    }
+
+    @Test
+    void oneThatGotItsShareByATakeoverStaysEmptyOnceAnOperatorMovesItsBinsAway() {
+        try (Scene scene = new Scene(Setup.standard(2, 1), LANES)) {
+            scene.pass(15);
+            scene.cluster.workers().forEach(Node::kill);
+            scene.cluster.workers().forEach(Node::start);
+            scene.pass(60);
+            assertThat(scene.leader().status().workers()).hasSize(2).allMatch(worker -> worker.bins() > 0);
+            assertThat(scene.leader().moves()).isEmpty();
+
+            BinSet all = BinSet.range(0, LANES);
+            var _ = scene.leader().move(0, all, "w1", Tenure.AT_ONCE, Start.NOW);
+            scene.pass(60);
+
+            assertThat(scene.leader().owners()).allMatch(owner -> owner.worker().equals("w1"));
         }
     }
 

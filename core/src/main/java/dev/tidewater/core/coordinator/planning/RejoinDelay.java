@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.planning;
 
+import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.model.Clock;
 import java.util.HashMap;
@@ -20,8 +21,8 @@ public final class RejoinDelay {
 
     private final long firstWaitMs;
     private final Clock clock;
-    /// When each writer's time last came.
-    private final Map<Long, Long> welcomedMs = new HashMap<>();
+    /// When each writer's time comes again. It never does once the writer has had bins since.
+    private final Map<Long, Long> retriesMs = new HashMap<>();
 
     public RejoinDelay(long silenceMs, Clock clock) {
         this.firstWaitMs = SILENCES * silenceMs;
@@ -33,12 +34,15 @@ public final class RejoinDelay {
     public SortedSet<String> takeDue(List<Member> takers, Predicate<Member> isPassedOver) {
         SortedSet<String> due = new TreeSet<>();
         for (Member taker : takers) {
-            Long lastMs = welcomedMs.get(taker.id());
+            Long retryMs = retriesMs.get(taker.id());
             if (taker.returns() > 0
                     && isDue(taker)
-                    && (lastMs == null || (clock.nowMs() - lastMs >= firstWaitMs && isPassedOver.test(taker)))) {
-                welcomedMs.put(taker.id(), clock.nowMs());
+                    && (retryMs == null || (clock.nowMs() >= retryMs && isPassedOver.test(taker)))) {
+                retriesMs.put(taker.id(), clock.nowMs() + firstWaitMs);
                 due.add(taker.worker());
+            }
+            if (taker.count(LaneShare::newest) > 0) {
+                retriesMs.replace(taker.id(), Long.MAX_VALUE);
             }
         }
         return due;
