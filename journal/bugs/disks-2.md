@@ -21,6 +21,6 @@
 That loss looks like compaction, and Kafka's topics for offsets and transactions are compacted. The cleaner's note of how far it got does not help, since a follower copies gaps that its own cleaner never made.
 
 - **Fix.** `SegmentList` has Kafka keep a synced list of such a log's segments and their sizes. `Segments` takes one that is gone or shorter for a gap.
-  A list that lacks a segment is out of date, and is ignored. So a loss from before a log's first start with this release is not noticed.
+  A list that lacks a segment is out of date, and is ignored, as is one that [the last run did not keep](segments-3.md). So a loss from before a log's first start with this release is not noticed.
 - **Cost.** Two syncs whenever a compacted log gains or loses a segment. That was not timed. By reading, a crash amid compaction and a second amid its recovery can have a sound log set aside and copied anew.
 - **Tests.** `DamagedLogTest.aCompactedLogsLaterSegmentThatIsLostWithItsIndexesIsNoticed` and the two after it. `RunningDamageTest` checks the list that a real broker keeps.

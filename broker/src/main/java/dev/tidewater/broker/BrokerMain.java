@@ -38,11 +38,13 @@ public final class BrokerMain {
         Notice notice = new Notice(waiting);
         try (FileChannel _ = disk.lock()) {
             NativeCodecs.unpackUnder(file.resolveSibling(""));
+            Path checking = Files.write(file.resolveSibling(LocalBroker.CHECKING_FILE), new byte[0]);
             if (hasPeers) {
-                Path checking = Files.write(file.resolveSibling(LocalBroker.CHECKING_FILE), new byte[0]);
                 Triage.run(disk, members.self());
-                Files.delete(checking);
+            } else {
+                Triage.runAlone(disk);
             }
+            Files.delete(checking);
             door.open();
             new Admission(members, disk, door, file).await(notice);
         }

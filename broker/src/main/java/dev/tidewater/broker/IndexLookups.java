@@ -41,6 +41,15 @@ public final class IndexLookups {
     static void install() throws IOException, IllegalAccessException {
         KafkaPatch.install(
                 "LogSegment",
+                IndexAppends.OFFSETS,
+                IndexAppends.TIMES,
+                IndexAppends.LAST_TIME,
+                new KafkaPatch(
+                        "readNextOffset",
+                        KafkaPatch.calls(INDEX, "lastOffset"),
+                        1,
+                        code -> code.aload(0)
+                                .invokestatic(SELF, "lastOffset", MethodTypeDesc.of(CD_long, INDEX, SEGMENT))),
                 new KafkaPatch(
                         "",
                         KafkaPatch.calls(INDEX, "lookup"),
@@ -86,6 +95,11 @@ public final class IndexLookups {
     /// Kafka calls it in place of [TimeIndex#lastEntry] when it has cut a segment, and reads on from there.
     public static TimestampOffset last(TimeIndex index, LogSegment segment) throws IOException {
         return earlier(index, Long.MAX_VALUE, segment);
+    }
+
+    /// Kafka calls it in place of [OffsetIndex#lastOffset], and reads on from there to find the segment's end.
+    public static long lastOffset(OffsetIndex index, LogSegment segment) throws IOException {
+        return before(index, index.lastOffset(), segment).offset();
     }
 
     /// Kafka calls it in place of [OffsetIndex#lookup], for where to begin a search.

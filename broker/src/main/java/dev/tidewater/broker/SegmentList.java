@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /// Kafka drops a segment from its own map before it renames the files, so the list never has one that it has deleted.
 public final class SegmentList {
     static final String FILE = "tidewater-segments";
+    /// The list counts only beside this file. Every Kafka deletes a file with this suffix when it opens the log, and
+    /// only one that keeps the list puts it back.
+    static final String KEPT = FILE + ".deleted";
 
     private static final ClassDesc SELF = ClassDesc.of(SegmentList.class.getName());
     private static final ClassDesc LOG = KafkaPatch.type("LocalLog");
@@ -43,9 +46,12 @@ public final class SegmentList {
 
     private SegmentList() {}
 
-    /// The least size of each segment, by its base. Empty if the log has no list.
+    /// The least size of each segment, by its base. Empty if the log has no list, or was last opened without it.
     static NavigableMap<Long, Long> read(Path dir) throws IOException {
         NavigableMap<Long, Long> sizes = new TreeMap<>();
+        if (!Files.exists(dir.resolve(KEPT))) {
+            return sizes;
+        }
         for (String line : Notes.read(dir.resolve(FILE)).lines().toList()) {
             int space = line.indexOf(' ');
             sizes.put(Long.valueOf(line.substring(0, space)), Long.valueOf(line.substring(space + 1)));
@@ -89,6 +95,9 @@ public final class SegmentList {
                         .collect(joining("\n"));
                 if (!text.equals(Notes.read(file))) {
                     Notes.write(file, text);
+                }
+                if (!Files.exists(dir.resolve(KEPT))) {
+                    Notes.write(dir.resolve(KEPT), "");
                 }
             }
         }

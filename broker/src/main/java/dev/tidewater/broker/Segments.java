@@ -84,7 +84,7 @@ final class Segments {
     }
 
     /// The segment after the first one that is gone, or shorter than its [SegmentList] says. A list that lacks a
-    /// segment is out of date, as after a run of a plain Kafka.
+    /// segment is out of date, as after a crash amid a roll.
     private @Nullable Long afterListedLoss() throws IOException {
         NavigableMap<Long, Long> listed = SegmentList.read(files.dir());
         if (!listed.keySet().containsAll(bases)) {

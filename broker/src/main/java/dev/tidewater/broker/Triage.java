@@ -67,6 +67,19 @@ final class Triage {
         }
     }
 
+    /// A lone broker has nowhere to copy a log from, so it sets nothing aside. Its indexes can still be rebuilt, though
+    /// not from batches whose offsets have gone bad.
+    static void runAlone(Disk disk) throws IOException {
+        for (LogFiles log : topics(disk)) {
+            try {
+                log.scan(0, _ -> {});
+                Indexes.dropWrong(log);
+            } catch (IOException | RuntimeException e) {
+                LOG.warn("Cannot read {}, so its indexes are not checked", log.dir(), e);
+            }
+        }
+    }
+
     private void checkIdentity(Path dir) throws IOException {
         Path file = dir.resolve(Disk.IDENTITY);
         if (Files.exists(file) && !isOwn(identity(dir))) {
@@ -143,7 +156,7 @@ final class Triage {
         // Only a controller syncs its metadata, and so has every epoch that it has led.
         Map<Place, Integer> epochs =
                 self < LocalBroker.MAX_CONTROLLERS ? disk.metadata().leaderEpochs() : Map.of();
-        for (LogFiles log : topics()) {
+        for (LogFiles log : topics(disk)) {
             setAsideUnless(log, files -> {
                 String topicId = files.topicId().orElse("");
                 files.epochs();
@@ -161,7 +174,7 @@ final class Triage {
         }
     }
 
-    private List<LogFiles> topics() throws IOException {
+    private static List<LogFiles> topics(Disk disk) throws IOException {
         List<LogFiles> all = new ArrayList<>();
         for (Path dir : disk.dirs()) {
             new LogFiles(dir)

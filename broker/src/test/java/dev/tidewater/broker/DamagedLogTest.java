@@ -106,6 +106,19 @@ class DamagedLogTest {
         assertThat(end()).isEqualTo(40);
     }
 
+    /// A Kafka that keeps no list opens the log, and compacts its second segment.
+    @Test
+    void aListProvesNothingAfterAnotherKafkaHasCompactedTheLog() throws IOException {
+        compact();
+        Files.writeString(dir.resolve("recovery-point-offset-checkpoint"), "0\n1\nevents 0 20\n");
+        for (Path file : new LogFiles(dir.resolve(LOG)).files(".deleted")) {
+            Files.delete(file);
+        }
+        keepBatches(file(LOG, 10, ".log"), 0, 5);
+        assertThat(lackAtStart()).isNull();
+        assertThat(end()).isEqualTo(30);
+    }
+
     @Test
     void aLogEndsAtAGapThatAPowerCutMayHaveLeft() throws IOException {
         Files.writeString(dir.resolve("recovery-point-offset-checkpoint"), "0\n1\nevents 0 10\n");
@@ -405,6 +418,7 @@ class DamagedLogTest {
                 .setResourceName("events")
                 .setName("cleanup.policy")
                 .setValue("compact"));
+        Files.createFile(dir.resolve(LOG).resolve(SegmentList.KEPT));
         Files.writeString(
                 dir.resolve(LOG).resolve(SegmentList.FILE),
                 "0 %d\n10 %d\n20 0\n".formatted(Files.size(file(LOG, 0, ".log")), Files.size(file(LOG, 10, ".log"))));

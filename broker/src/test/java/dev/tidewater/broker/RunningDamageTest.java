@@ -69,12 +69,16 @@ class RunningDamageTest {
                         .get();
             }
             await(() -> log.files(".log").size() == 2
-                    && log.files(".deleted").isEmpty()
+                    && log.files(".deleted").equals(List.of(log.dir().resolve(SegmentList.KEPT)))
                     && log.files(".swap").isEmpty());
             assertThat(SegmentList.read(log.dir())).isEqualTo(Map.of(0L, Files.size(file("keyed", ".log")), 4L, 0L));
             setPolicy("keyed", "delete");
+            Path kept = Files.writeString(log.dir().resolve(SegmentList.KEPT), "from the run before");
             restart();
             producer.send(new ProducerRecord<>("keyed", 0, NOW_MS, "last", "v")).get();
+            assertThat(Notes.read(kept))
+                    .as("Kafka deletes it when it opens the log")
+                    .isEmpty();
         }
         LogFiles copied = new LogFiles(Files.createDirectory(copy.resolve("keyed-0")));
         for (Path file : log.files("")) {
@@ -109,19 +113,33 @@ class RunningDamageTest {
     /// The fetch of offset 3 ends at the entry of offset 4, which then names offset 0.
     @Test
     void aBadEntryInTheIndexShowsNoAbortedRecord() throws Exception {
-        abort("bound");
+        abort("bound", Map.of());
         overwrite(file("bound", ".index"), 3 * 8, 0);
         assertThat(read("bound", 3, 5, Map.of("max.partition.fetch.bytes", 1))).containsExactly(5L);
     }
 
     @Test
     void aBadEntryAmongTheAbortedTransactionsShowsNoAbortedRecord() throws Exception {
-        abort("aborted");
+        abort("aborted", Map.of());
         overwrite(file("aborted", ".txnindex"), 2, 1); // The producer's upper half.
         assertThat(read("aborted", 3, 5, Map.of())).as("the committed records").containsExactly(5L);
         restart();
         overwrite(file("aborted", ".txnindex"), 2, 1);
         assertThat(read("aborted", 3, 5, Map.of())).as("after a restart").containsExactly(5L);
+    }
+
+    /// The segment is closed and synced, so Kafka's own recovery leaves its indexes alone.
+    @Test
+    void aLoneBrokerRebuildsABadIndexWhenItStarts() throws Exception {
+        abort("lone", Map.of("segment.ms", "1200000"));
+        try (var producer = producer(Map.of())) {
+            producer.send(new ProducerRecord<>("lone", 0, System.currentTimeMillis() + 1_800_000, "k", "v"))
+                    .get();
+        }
+        awaitSynced("lone", 6);
+        overwrite(file("lone", ".txnindex"), 2, 1);
+        restart();
+        assertThat(read("lone", 3, 6, Map.of())).containsExactly(5L, 6L);
     }
 
     @Test
@@ -146,13 +164,17 @@ class RunningDamageTest {
     void aSegmentKeepsItsLatestTimeThoughItsIndexGoesBad() throws Exception {
         fill("closed", Map.of("segment.ms", "1000", "retention.ms", "-1"), 0, 1, 60_000);
         // Kafka would otherwise rebuild the first segment's indexes, and learn its time that way.
-        await(() -> Disk.offsets(folder("closed").resolveSibling(Disk.RECOVERY_POINTS))
-                        .getOrDefault(new TopicPartition("closed", 0), 0L)
-                >= 2);
+        awaitSynced("closed", 2);
         restart();
         assertThat(read("closed", 2, 2, Map.of())).containsExactly(2L);
         overwrite(file("closed", ".timeindex"), 0, 0);
         assertThat(search("closed", 1)).isEqualTo(1);
+    }
+
+    private static void awaitSynced(String topic, long offset) throws Exception {
+        await(() -> Disk.offsets(folder(topic).resolveSibling(Disk.RECOVERY_POINTS))
+                        .getOrDefault(new TopicPartition(topic, 0), 0L)
+                >= offset);
     }
 
     private static long search(String topic, long afterMs) {
@@ -193,8 +215,8 @@ class RunningDamageTest {
     }
 
     /// Offset 3 is aborted at 4, between plain records at 0 to 2 and at 5.
-    private static void abort(String topic) throws Exception {
-        create(topic, Map.of());
+    private static void abort(String topic, Map<String, String> settings) throws Exception {
+        create(topic, settings);
         var record = new ProducerRecord<>(topic, "k", "v");
         try (var plain = producer(Map.of());
                 var aborter = producer(Map.of("transactional.id", topic))) {
