@@ -17,7 +17,7 @@
 An old disk passed as current if its broker had not restarted since the copy. Beside an empty disk and a third that lagged, that looked like one bad disk, and healed to the old log.
 
 - **Fix.** Two controllers run until a cluster stops, so two disks must have the latest metadata, within 5 s or ten records. If only one has, the brokers wait (`Witnesses.demandSecond`).
-- **Cost.** If the third broker was away, and then one of the others loses its disk, a start without a quorum takes `go-on-without`. It used to heal.
+- **Cost.** If the third broker was away, and then one of the others loses its disk, a start without a quorum takes `go-on-without`. It used to heal. The control of K2-4's script expects that, and now fails by this wait. The disks cannot show that the lagging one is the only old one.
 - **Tests.** `ColdStartTest.twoBadDisksBesideALaggingThirdWait` and `LostDiskTest.anOldDiskAndAnEmptyOneWaitBesideALaggingThird`.
 
 ## An old disk that joins a running quorum

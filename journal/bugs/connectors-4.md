@@ -6,7 +6,8 @@ A bridge rejected a record of more than 1,000,000 bytes, although a source takes
 `max.message.bytes`. `FerryTest.aRecordThatASourceWouldTakeIsCopiedWhole` shows it.
 
 The script that found it sends 5,000,000 bytes to a source and demands that they count, so it still shows. That is over the limit, and gets a reject with the limit and its offset, and `verify` passes.
-Compression can pass any limit, so the script was replaced by one that demands this of a source and a bridge, and that all up to 4 MiB counts.
+Compression can pass any limit, so a second script demands this of a source and a bridge, and that all up to 4 MiB counts.
+A separate review found that the first is not wrong: 0.3.0 promised input as large as Kafka allows, and the limit weakens that. So both scripts stay.
 
 The bridge failed that by its reason, "the key is null or empty, or the record is too large to copy". It now marks the copy that stands for a large record, and the reject gives the job's limit.
 The cost is one more header on such a copy. `OddInputsTest.theRejectOfABridgedRecordGivesTheLimitThatItPassed` shows it.

@@ -6,5 +6,5 @@
 - **Fix.** No pool is asked. A call that passes its time limit while it is asleep, or inside a future or a parallel stream, is a hang: the worker restarts, and the input is rejected once it has hung in two processes.
   A plain `sleep` counts, since it may poll a task.
 - **Cost.** Availability. An input that sleeps for ever costs two waits of 20 s and two restarts, where it cost one wait. A loop on the call's own thread costs no restart.
-- **Not covered.** A call that polls a task without sleeping is taken for a loop of its own.
+- **Still open.** A call that polls a task without sleeping is taken for a loop of its own. `GuardTest.norDoesOneThatPollsWithoutSleeping` is expected to fail.
 - **Test.** `GuardTest.norDoesAWaitForAnyOtherThread` and `aLoopOnTheCallsOwnThreadCostsNoProcess`

@@ -134,6 +134,16 @@ class GuardTest {
     }
 
     @Test
+    @KnownBug(id = "feeds-3", failsWith = "the call has ended")
+    void norDoesOneThatPollsWithoutSleeping() throws Exception {
+        norDoesAWaitForAnyOtherThread(task -> {
+            while (!task.isDone()) {
+                Thread.onSpinWait();
+            }
+        });
+    }
+
+    @Test
     void aLoopOnTheCallsOwnThreadCostsNoProcess() {
         assertThatThrownBy(() -> hangOf(GuardTest::halveZero, SHORT).get()).hasRootCauseMessage("the call has ended");
     }
