@@ -2,7 +2,9 @@ package dev.tidewater.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -78,6 +80,16 @@ class DamagedLogTest {
         Files.delete(file(LOG, base, ".index"));
         assertThat(lackAtStart()).as("the lost segment is noticed").isNotNull();
         assertThat(end()).isZero();
+    }
+
+    @Test
+    @KnownBug(id = "segments-2", failsWith = "a lone broker's refusal")
+    void aLoneBrokerRefusesALogThatLacksASegment() throws IOException {
+        Files.writeString(dir.resolve("recovery-point-offset-checkpoint"), "0\n1\nevents 0 20\n");
+        Files.delete(file(LOG, 10, ".log"));
+        assertThat(catchThrowable(() -> Triage.runAlone(disk)))
+                .as("a lone broker's refusal")
+                .isNotNull();
     }
 
     @Test
