@@ -99,6 +99,14 @@ public final class RealStore implements Store {
                         (name, bytes) -> synced.contains(new File(folder, name)) ? bytes : new byte[0]));
     }
 
+    /// Deletes every pack, and leaves the manifests that name them.
+    public void losePacks() {
+        folders.values()
+                .forEach(folder -> List.copyOf(folder.files.keySet()).stream()
+                        .filter(name -> name.endsWith(".pack"))
+                        .forEach(name -> lose(folder, name)));
+    }
+
     private void lose(Folder folder, String name) {
         folder.files.remove(name);
         lost.add(new File(folder, name));
