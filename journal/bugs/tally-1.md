@@ -16,6 +16,6 @@
 | `KeyInspector` | `key` answered before earlier input was applied |
 
 - **Left as they are.** A low end only makes a later read start earlier in `Checkpointer`, `Marker`, `Stillness`, `SinkScan`, `FenceWatch`, `Election` and `LedgerCursor`. `Resumption` takes the highest of it and a fence, `PartitionWatch` ignores it, and `WriteOnceRecord.read` settles nothing. What `SendGuard` sends to a deposed leader is never replicated.
-- **Cost.** Each such question takes one request for each in-sync replica, side by side. While one of them is silent, a bridge's clock, leases, rejections and takeovers wait until Kafka drops it, as appends do. A worker that alone cannot reach a follower waits for as long as that lasts.
+- **Cost.** Each such question takes one request for each in-sync replica, side by side. While one of them is silent, a bridge's clock, leases, rejections and takeovers wait until Kafka drops it, as appends do. A worker that alone cannot reach a follower is evicted after about 22 s ([ends-2](ends-2.md)).
 - **What it rests on.** The in-sync replicas are those that a broker last named. A successor goes unasked only if it joined them later, and all that were named have missed its election.
 - **Tests.** `DeposedLeaderTest`, `RejecterTest.notEvenIfADeposedLeaderOfTheExchangeLacksItsRecord`, `TailReaderTest`, `EvictionCheckTest`, `AddedPartitionsTest`, `RewindSearchTest` and `KeyInspectorTest`.

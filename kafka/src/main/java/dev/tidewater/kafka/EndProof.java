@@ -1,5 +1,6 @@
 package dev.tidewater.kafka;
 
+import static dev.tidewater.kafka.LoopTime.MS;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -12,6 +13,10 @@ import java.util.function.Function;
 /// A leader that is cut off does not hear of the election, and goes on answering. But its successor is one of the
 /// in-sync replicas, and refuses a request that names an earlier epoch than its own. So each of them is asked too.
 final class EndProof {
+    /// Kafka drops a dead or frozen broker from the in-sync replicas when its session ends, by default after 9 s. This
+    /// leaves time for a change of controller too. A follower that is silent for longer is taken to serve others.
+    private static final long DROPPED_NS = 20_000 * MS;
+
     final CompletableFuture<Long> result = new CompletableFuture<>();
 
     private final Route route;
@@ -20,6 +25,7 @@ final class EndProof {
     private final Map<Broker, CompletableFuture<Long>> answers = new HashMap<>();
 
     private int leaderEpoch;
+    private long dueNs = Long.MAX_VALUE;
 
     /// @param ask puts the question to one replica, naming the route's epoch
     EndProof(Route route, Function<Broker, CompletableFuture<Long>> ask) {
@@ -27,8 +33,13 @@ final class EndProof {
         this.ask = ask;
     }
 
+    /// When the followers should have answered or been dropped. `Long.MAX_VALUE` until the leader has answered.
+    long dueNs() {
+        return dueNs;
+    }
+
     /// Returns whether it is over.
-    boolean step() {
+    boolean step(long nowNs) {
         if (leaderEpoch != route.leaderEpoch || route.leader == null) {
             leaderEpoch = route.leaderEpoch;
             withdraw();
@@ -37,7 +48,7 @@ final class EndProof {
         if (failure != null) {
             result.completeExceptionally(failure);
         } else if (route.leader != null && route.inSync.contains(route.leader)) {
-            collect(route.leader);
+            collect(route.leader, nowNs);
         }
         if (result.isDone()) {
             withdraw();
@@ -45,7 +56,7 @@ final class EndProof {
         return result.isDone();
     }
 
-    private void collect(Broker leader) {
+    private void collect(Broker leader, long nowNs) {
         boolean isProved = true;
         for (Broker replica : route.inSync) {
             CompletableFuture<Long> answer = answers.computeIfAbsent(replica, ask);
@@ -55,13 +66,17 @@ final class EndProof {
             }
             isProved &= answer.isDone();
         }
+        CompletableFuture<Long> end = requireNonNull(answers.get(leader));
         if (isProved) {
-            result.complete(requireNonNull(answers.get(leader)).resultNow());
+            result.complete(end.resultNow());
+        } else if (end.isDone()) {
+            dueNs = Math.min(dueNs, nowNs + DROPPED_NS);
         }
     }
 
     private void withdraw() {
         answers.values().forEach(answer -> answer.cancel(false));
         answers.clear();
+        dueNs = Long.MAX_VALUE;
     }
 }

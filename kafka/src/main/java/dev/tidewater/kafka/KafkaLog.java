@@ -231,7 +231,7 @@ public final class KafkaLog implements Log, AutoCloseable {
 
     @Override
     public long stalledMs() {
-        long sinceNs = Math.min(producer.waitingSinceNs(), fetcher.answerDueNs());
+        long sinceNs = Math.min(producer.waitingSinceNs(), Math.min(fetcher.answerDueNs(), offsets.proofDueNs()));
         return network.throttles.unexplainedNs(sinceNs, time.exactNs()) / MS;
     }
 

@@ -90,8 +90,17 @@ final class OffsetQueries {
         return unsent.getLast().result();
     }
 
+    /// The earliest [EndProof#dueNs], or `Long.MAX_VALUE`.
+    long proofDueNs() {
+        long dueNs = Long.MAX_VALUE;
+        for (EndProof proof : proofs) {
+            dueNs = Math.min(dueNs, proof.dueNs());
+        }
+        return dueNs;
+    }
+
     void step() {
-        proofs.removeIf(EndProof::step);
+        proofs.removeIf(proof -> proof.step(time.nowNs()));
         unsent.removeIf(query -> query.result().isCancelled());
         if (unsent.isEmpty()) {
             return;

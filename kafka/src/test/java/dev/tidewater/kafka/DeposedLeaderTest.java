@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.kafka.ScriptedBroker.Belief;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -67,6 +68,20 @@ class DeposedLeaderTest {
         assertThat(end).isNotDone();
         brokers.forEach(broker -> broker.belief = new Belief(0, 4, List.of(0, 1), 10, 11));
         assertThat(join(end)).isEqualTo(11);
+    }
+
+    /// A stall gets a worker evicted, which is no help if the follower is lost to everybody.
+    @Test
+    void aSilentFollowerIsAStallOnceKafkaHasHadTimeToDropIt() throws IOException {
+        brokers.get(2).close();
+        long askedNs = System.nanoTime();
+        CompletableFuture<Long> end = log.leadersEnd(PARTITION);
+        log.await("a stall", Duration.ofSeconds(45), () -> log.stalledMs() > 0);
+        assertThat(Duration.ofNanos(System.nanoTime() - askedNs)).isGreaterThanOrEqualTo(Duration.ofSeconds(20));
+        assertThat(end).isNotDone();
+        brokers.forEach(broker -> broker.belief = new Belief(0, 4, List.of(0, 1), 10, 11));
+        assertThat(join(end)).isEqualTo(11);
+        assertThat(log.stalledMs()).isZero();
     }
 
     /// Broker 2 takes over, and only these know.

@@ -70,8 +70,8 @@ public interface Log {
     @Nullable
     String failure();
 
-    /// For how long the oldest unanswered append or overdue fetch has waited, or 0. What a quota explains does not
-    /// count.
+    /// For how long the oldest unanswered append, overdue fetch or overdue proof of an end has waited, or 0. What a
+    /// quota explains does not count.
     long stalledMs();
 
     /// The longest wait that a broker's quota has lately imposed, or 0.
