@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.state.RealStore;
-import dev.tidewater.testing.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,7 +22,6 @@ class LostInputCheckpointTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @KnownBug(id = "ends-1", failsWith = "the output of new input")
     void aBinWaitsForTheirRepair(boolean manifestsStay) {
         Runnable damage = manifestsStay ? store::losePacks : store.backUp();
         scene.pass(5);

@@ -69,6 +69,14 @@ public record Rewinds(List<Rewind> all) {
         return false;
     }
 
+    /// Whether a partition has gone back to a place between two offsets, or to either. A checkpoint at the later one
+    /// may then hold lost input that no replay from the earlier one gives.
+    public boolean liesBetween(int partition, long from, long to) {
+        return all.stream()
+                .anyMatch(
+                        rewind -> rewind.partition() == partition && from <= rewind.offset() && rewind.offset() <= to);
+    }
+
     Rewinds plus(Rewind rewind) {
         return new Rewinds(Stream.concat(all.stream(), Stream.of(rewind)).toList());
     }

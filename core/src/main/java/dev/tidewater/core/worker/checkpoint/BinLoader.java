@@ -37,6 +37,10 @@ import org.slf4j.LoggerFactory;
 /// Loads a lane's bins from checkpoints, going back to an earlier one when a checkpoint is damaged. A bin that has had
 /// to go back to the lane's start keeps trying its checkpoints meanwhile, since they may be repaired.
 ///
+/// A bin does not go back across an accepted loss, but waits for the repair. Its checkpoint may count the output of
+/// lost
+/// input, and with a lower count it would take new output for repeats.
+///
 /// A bridge's topic may no longer hold what an earlier checkpoint would need. Its bin is made from the ledger's record
 /// of the current one instead.
 public final class BinLoader implements AutoCloseable {
@@ -68,6 +72,9 @@ public final class BinLoader implements AutoCloseable {
     /// How often each checkpoint has failed a bin. Damage to a local file alone is cured by loading it again.
     private static final class Failures {
         final Map<CheckpointId, Integer> counts = new HashMap<>();
+        /// Whether a copy was open when its damage showed, so that its counts may be in use.
+        boolean wasOpen;
+
         long lastMs;
         long waitMs = FIRST_RETRY_MS;
     }
@@ -77,6 +84,8 @@ public final class BinLoader implements AutoCloseable {
     private final LaneLedger ledger;
     private final Function<Checkpoint, Cursor> newCursor;
     private final Set<Holding> wanted = new LinkedHashSet<>();
+    /// Those that have nothing to load until a checkpoint is repaired.
+    private final Set<Holding> stranded = new LinkedHashSet<>();
     /// For each holding that is being loaded, the load that counts. Any other has been overtaken.
     private final Map<Holding, Load> awaited = new HashMap<>();
 
@@ -113,6 +122,7 @@ public final class BinLoader implements AutoCloseable {
         holding.unload();
         awaited.remove(holding);
         wanted.remove(holding);
+        stranded.remove(holding);
         failures.remove(holding);
     }
 
@@ -125,7 +135,7 @@ public final class BinLoader implements AutoCloseable {
         String damage = copy.bin.cells().damage();
         if (damage != null) {
             LOG.warn("Loading bin {} of lane {} again: {}", holding.number, lane, damage);
-            fail(holding, copy.base, 1);
+            fail(holding, copy.base, 1).wasOpen = true;
             load(holding);
         } else if (copy.base.equals(CheckpointId.ORIGIN) || copy.cursor.gap() != null) {
             retryIfDue(holding);
@@ -157,25 +167,31 @@ public final class BinLoader implements AutoCloseable {
         if (pin != null && !pin.equals(status.current()) && !status.isHeadedBy(me)) {
             fail(holding, pin.id(), 2); // Otherwise it is the first choice again, once the copy is gone.
         }
-        if (sourceOf(holding).checkpoint().equals(status.current())) {
+        Source source = sourceOf(holding);
+        if (source != null && source.checkpoint().equals(status.current())) {
             load(holding);
         }
         return holding.copy() == null;
     }
 
-    private void fail(Holding holding, CheckpointId checkpoint, int weight) {
+    private Failures fail(Holding holding, CheckpointId checkpoint, int weight) {
         Failures failed = failures.computeIfAbsent(holding, _ -> new Failures());
         failed.counts.merge(checkpoint, weight, Integer::sum);
         failed.lastMs = context.clock().nowMs();
+        return failed;
     }
 
     public boolean doWork() {
+        stranded.forEach(this::retryIfDue);
         boolean worked = !wanted.isEmpty();
         if (worked) {
             Map<Source, List<Holding>> groups = new LinkedHashMap<>();
             for (Holding holding : wanted) {
                 Source source = sourceOf(holding);
-                if (gainsFrom(holding, source.checkpoint())) {
+                stranded.remove(holding);
+                if (source == null) {
+                    stranded.add(holding);
+                } else if (gainsFrom(holding, source.checkpoint())) {
                     groups.computeIfAbsent(source, _ -> new ArrayList<>()).add(holding);
                 }
             }
@@ -210,7 +226,8 @@ public final class BinLoader implements AutoCloseable {
     }
 
     /// Only a head tenure can rely on the current checkpoint staying current. Any other holder starts from its pin.
-    private Source sourceOf(Holding holding) {
+    /// Returns null if the bin has to wait for a repair.
+    private @Nullable Source sourceOf(Holding holding) {
         BinStatus status = ledger.status(holding.number);
         long me = context.writer().id();
         Checkpoint first = status.isHeadedBy(me)
@@ -225,12 +242,26 @@ public final class BinLoader implements AutoCloseable {
                 .filter(candidate -> ledger.rejections().suffice(holding.number, candidate))
                 .filter(candidate -> failed == null || failed.counts.getOrDefault(candidate.id(), 0) < 2)
                 .filter(candidate -> gainsFrom(holding, candidate))
+                .filter(candidate -> candidate.equals(first) || !skipsLostInput(candidate, status, failed))
                 .findFirst();
+        if (usable.isEmpty() && !isInLedger && skipsLostInput(ledger.origin(), status, failed)) {
+            return null;
+        }
         return new Source(
                 usable.orElse(isInLedger ? status.current() : ledger.origin()),
                 usable.isPresent() && !usable.get().id().equals(CheckpointId.ORIGIN),
                 holding.isAssigned() ? StateBackend.Urgency.NOW : StateBackend.Urgency.PACED,
                 holding.isApart() ? holding : null);
+    }
+
+    /// Whether a stand-in for the damaged current checkpoint may lack lost input which that has. The leader has judged
+    /// a recalled one, but cannot know that the bin had opened a later one.
+    private boolean skipsLostInput(Checkpoint standIn, BinStatus status, @Nullable Failures failed) {
+        Checkpoint current = status.current();
+        return failed != null
+                && failed.counts.getOrDefault(current.id(), 0) >= 2
+                && (failed.wasOpen || !status.recalled().contains(standIn))
+                && ledger.rewinds().liesBetween(lane.index(), standIn.offset(), current.offset());
     }
 
     private void start(Source source, List<Holding> holdings) {
