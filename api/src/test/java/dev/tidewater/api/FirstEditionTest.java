@@ -357,6 +357,7 @@ class FirstEditionTest {
 
     static final class Trip {
         private List<Stop> stops = List.of();
+        public Map<String, Long> visits = new HashMap<>();
 
         public List<Stop> getStops() {
             return stops;
@@ -374,6 +375,68 @@ class FirstEditionTest {
         Trip trip = Codecs.decode(codec, "{\"stops\":[{},{},{},{},{}]}".getBytes(UTF_8));
         Trip back = putAndGet(Trip.class, trip);
         assertThat(back.stops).hasSize(5).allMatch(stop -> back.equals(stop.trip));
+    }
+
+    @Test
+    void aMapBesideAParentLinkTakesKeysInAnyOrder() {
+        Codec<Trip> codec = codec(Rules.FOURTH, Trip.class, Use.STORED);
+        Trip trip = Codecs.decode(codec, "{\"stops\":[{}],\"visits\":{\"tea\":1}}".getBytes(UTF_8));
+        trip.visits.put("bread", 2L);
+        assertThat(putAndGet(Trip.class, trip).visits).isEqualTo(Map.of("tea", 1L, "bread", 2L));
+    }
+
+    @Test
+    void aComparatorThatNothingRestoresIsRejectedBesideAParentLinkToo() {
+        Trip trip = new Trip();
+        trip.setStops(List.of(new Stop()));
+        trip.visits = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        assertThatIllegalArgumentException().isThrownBy(() -> putAndGet(Trip.class, trip));
+    }
+
+    @Test
+    @KnownBug(id = "plain-1", failsWith = "cannot be stored")
+    void aMapBesideAComparatorTakesKeysInAnyOrder() {
+        Board board = putAndGet(Board.class, board());
+        board.games.put("bridge", 3L);
+        assertThat(putAndGet(Board.class, board).games).containsOnlyKeys("bridge", "chess", "go");
+    }
+
+    static final class Memo {
+        public List<Long> all = List.of();
+        private long sum = -1;
+
+        long sum() {
+            if (sum < 0) {
+                sum = all.stream().mapToLong(Long::longValue).sum();
+            }
+            return sum;
+        }
+    }
+
+    @Test
+    @KnownBug(id = "plain-2", failsWith = "the sum after the release upgrade")
+    void aPrivateCacheDoesNotGoStale() {
+        Memo memo = new Memo();
+        memo.all = List.of(1L);
+        assertThat(memo.sum()).isEqualTo(1);
+        memo.all = List.of(1L, 2L);
+        Codec<Memo> before = codec(3, Memo.class, Use.STORED);
+        assertThat(Codecs.decode(before, Codecs.encode(before, memo)).sum()).isEqualTo(3);
+        assertThat(putAndGet(Memo.class, memo).sum())
+                .as("the sum after the release upgrade")
+                .isEqualTo(3);
+    }
+
+    @Test
+    @KnownBug(id = "plain-2", failsWith = "the order after the release upgrade")
+    void aHashedSetComesBackInTheOrderThatItDid() {
+        Names names = new Names();
+        names.all.addAll(List.of("bread", "milk", "tea"));
+        Codec<Names> before = codec(3, Names.class, Use.STORED);
+        assertThat(Codecs.decode(before, Codecs.encode(before, names)).all).containsExactly("tea", "bread", "milk");
+        assertThat(putAndGet(Names.class, names).all)
+                .as("the order after the release upgrade")
+                .containsExactly("tea", "bread", "milk");
     }
 
     static final class Lazy {

@@ -17,6 +17,7 @@ import com.fasterxml.jackson.annotation.OptBoolean;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonPOJOBuilder;
 import dev.tidewater.api.graph.Rules;
+import dev.tidewater.testing.KnownBug;
 import java.math.BigDecimal;
 import java.sql.Timestamp;
 import java.time.DayOfWeek;
@@ -364,6 +365,16 @@ class JsonExactlyTest {
         assertThat(read(Ping.class, "{'plain':'1970-01-02'}").plain).hasTime(86_400_000);
         assertThat(read(Ping.class, "{'plain':'1000'}").plain).hasTime(1000);
         refused(() -> read(Ping.class, "{'plain':'Thu, 01 Jan 1970 00:00:01 +0000 PM'}"), "is no Date");
+    }
+
+    record Zoned(
+            @JsonFormat(pattern = "yyyy-MM-dd'T'HH:mm:ssX") Date at) {}
+
+    @Test
+    @KnownBug(id = "plain-4", failsWith = "is no Date")
+    void anOffsetOfWholeHoursFitsASingleX() {
+        String at = "{'at':'1970-01-01T01:00:01+01:00'}";
+        assertThat(read(Zoned.class, at).at).hasTime(1000);
     }
 
     record Fine(

@@ -26,10 +26,17 @@ public final class Sameness {
     /// The comparisons that are under way. A comparator may refer to the object that holds it.
     private final List<Pair> path = new ArrayList<>();
 
-    private Sameness() {}
+    private final boolean ignoresMapOrder;
 
-    public static boolean holds(Object given, Object back) {
-        return new Sameness().same(given, back);
+    private Sameness(boolean ignoresMapOrder) {
+        this.ignoresMapOrder = ignoresMapOrder;
+    }
+
+    /// Compares a value with its copy.
+    ///
+    /// @param ignoresMapOrder whether a linked map may come back in another order
+    public static boolean holds(Object given, Object back, boolean ignoresMapOrder) {
+        return new Sameness(ignoresMapOrder).same(given, back);
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -91,6 +98,8 @@ public final class Sameness {
             return itemsOf(back).isEmpty();
         } else if (kind == Arrangement.NONE) {
             return (backKind == kind || backKind == Arrangement.INSERTED) && inAnyOrder(itemsOf(given), itemsOf(back));
+        } else if (ignoresMapOrder && kind == Arrangement.INSERTED && given instanceof Map) {
+            return backKind == kind && inAnyOrder(itemsOf(given), itemsOf(back));
         } else if (kind != null) {
             return backKind == kind && inOrder(itemsOf(given), itemsOf(back));
         } else if (given.getClass() != back.getClass()) {

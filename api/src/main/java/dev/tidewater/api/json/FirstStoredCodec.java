@@ -6,6 +6,7 @@ import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Form;
+import dev.tidewater.api.Nesting;
 import dev.tidewater.api.Use;
 import dev.tidewater.api.fields.Fields;
 import dev.tidewater.api.fields.Sameness;
@@ -64,7 +65,7 @@ record FirstStoredCodec<T>(Codec<T> json, Codec<T> fields, boolean triesFields, 
             fields.encode(value, out);
         } catch (IllegalArgumentException refusal) {
             out.truncate(from);
-            out.putBytes(exactJson(value).orElseThrow(() -> refusal));
+            out.putBytes(exactJson(value, !writesFields && isTooDeep(refusal)).orElseThrow(() -> refusal));
             return;
         }
         if (!writesFields) {
@@ -73,11 +74,17 @@ record FirstStoredCodec<T>(Codec<T> json, Codec<T> fields, boolean triesFields, 
         }
     }
 
+    /// A link to a parent says nothing about a value's maps, which are sorted as in any class that stays JSON.
+    private static boolean isTooDeep(IllegalArgumentException refusal) {
+        return String.valueOf(refusal.getMessage())
+                .contains(String.valueOf(Nesting.tooDeep(Nesting.LIMIT).getMessage()));
+    }
+
     /// A setter or creator may restore what [Fields] cannot store, such as a comparator. Only the value shows that.
-    private Optional<byte[]> exactJson(T value) {
+    private Optional<byte[]> exactJson(T value, boolean ignoresMapOrder) {
         try {
             byte[] bytes = Codecs.encode(json, value);
-            return Sameness.holds(requireNonNull(value), requireNonNull(Codecs.decode(json, bytes)))
+            return Sameness.holds(requireNonNull(value), requireNonNull(Codecs.decode(json, bytes)), ignoresMapOrder)
                     ? Optional.of(bytes)
                     : Optional.empty();
         } catch (IllegalArgumentException | UncheckedIOException _) {

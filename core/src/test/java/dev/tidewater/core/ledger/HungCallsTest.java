@@ -72,6 +72,20 @@ class HungCallsTest {
     }
 
     @Test
+    @KnownBug(id = "plain-3", failsWith = "the blame of an input that never ran alone")
+    void aWaitForAPoolProvesNothingWhileAnotherInputIsStuckInItToo() {
+        Hang inPool = new Hang("", "join", "", false, true);
+        HungCall good = hang(1, "a", 0, inPool, 5);
+        hang(2, "a", 0, inPool, 6);
+        hang(3, "a", 20_000, inPool, 5);
+        hang(4, "a", 20_000, inPool, 6);
+
+        assertThat(calls.blame(good, "a", rejections))
+                .as("the blame of an input that never ran alone")
+                .isNull();
+    }
+
+    @Test
     void anInputRunsAgainIfAnotherOfItsKeyHasBeenRejectedSince() {
         HungCall first = hang(1, "a", 0, "read");
         hang(2, "b", 0, "read");
