@@ -77,6 +77,7 @@ public final class BrokerMain {
                 IndexLookups.AT_OPENING);
         KafkaPatch.install("UnifiedLog", AppendSync.PATCH, EpochSync.PATCH);
         SequenceGaps.install();
+        LeaderlessMarkers.install();
     }
 
     private static Optional<String> controller(List<String> listeners) {

@@ -88,7 +88,7 @@ record Disk(List<Path> logDirs, Path metadataDir) {
         }
     }
 
-    private static void delete(Path file) throws IOException {
+    static void delete(Path file) throws IOException {
         if (Files.deleteIfExists(file)) {
             Utils.flushDir(file.getParent());
         }

@@ -6,6 +6,7 @@ import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 
 import java.io.IOException;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import org.apache.kafka.storage.internals.log.OffsetIndex;
@@ -20,20 +21,26 @@ import org.apache.kafka.storage.internals.log.TimestampOffset;
 public final class IndexAppends {
     private static final ClassDesc SELF = ClassDesc.of(IndexAppends.class.getName());
 
-    /// These three are for `LogSegment`.
+    /// These are for `LogSegment`.
     static final KafkaPatch OFFSETS = redirect("append", "OffsetIndex", "append", CD_long, CD_int);
 
     static final KafkaPatch TIMES = redirect("append", "TimeIndex", "maybeAppend", CD_long, CD_long);
     static final KafkaPatch LAST_TIME =
             redirect("onBecomeInactiveSegment", "TimeIndex", "maybeAppend", CD_long, CD_long, CD_boolean);
+    static final KafkaPatch RECOVERED_OFFSETS = redirect("recover", "OffsetIndex", "append", CD_long, CD_int);
+    static final KafkaPatch RECOVERED_TIMES = redirect("recover", "TimeIndex", "maybeAppend", CD_long, CD_long);
 
     private IndexAppends() {}
 
     private static KafkaPatch redirect(String caller, String index, String method, ClassDesc... parameters) {
         ClassDesc owner = KafkaPatch.type(index);
-        MethodTypeDesc type = MethodTypeDesc.of(CD_void, parameters).insertParameterTypes(0, owner);
+        MethodTypeDesc type = MethodTypeDesc.of(CD_void, parameters);
         return new KafkaPatch(
-                caller, KafkaPatch.calls(owner, method), 1, code -> code.invokestatic(SELF, method, type));
+                caller,
+                KafkaPatch.calls(owner, method)
+                        .and(call -> ((InvokeInstruction) call).typeSymbol().equals(type)),
+                1,
+                code -> code.invokestatic(SELF, method, type.insertParameterTypes(0, owner)));
     }
 
     public static void append(OffsetIndex index, long offset, int position) throws IOException {

@@ -44,6 +44,8 @@ public final class IndexLookups {
                 IndexAppends.OFFSETS,
                 IndexAppends.TIMES,
                 IndexAppends.LAST_TIME,
+                IndexAppends.RECOVERED_OFFSETS,
+                IndexAppends.RECOVERED_TIMES,
                 new KafkaPatch(
                         "readNextOffset",
                         KafkaPatch.calls(INDEX, "lastOffset"),

@@ -13,7 +13,6 @@ import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.storage.internals.checkpoint.CleanShutdownFileHandler;
 import org.apache.kafka.storage.internals.log.LogFileUtils;
 import org.slf4j.Logger;
@@ -40,10 +39,9 @@ final class Indexes {
     static void dropWrong(LogFiles files) throws IOException {
         Indexes indexes = new Indexes(files.start());
         List<Path> segments = files.files(LogFileUtils.LOG_FILE_SUFFIX);
-        boolean stoppedCleanly =
-                Files.exists(files.dir().resolveSibling(CleanShutdownFileHandler.CLEAN_SHUTDOWN_FILE_NAME));
+        boolean stoppedCleanly = Files.exists(cleanStop(files.dir()));
         for (Path segment : segments) {
-            if (!indexes.check(segment, stoppedCleanly || !segment.equals(segments.getLast()))) {
+            if (!indexes.check(files, segment, stoppedCleanly || !segment.equals(segments.getLast()))) {
                 return;
             }
         }
@@ -52,7 +50,7 @@ final class Indexes {
     /// Returns false at a torn segment, and leaves it alone. A rebuild would cut it, but keep the segments after it.
     ///
     /// @param closed whether Kafka searches and expires the segment by its time index's last entry
-    private boolean check(Path segment, boolean closed) throws IOException {
+    private boolean check(LogFiles files, Path segment, boolean closed) throws IOException {
         long base = LogFiles.base(segment);
         Path index = beside(segment, LogFileUtils.INDEX_FILE_SUFFIX);
         Set<ByteBuffer> offsets = entries(read(index), OFFSET_BYTES);
@@ -87,8 +85,9 @@ final class Indexes {
         sound &= !closed || lastTime(timeIndex) == latest;
         if (!sound || aborted.hasRemaining() || !offsets.isEmpty() || !times.isEmpty()) {
             LOG.warn("The indexes of {} do not match it, and will be rebuilt", segment);
-            Files.deleteIfExists(index);
-            Utils.flushDir(segment.getParent());
+            // A rebuild deletes the producers' snapshots, and after a clean stop Kafka would not make up for them.
+            Disk.delete(cleanStop(files.dir()));
+            Disk.delete(index);
         }
         return true;
     }
@@ -150,6 +149,10 @@ final class Indexes {
 
     private static ByteBuffer read(Path file) throws IOException {
         return ByteBuffer.wrap(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]);
+    }
+
+    private static Path cleanStop(Path log) {
+        return log.resolveSibling(CleanShutdownFileHandler.CLEAN_SHUTDOWN_FILE_NAME);
     }
 
     private static Path beside(Path segment, String suffix) {

@@ -20,20 +20,25 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.storage.internals.log.LogConfig;
 
-/// Replaces a few instructions of a class in the package of Kafka's logs.
+/// Replaces a few instructions of one of Kafka's classes, by default in the package of its logs.
 ///
 /// @param methods how the names of the methods to change begin
 /// @param places how many instructions must match, so that another version of Kafka is not changed unread
 record KafkaPatch(String methods, Predicate<CodeElement> match, int places, Consumer<CodeBuilder> replacement) {
     /// It comes before any use of the class in this process, and only once for each class.
     static void install(String className, KafkaPatch... patches) throws IOException, IllegalAccessException {
-        try (InputStream in = requireNonNull(LogConfig.class.getResourceAsStream(className + ".class"))) {
+        install(LogConfig.class, className, patches);
+    }
+
+    /// The same for a class in the package of `neighbour`.
+    static void install(Class<?> neighbour, String className, KafkaPatch... patches)
+            throws IOException, IllegalAccessException {
+        try (InputStream in = requireNonNull(neighbour.getResourceAsStream(className + ".class"))) {
             byte[] bytes = in.readAllBytes();
             for (KafkaPatch patch : patches) {
                 bytes = patch.apply(className, bytes);
             }
-            MethodHandles.privateLookupIn(LogConfig.class, MethodHandles.lookup())
-                    .defineClass(bytes);
+            MethodHandles.privateLookupIn(neighbour, MethodHandles.lookup()).defineClass(bytes);
         }
     }
 

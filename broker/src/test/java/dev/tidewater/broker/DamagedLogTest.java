@@ -334,6 +334,21 @@ class DamagedLogTest {
         assertRebuiltOnlyAfterFlip(10, suffix, at, 4);
     }
 
+    /// After a clean stop, Kafka does not replay what the snapshots that a rebuild deletes knew of producers.
+    @Test
+    void aStopNoLongerCountsAsCleanOnceAnIndexIsToBeRebuilt() throws IOException {
+        date(0);
+        date(10);
+        date(20);
+        Path clean = Files.createFile(dir.resolve(".kafka_cleanshutdown"));
+        Triage.runAlone(disk);
+        assertThat(clean).exists();
+        Files.delete(file(LOG, 10, ".timeindex"));
+        Triage.runAlone(disk);
+        assertThat(file(LOG, 10, ".index")).doesNotExist();
+        assertThat(clean).doesNotExist();
+    }
+
     @Test
     void aTimeThatNamesALaterBatchOfTheSameTimeIsWrong() throws IOException {
         date(10);

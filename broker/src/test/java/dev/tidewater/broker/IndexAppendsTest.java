@@ -1,6 +1,5 @@
 package dev.tidewater.broker;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -9,35 +8,30 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.server.util.KafkaScheduler;
+import org.apache.kafka.storage.internals.checkpoint.LeaderEpochCheckpointFile;
+import org.apache.kafka.storage.internals.epoch.LeaderEpochFileCache;
 import org.apache.kafka.storage.internals.log.LogConfig;
+import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 import org.apache.kafka.storage.internals.log.LogSegment;
+import org.apache.kafka.storage.internals.log.ProducerStateManager;
+import org.apache.kafka.storage.internals.log.ProducerStateManagerConfig;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// Every batch has one record, whose time is 1000 more than its offset.
 class IndexAppendsTest {
-    /// It takes a JVM in which Kafka's log has not been loaded.
     @ParameterizedTest
     @ValueSource(strings = {".index", ".timeindex", "full"})
     void noIndexRefusesABatchThatIsWritten(String fault, @TempDir Path dir) throws Exception {
-        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        Process child = new ProcessBuilder(
-                        java,
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        Appends.class.getName(),
-                        dir.toString(),
-                        fault)
-                .redirectErrorStream(true)
-                .start();
-        String output = new String(child.getInputStream().readAllBytes(), UTF_8);
-        assertThat(child.waitFor()).as(output).isZero();
+        PatchedJvm.assertPasses(Appends.class, dir.toString(), fault);
     }
 
     static final class Appends {
@@ -50,6 +44,8 @@ class IndexAppendsTest {
                 // Kafka looks for room only once for all the batches that a follower has fetched.
                 try (LogSegment segment = open(dir)) {
                     append(segment, 0, 200);
+                    check(segment, 200);
+                    recover(segment, dir);
                     check(segment, 200);
                 }
                 return;
@@ -77,6 +73,15 @@ class IndexAppendsTest {
                 check(segment, 8);
                 segment.onBecomeInactiveSegment();
             }
+        }
+
+        private static void recover(LogSegment segment, Path dir) throws IOException {
+            TopicPartition name = new TopicPartition("events", 0);
+            var epochs = new LeaderEpochCheckpointFile(dir.resolve("epochs").toFile(), new LogDirFailureChannel(1));
+            segment.recover(
+                    new ProducerStateManager(
+                            name, dir.toFile(), 1000, new ProducerStateManagerConfig(1000, false), Time.SYSTEM),
+                    new LeaderEpochFileCache(name, epochs, new KafkaScheduler(1)));
         }
 
         private static LogSegment open(Path dir) throws IOException {
