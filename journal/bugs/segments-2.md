@@ -6,4 +6,12 @@
 - **Fix.** `Triage.runAlone` has a lone broker's wrong indexes rebuilt. It sets nothing aside, and leaves alone a log whose batches have bad offsets or epochs.
 - **Cost.** A lone broker reads its logs twice when it starts. That was not timed.
 - **Tests.** `RunningDamageTest.aLoneBrokerRebuildsABadIndexWhenItStarts`.
-- **Still open.** A lone broker does not notice a lost segment. No fix was tried. It could refuse to start where `Segments.check` fails, but then needs a command to go on. `DamagedLogTest.aLoneBrokerRefusesALogThatLacksASegment` is expected to fail.
+
+## A lost segment
+
+- **How it showed.** A lone broker started without a word, and its readers missed the segment's records.
+- **Fix.** It keeps a `SegmentList` for every log. `LostSegments` has it wait while a listed segment is gone or short, until `go-on-without 0`. Kafka then writes the list anew, so no waiver is stored.
+- **Why not `Segments.check`.** That infers a loss from gaps, stray indexes and epochs. A gap would stay after the command, and a kill can leave the other two on a sound log, which costs a broker with peers only a copy.
+  The list drops a segment before Kafka touches its files, and counts for nothing after another release has run ([segments-3](segments-3.md)).
+- **Cost.** On a lone broker, up to four more syncs when a log opens, and two for each segment that is added or removed. That was not timed. A log without a valid list is not checked.
+- **Tests.** `LoneBrokerTest`, and those of `DamagedLogTest` that begin with `aLoneBroker`. The second replace a test that expected `Triage.runAlone` to throw.

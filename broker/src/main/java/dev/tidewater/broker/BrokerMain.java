@@ -46,6 +46,10 @@ public final class BrokerMain {
             }
             Files.delete(checking);
             door.open();
+            if (!hasPeers) {
+                LostSegments.awaitWaiver(disk, members.self(), door.waivers(), notice);
+                SegmentList.keepForEveryLog();
+            }
             new Admission(members, disk, door, file).await(notice);
         }
         door.admit();

@@ -56,6 +56,19 @@ record Disk(List<Path> logDirs, Path metadataDir) {
                 .toList();
     }
 
+    /// The metadata's too.
+    List<LogFiles> logs() throws IOException {
+        List<LogFiles> all = new ArrayList<>();
+        for (Path dir : dirs()) {
+            new LogFiles(dir)
+                    .files("").stream()
+                            .filter(Files::isDirectory)
+                            .map(LogFiles::new)
+                            .forEach(all::add);
+        }
+        return all;
+    }
+
     MetadataLog metadata() {
         return new MetadataLog(new LogFiles(metadataDir.resolve(Topic.CLUSTER_METADATA_TOPIC_PARTITION.toString())));
     }

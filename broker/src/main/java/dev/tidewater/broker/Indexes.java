@@ -26,14 +26,18 @@ final class Indexes {
     private static final int TIME_BYTES = 12;
     private static final int ABORTED_BYTES = 34;
 
-    private final long start;
     /// The first offset of each producer's open transaction.
     private final Map<Long, Long> open = new HashMap<>();
-    /// The producers that have ended a transaction, so that their next one cannot have begun before the log's start.
-    private final Set<Long> ended = new HashSet<>();
+    /// The offset of each producer's latest marker.
+    private final Map<Long, Long> ended = new HashMap<>();
+    /// The offset from which on no batch has been trimmed or compacted away, as far as the log has been read.
+    private long wholeFrom;
+
+    private long next;
 
     private Indexes(long start) {
-        this.start = start;
+        wholeFrom = start;
+        next = start;
     }
 
     static void dropWrong(LogFiles files) throws IOException {
@@ -94,6 +98,10 @@ final class Indexes {
 
     /// Returns false if the batch aborts a transaction, and the next entry of `aborted` does not say so.
     private boolean follow(RecordBatch batch, ByteBuffer aborted) {
+        if (batch.baseOffset() > next) {
+            wholeFrom = batch.baseOffset();
+        }
+        next = batch.nextOffset();
         long producer = batch.producerId();
         if (!batch.isControlBatch()) {
             if (batch.isTransactional()) {
@@ -102,7 +110,7 @@ final class Indexes {
             return true;
         }
         Long first = open.remove(producer);
-        boolean mayBeTrimmed = ended.add(producer);
+        Long lastMarker = ended.put(producer, batch.lastOffset());
         if (!aborts(batch)) {
             return true;
         }
@@ -114,9 +122,13 @@ final class Indexes {
         aborted.position(at + ABORTED_BYTES);
         long notedFirst = aborted.getLong(at + 10);
         long stable = open.values().stream().reduce(batch.nextOffset(), Math::min);
+        // An entry outlasts its transaction's first batches. It must cover those that are left, and no earlier ones.
+        boolean beganInGap = notedFirst < wholeFrom
+                && (first == null || notedFirst < first)
+                && (lastMarker == null || notedFirst > lastMarker);
         return aborted.getShort(at) == 0
                 && aborted.getLong(at + 2) == producer
-                && ((first != null && notedFirst == first) || (mayBeTrimmed && notedFirst < start))
+                && ((first != null && notedFirst == first) || beganInGap)
                 && aborted.getLong(at + 26) <= stable;
     }
 

@@ -42,6 +42,12 @@ record LogFiles(Path dir) {
         }
     }
 
+    /// False for a log that is to be deleted, or was set aside.
+    boolean isInUse() {
+        return !dir.toString().endsWith(LogFileUtils.DELETE_DIR_SUFFIX)
+                && !dir.toString().endsWith(LogFileUtils.STRAY_DIR_SUFFIX);
+    }
+
     /// Empty until Kafka has noted it.
     Optional<String> topicId() {
         var file = new PartitionMetadataFile(PartitionMetadataFile.newFile(dir.toFile()), new LogDirFailureChannel(1));

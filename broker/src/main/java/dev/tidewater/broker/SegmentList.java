@@ -17,7 +17,8 @@ import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.LogSegments;
 import org.jspecify.annotations.Nullable;
 
-/// Has Kafka list a compacted log's segments in a file, by which [Segments] tells a loss from compaction.
+/// Has Kafka list a compacted log's segments in a file, by which [Segments] tells a loss from compaction. A lone broker
+/// lists those of every log, for [LostSegments].
 ///
 /// Kafka drops a segment from its own map before it renames the files, so the list never has one that it has deleted.
 public final class SegmentList {
@@ -44,7 +45,14 @@ public final class SegmentList {
             3,
             code -> code.invokestatic(SELF, "remove", MethodTypeDesc.of(CD_void, SEGMENTS, CD_long)));
 
+    private static volatile boolean forEveryLog;
+
     private SegmentList() {}
+
+    /// It comes before Kafka starts.
+    static void keepForEveryLog() {
+        forEveryLog = true;
+    }
 
     /// The least size of each segment, by its base. Empty if the log has no list, or was last opened without it.
     static NavigableMap<Long, Long> read(Path dir) throws IOException {
@@ -61,7 +69,7 @@ public final class SegmentList {
 
     /// Kafka calls it once it has recovered a log, and when its settings change.
     public static void list(LocalLog log) throws IOException {
-        write(log.dir().toPath(), log.segments(), log.config().compact);
+        write(log.dir().toPath(), log.segments(), forEveryLog || log.config().compact);
     }
 
     /// Kafka calls it in place of [LogSegments#add], under the log's lock.

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -83,20 +82,25 @@ final class Segments {
                 .toList();
     }
 
-    /// The segment after the first one that is gone, or shorter than its [SegmentList] says. A list that lacks a
-    /// segment is out of date, as after a crash amid a roll.
+    /// The segment after the first one that is lost.
     private @Nullable Long afterListedLoss() throws IOException {
-        NavigableMap<Long, Long> listed = SegmentList.read(files.dir());
-        if (!listed.keySet().containsAll(bases)) {
-            return null;
+        Long lost = lostFromList(files).ceiling(files.start());
+        return lost == null ? null : bases.higher(lost);
+    }
+
+    /// The bases of the segments that are gone, or shorter than their [SegmentList] says. A list that lacks a segment
+    /// is out of date, as after a crash amid a roll.
+    static NavigableSet<Long> lostFromList(LogFiles files) throws IOException {
+        NavigableMap<Long, Long> lost = SegmentList.read(files.dir());
+        if (!lost.keySet().containsAll(named(files, "log"))) {
+            return new TreeSet<>();
         }
-        NavigableMap<Long, Long> lost = new TreeMap<>(listed.tailMap(files.start(), true));
         for (Path file : files.files("")) {
             if (isNamed(file, ANY_LOG) && Files.size(file) >= lost.getOrDefault(LogFiles.base(file), 0L)) {
                 lost.remove(LogFiles.base(file));
             }
         }
-        return lost.isEmpty() ? null : bases.higher(lost.firstKey());
+        return lost.navigableKeySet();
     }
 
     private void accept(MemoryRecords one) {

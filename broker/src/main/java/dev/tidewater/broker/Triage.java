@@ -16,7 +16,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpointFile;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
-import org.apache.kafka.storage.internals.log.LogFileUtils;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -160,9 +159,7 @@ final class Triage {
             setAsideUnless(log, files -> {
                 String topicId = files.topicId().orElse("");
                 files.epochs();
-                String folder = files.dir().toString();
-                if (!folder.endsWith(LogFileUtils.DELETE_DIR_SUFFIX)
-                        && !folder.endsWith(LogFileUtils.STRAY_DIR_SUFFIX)) {
+                if (files.isInUse()) {
                     TopicPartition name =
                             UnifiedLog.parseTopicPartitionName(files.dir().toFile());
                     cutOff(Segments.check(
@@ -175,14 +172,7 @@ final class Triage {
     }
 
     private static List<LogFiles> topics(Disk disk) throws IOException {
-        List<LogFiles> all = new ArrayList<>();
-        for (Path dir : disk.dirs()) {
-            new LogFiles(dir)
-                    .files("").stream()
-                            .filter(Files::isDirectory)
-                            .map(LogFiles::new)
-                            .forEach(all::add);
-        }
+        List<LogFiles> all = new ArrayList<>(disk.logs());
         all.remove(disk.metadata().files());
         return all;
     }

@@ -2,9 +2,7 @@ package dev.tidewater.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -82,14 +80,42 @@ class DamagedLogTest {
         assertThat(end()).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0,offsets 0 to 9", "10,offsets 10 to 19", "20,offsets 20 and later"})
+    void aLoneBrokerFindsASegmentThatIsLostWithItsIndexes(int base, String records) throws IOException {
+        list();
+        assertThat(LostSegments.find(disk)).isEmpty();
+        Files.delete(file(LOG, base, ".log"));
+        Files.delete(file(LOG, base, ".index"));
+        assertThat(LostSegments.find(disk))
+                .containsExactly(new LostSegments.Lost(new LogFiles(dir.resolve(LOG)), base, records));
+    }
+
     @Test
-    @KnownBug(id = "segments-2", failsWith = "a lone broker's refusal")
-    void aLoneBrokerRefusesALogThatLacksASegment() throws IOException {
-        Files.writeString(dir.resolve("recovery-point-offset-checkpoint"), "0\n1\nevents 0 20\n");
+    void aLoneBrokerFindsNoLossAmidASwapOrInADeletedTopic() throws IOException {
+        list();
+        Files.move(file(LOG, 0, ".log"), file(LOG, 0, ".log.swap"));
+        assertThat(LostSegments.find(disk)).isEmpty();
         Files.delete(file(LOG, 10, ".log"));
-        assertThat(catchThrowable(() -> Triage.runAlone(disk)))
-                .as("a lone broker's refusal")
-                .isNotNull();
+        Files.move(dir.resolve(LOG), dir.resolve(LOG + "." + "a".repeat(32) + "-delete"));
+        assertThat(LostSegments.find(disk)).isEmpty();
+    }
+
+    /// A Kafka that keeps no list trims the log, and is killed before it has dealt with the index or the epochs.
+    @Test
+    void aLoneBrokerFindsNoLossAfterAnotherKafkaHasTrimmedTheLog() throws IOException {
+        list();
+        Files.delete(dir.resolve(LOG).resolve(SegmentList.KEPT));
+        Files.delete(file(LOG, 0, ".log"));
+        assertThat(LostSegments.find(disk)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0 1\n1p 1", "0"})
+    void aLoneBrokerDoesWithoutADamagedList(String text) throws IOException {
+        list();
+        Files.writeString(dir.resolve(LOG).resolve(SegmentList.FILE), text);
+        assertThat(LostSegments.find(disk)).isEmpty();
     }
 
     @Test
@@ -433,6 +459,34 @@ class DamagedLogTest {
         assertThat(keepsIndexes(31)).isFalse();
     }
 
+    /// The producer committed at offset 31 and aborted at 36. Compaction has removed all between, or all but offset 34.
+    @ParameterizedTest
+    @CsvSource({"false,32,true", "true,32,true", "true,34,true", "true,35,false", "false,36,false", "false,30,false"})
+    void anEntryMayOutlastCompactedRecordsIfItCoversTheRestAndNoOthers(boolean oneIsLeft, long first, boolean sound)
+            throws IOException {
+        Files.write(file(LOG, 30, ".log"), transactional(30));
+        Files.write(file(LOG, 30, ".log"), marker(31, ControlRecordType.COMMIT), StandardOpenOption.APPEND);
+        Files.write(file(LOG, 32, ".log"), oneIsLeft ? transactional(34) : new byte[0]);
+        Files.write(file(LOG, 32, ".log"), marker(36, ControlRecordType.ABORT), StandardOpenOption.APPEND);
+        ByteBuffer aborted = ByteBuffer.allocate(34).putShort((short) 0).putLong(7);
+        Files.write(
+                file(LOG, 32, ".txnindex"),
+                aborted.putLong(first).putLong(36).putLong(37).array());
+        assertThat(keepsIndexes(32)).isEqualTo(sound);
+    }
+
+    private static byte[] transactional(long offset) {
+        return Utils.toArray(MemoryRecords.withTransactionalRecords(
+                        offset, Compression.NONE, 7, (short) 0, 0, 0, new SimpleRecord(new byte[8]))
+                .buffer());
+    }
+
+    private static byte[] marker(long offset, ControlRecordType outcome) {
+        return Utils.toArray(
+                MemoryRecords.withEndTransactionMarker(offset, 0, 0, 7, (short) 0, new EndTransactionMarker(outcome, 0))
+                        .buffer());
+    }
+
     private boolean keepsIndexes(int base) throws IOException {
         Path index = Files.write(file(LOG, base, ".index"), new byte[0]);
         Indexes.dropWrong(new LogFiles(dir.resolve(LOG)));
@@ -445,6 +499,10 @@ class DamagedLogTest {
                 .setResourceName("events")
                 .setName("cleanup.policy")
                 .setValue("compact"));
+        list();
+    }
+
+    private void list() throws IOException {
         Files.createFile(dir.resolve(LOG).resolve(SegmentList.KEPT));
         Files.writeString(
                 dir.resolve(LOG).resolve(SegmentList.FILE),
@@ -471,12 +529,8 @@ class DamagedLogTest {
     }
 
     private void abortAcrossSegments() throws IOException {
-        MemoryRecords data = MemoryRecords.withTransactionalRecords(
-                30, Compression.NONE, 7, (short) 0, 0, 0, new SimpleRecord(new byte[8]));
-        MemoryRecords marker = MemoryRecords.withEndTransactionMarker(
-                31, 0, 0, 7, (short) 0, new EndTransactionMarker(ControlRecordType.ABORT, 0));
-        Files.write(file(LOG, 30, ".log"), Utils.toArray(data.buffer()));
-        Files.write(file(LOG, 31, ".log"), Utils.toArray(marker.buffer()));
+        Files.write(file(LOG, 30, ".log"), transactional(30));
+        Files.write(file(LOG, 31, ".log"), marker(31, ControlRecordType.ABORT));
         Files.createFile(file(LOG, 31, ".index"));
         Files.write(file(LOG, 31, ".timeindex"), new byte[12]);
         ByteBuffer aborted = ByteBuffer.allocate(34).putShort((short) 0).putLong(7);

@@ -72,7 +72,7 @@ class RunningDamageTest {
                     && log.files(".deleted").equals(List.of(log.dir().resolve(SegmentList.KEPT)))
                     && log.files(".swap").isEmpty());
             assertThat(SegmentList.read(log.dir())).isEqualTo(Map.of(0L, Files.size(file("keyed", ".log")), 4L, 0L));
-            setPolicy("keyed", "delete");
+            setPolicy(brokers, "keyed", "delete");
             Path kept = Files.writeString(log.dir().resolve(SegmentList.KEPT), "from the run before");
             restart();
             producer.send(new ProducerRecord<>("keyed", 0, NOW_MS, "last", "v")).get();
@@ -91,12 +91,21 @@ class RunningDamageTest {
         assertThatThrownBy(() -> Segments.check(copied, 6, true)).hasMessageContaining("before offset 5 are missing");
     }
 
+    /// It takes two brokers, since a lone one lists every log.
     @Test
-    void aTopicThatBecomesCompactedGetsAList() throws Exception {
-        fill("changed");
-        assertThat(SegmentList.read(folder("changed"))).isEmpty();
-        setPolicy("changed", "compact");
-        await(() -> SegmentList.read(folder("changed")).equals(Map.of(0L, 0L)));
+    void aTopicThatBecomesCompactedGetsAList(@TempDir Path dir) throws Exception {
+        try (LocalBrokers two = LocalBrokers.start(dir, 2);
+                Admin admin = Admin.create(Map.of("bootstrap.servers", two.bootstrap()))) {
+            await(() -> admin.describeCluster().nodes().get().size() == 2);
+            admin.createTopics(List.of(new NewTopic("changed", Map.of(0, List.of(0)))))
+                    .all()
+                    .get();
+            LogFiles log = new LogFiles(two.broker(0).dir().resolve("data/changed-0"));
+            await(() -> Files.exists(log.dir().resolve("leader-epoch-checkpoint")));
+            assertThat(SegmentList.read(log.dir())).isEmpty();
+            setPolicy(two, "changed", "compact");
+            await(() -> SegmentList.read(log.dir()).equals(Map.of(0L, 0L)));
+        }
     }
 
     @Test
@@ -191,8 +200,8 @@ class RunningDamageTest {
         brokers.startStopped();
     }
 
-    private static void setPolicy(String topic, String policy) throws Exception {
-        try (Admin admin = Admin.create(client(Map.of()))) {
+    private static void setPolicy(LocalBrokers cluster, String topic, String policy) throws Exception {
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.bootstrap()))) {
             var change = new AlterConfigOp(new ConfigEntry("cleanup.policy", policy), AlterConfigOp.OpType.SET);
             admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
                     .all()

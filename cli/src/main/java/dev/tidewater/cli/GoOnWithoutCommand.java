@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "go-on-without",
         description = {
-            "Has Tidewater's own brokers stop waiting for absent or empty ones.",
+            "Has Tidewater's own brokers stop waiting for absent or empty ones, or a lone one for lost segments.",
             "Records that only those brokers' disks hold are lost for good. It applies to the present wait alone."
         })
 final class GoOnWithoutCommand extends Action {
