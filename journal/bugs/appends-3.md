@@ -7,5 +7,7 @@
 - **Cause.** In Kafka 4.4.0, `KRaftMetadataCache.getPartitionLeaderEndpoint` has no answer for a partition without a leader. The coordinator takes it for deleted, and writes no marker.
   The records then take the outcome of their producer's next transaction.
 - **Fix.** `LeaderlessMarkers` has own brokers answer "no node", for which the coordinator keeps the marker and asks again. The finder's script, which does not depend on chance, passes.
-- **What is left.** Another Kafka's log then says the wrong thing to every reader, and Tidewater cannot tell. Other versions of Kafka were not checked.
+- **What is left.** Another Kafka's log then says the wrong thing to every reader, and Tidewater cannot tell.
+- **Versions.** The released jars were read with `javap`, and only 4.4.0 was run. The method is the same in 4.3.0, 4.3.1 and 4.4.0, where the class is in Java. The Scala class of 3.9.1, 4.1.0, 4.2.0 and 4.2.1 answers "no node".
+  Kafka tracks it as KAFKA-20734, with a proposed fix in [pull request 22680](https://github.com/apache/kafka/pull/22680).
 - **Tests.** `LeaderlessMarkersTest`. Its `soDoesAStockKafka` is expected to fail.
