@@ -6,5 +6,15 @@
 - **Fix.** Trust is gone: see [brokers-2](brokers-2.md). The four wait, and name the fifth and `go-on-without 4`. After that command every partition gets a leader.
 - **Cost.** They do not go on by themselves.
 - **Test.** `LostDiskTest.twoBrokersWaitForTheThirdUntilAnOperatorGoesOnWithoutIt`, with three brokers. The script, with five, now gives the command and looks for every record.
-- **Unexplained.** One run read right after that election, missed 238 acknowledged records, and did not read again. Four more missed none. In a run of [brokers-8](brokers-8.md)'s script, 181 such records
-  came 0.6 s later, which fits a high watermark that lags. That the 238 did too is only inferred.
+
+## Records that a reader missed right after the command
+
+One run read right after that election, missed 238 acknowledged records, and did not read again. Such records are late, and not lost.
+
+- **Cause.** Kafka notes its high watermarks every 5 s, so a leader that was killed starts with an old one. It raises that only once two replicas are in sync. The script read with `kcat -e`, which takes a fetch's high watermark for the end.
+- **Why nothing is lost.** `CatchUp` and `Steward` choose by the logs' ends, and followers cut their logs by leader epoch. None of them goes by the high watermark.
+  Kafka refuses to give a partition's end while that lags, so a job's `Log.endOffset` waits, and `Continuity` takes no short answer for a loss.
+- **The run.** Five brokers were killed, and only three came back, which keeps two partitions at one replica in sync. After `go-on-without 3 4`, `kcat -e` missed 165 of 1,529 records. All 165 were in their leaders' files,
+  and both leaders refused to give an end. That was the same after a second kill of all. Once a fourth broker was in sync, `kcat -e` missed none, and nor did a reader that had stayed.
+  A job that was started meanwhile sent each record once, and reported no loss.
+- **Not shown.** The files of the run with the 238 were not examined.
