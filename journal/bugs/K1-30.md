@@ -1,3 +1,3 @@
-# K1-30: A wait for a slow store
+# K1-30: Uploads to a slow store may never finish
 
-**Open.** See [K2-20](K2-20.md).
+**Open.** See [K2-25](K2-25.md).

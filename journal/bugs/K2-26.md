@@ -1,3 +1,8 @@
-# K2-26: A wait for a slow store
+# K2-26: Long waits after power cuts and takeovers
 
-**Open.** See [K2-20](K2-20.md).
+**Open.**
+
+- **Found by** runs with [a slow store](../slow-store.md) and with [power cuts](../power-cut.md).
+- **How it shows.** Scores waited 68 to 85 s after repeated power cuts, and 32 to 48 s after three workers without standbys were killed.
+- **Cause.** Only partly known. The store's rate of small requests is one part ([K2-20](K2-20.md)), and a request on a silent connection takes 15 s to fail.
+- **Test.** None that is expected to fail. The simulated store has delays, but no shared capacity and no connections. With requests of up to 0.9 s and little state, three workers in four lost their disks there, and no output waited for more than 0.6 s.

@@ -1,3 +1,8 @@
-# K2-31: A stall on a starved machine
+# K2-31: Healthy workers are evicted around starts
 
-**Open.** See [K1-16](K1-16.md).
+**Open.**
+
+- **Found by** runs with [power cuts](../power-cut.md), and with [a worker that starts under a flood](../scaling.md#likely-next).
+- **Cause.** A starved worker looks like a dead one. Its time-out grows only after two evictions, or once three workers have been late. That those runs' workers were starved is inferred.
+- **What was tried.** No fix for 0.4.0. A longer time-out for new workers would delay the takeover from one that dies soon after its start.
+- **Test.** `StarvedWorkersTest.aWorkerThatIsStarvedOnlyAsItStartsIsNotEvicted` is expected to fail. Its worker waits up to 2.5 s at a time in its first 15 s.

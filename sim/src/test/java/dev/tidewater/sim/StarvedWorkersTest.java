@@ -4,9 +4,12 @@ import static dev.tidewater.sim.world.Scheduler.MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.sim.LoadedScene.Extra;
+import dev.tidewater.sim.LoadedScene.Load;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Dice;
@@ -72,6 +75,71 @@ class StarvedWorkersTest {
         }
     }
 
+    @Test
+    @KnownBug(id = "K2-31", failsWith = "the writers")
+    void aWorkerThatIsStarvedOnlyAsItStartsIsNotEvicted() {
+        try (Scene scene = new Scene(Setup.standard(3, 1), LANES)) {
+            scene.cluster.tap((writer, _) -> writers.add(writer.id()));
+            stutter(scene.cluster.workers().getFirst().machine(), 2_500, 400);
+            feed(scene, 15);
+            isStarving = false;
+            feed(scene, 5);
+
+            assertThat(scene.leader().status().running()).isTrue();
+            assertThat(writers).as("the writers").hasSize(3);
+        }
+    }
+
+    @Test
+    void starvedWorkersKeepUpWithATenthOfTheirTimeIfNoneIsEvicted() {
+        Setup usual = Setup.standard(4, 1);
+        CoordinatorSettings leader = usual.coordinator();
+        CoordinatorSettings patient = new CoordinatorSettings(
+                leader.expectedWorkers(),
+                leader.placementWaitMs(),
+                leader.standbys(),
+                60_000,
+                leader.leaderTimeoutMs(),
+                leader.summaryInterval(),
+                leader.pace());
+        Setup setup = new Setup(
+                4,
+                1,
+                usual.coordinators(),
+                usual.worker(),
+                patient,
+                usual.state(),
+                usual.delayUs(),
+                usual.batchRecords());
+
+        assertThat(longestWaitMsOnAStarvedMachine(setup)).isLessThan(15_000);
+    }
+
+    /// Who is evicted when is a matter of chance, so there are several runs.
+    @Test
+    @KnownBug(id = "K1-16", failsWith = "the longest wait")
+    void theirOutputResumesWithinTwoMinutesOfTheirEvictions() {
+        for (int run = 0; run < 3; run++) {
+            assertThat(longestWaitMsOnAStarvedMachine(Setup.standard(4, 1)))
+                    .as("the longest wait")
+                    .isLessThan(120_000);
+        }
+    }
+
+    /// Each worker's own events take a tenth of its time, and it runs for about a quarter.
+    private long longestWaitMsOnAStarvedMachine(Setup setup) {
+        try (LoadedScene scene = new LoadedScene(setup, LANES, 16, new Load(Extra.NOTHING, 500, 5, 80 * MS, 0))) {
+            scene.feed(120);
+            long fromMs = scene.nowMs();
+            isStarving = true;
+            scene.cluster.workers().forEach(worker -> stutter(worker.machine(), 5_000, 1_500));
+            scene.feed(240);
+            isStarving = false;
+            scene.finish();
+            return scene.waitMs(LoadedScene.ANSWERS, 1, fromMs, scene.nowMs());
+        }
+    }
+
     private void assertThatEvictionsEnd(Scene scene) {
         feed(scene, 180);
         int before = writers.size();
@@ -94,16 +162,19 @@ class StarvedWorkersTest {
         Scene scene = new Scene(Setup.standard(workers, 1).withColdShare(0.05), LANES);
         scene.cluster.tap((writer, _) -> writers.add(writer.id()));
         scene.pass(15);
-        scene.cluster.workers().subList(0, starved).forEach(worker -> stutter(worker.machine(), longestWaitMs));
+        scene.cluster.workers().subList(0, starved).forEach(worker -> stutter(worker.machine(), longestWaitMs, 400));
         return scene;
     }
 
-    private void stutter(Machine machine, int longestWaitMs) {
+    private void stutter(Machine machine, int longestWaitMs, int longestRunMs) {
         if (isStarving) {
             machine.pause();
             machine.scheduler().after(dice.between(0, longestWaitMs) * MS, () -> {
                 machine.resume();
-                machine.scheduler().after(dice.between(20, 400) * MS, () -> stutter(machine, longestWaitMs));
+                machine.scheduler()
+                        .after(
+                                dice.between(20, longestRunMs) * MS,
+                                () -> stutter(machine, longestWaitMs, longestRunMs));
             });
         }
     }

@@ -21,6 +21,7 @@ public final class FakeFiles implements Disk, CheckpointStore {
     public boolean full;
     Predicate<String> unreadable = _ -> false;
     Runnable whileWriting = () -> {};
+    Runnable whileReading = () -> {};
     int requestBytes = CheckpointStore.super.requestBytes();
     int deletesLeft = Integer.MAX_VALUE;
     long puts;
@@ -155,6 +156,7 @@ public final class FakeFiles implements Disk, CheckpointStore {
             throw new IOException("away");
         }
         reads++;
+        whileReading.run();
         byte[] file = files.get(name);
         if (file == null) {
             throw new NoSuchFileException(name);

@@ -13,6 +13,7 @@ import dev.tidewater.core.state.StateBackend.Urgency;
 import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.io.ReleasedException;
 import dev.tidewater.state.store.StoreClient;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /// How little is asked of a store for which requests are dear, and what goes first.
 class SlowStoreTest extends OnFakeTime {
+    private static final int CELLS = 20_000;
+
     @ParameterizedTest
     @EnumSource
     void cellsWaitForASmallCopyEvenWhileTheStoreFails(Urgency atFirst) throws IOException {
@@ -73,6 +76,35 @@ class SlowStoreTest extends OnFakeTime {
                         .filter(key -> taken.get(Driver.key(key), new ByteWriter()) == BinState.Lookup.ABSENT))
                 .as("keys that the filters rule out")
                 .hasSizeGreaterThan(980);
+    }
+
+    /// Each request takes the store 20 ms, one after the other.
+    @Test
+    @KnownBug(id = "K2-20", failsWith = "the requests until a backlog has its cells")
+    void aColdStartUnderLoadAsksLittleMoreOfTheStoreThanOneWhoseInputIsHeldBack() throws IOException {
+        Driver a = boot(disk, 32 * MIB);
+        CheckpointId id = a.checkpoint(List.of(a.filled(0, CELLS, 1_000)));
+        store.requestBytes = MIB;
+        store.whileReading = () -> time.skip(20);
+
+        long heldBack = requestsOfAColdStart(id, true);
+        long loaded = requestsOfAColdStart(id, false);
+
+        assertThat(loaded).as("the requests until a backlog has its cells").isLessThanOrEqualTo(heldBack * 5 / 4);
+    }
+
+    /// The backlog needs one cell in ten.
+    private long requestsOfAColdStart(CheckpointId id, boolean isHeldBack) throws IOException {
+        store.reads = 0;
+        Driver taker = boot(new FakeFiles(), 32 * MIB);
+        BinState bin = taker.restore(id, 0, Urgency.NOW);
+        taker.await(() -> !isHeldBack || bin.isWarm());
+        int[] needed = IntStream.range(0, CELLS / 10).map(i -> 10 * i).toArray();
+        IntStream.of(needed).forEach(key -> bin.get(Driver.key(key), new ByteWriter()));
+        IntStream.of(needed).forEach(key -> assertThat(taker.get(bin, key)).isEqualTo(Driver.value(key, 1_000)));
+        long requests = store.reads;
+        taker.await(bin::isWarm);
+        return requests;
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Function;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.HttpExecuteResponse;
@@ -33,8 +34,13 @@ final class S3Http implements SdkHttpClient {
     private volatile long patientUntilMs = Long.MIN_VALUE;
 
     S3Http(Duration silence, Clock clock) {
-        this.usual = waiting(silence);
-        this.patient = waiting(silence.multipliedBy(TIMES_LONGER));
+        this(silence, clock, S3Http::waiting);
+    }
+
+    /// @param connections gives a client that bears a silence of some length
+    S3Http(Duration silence, Clock clock, Function<Duration, SdkHttpClient> connections) {
+        this.usual = connections.apply(silence);
+        this.patient = connections.apply(silence.multipliedBy(TIMES_LONGER));
         this.silence = silence;
         this.clock = clock;
     }

@@ -46,6 +46,9 @@ final class S3Store implements CheckpointStore {
         T run() throws IOException;
     }
 
+    /// For how long the server may leave a request unanswered, at first.
+    static final Duration SILENCE = Duration.ofSeconds(15);
+
     private final SdkHttpClient http;
     private final S3Client client;
     private final S3Ranges ranges;
@@ -62,7 +65,7 @@ final class S3Store implements CheckpointStore {
                 SystemPropertyCredentialsProvider.create(),
                 EnvironmentVariableCredentialsProvider.create(),
                 ProfileCredentialsProvider.create());
-        http = new S3Http(Duration.ofSeconds(15), new SystemClock());
+        http = new S3Http(SILENCE, new SystemClock());
         client = S3Client.builder()
                 .region(region)
                 .endpointOverride(endpoint)

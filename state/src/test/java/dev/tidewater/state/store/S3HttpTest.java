@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.state.FakeTime;
+import dev.tidewater.testing.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -11,9 +12,13 @@ import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
+import software.amazon.awssdk.http.HttpExecuteResponse;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 
@@ -56,5 +61,62 @@ class S3HttpTest {
             assertThat(Duration.ofNanos(System.nanoTime() - startNs))
                     .isGreaterThan(SILENCE.multipliedBy(S3Http.TIMES_LONGER - 1));
         }
+    }
+
+    @Test
+    void aWriteWhoseAnswerTakesAMinuteIsAnsweredAtTheSecondTry() throws IOException {
+        assertThat(triesUntilAnswered(Duration.ofMinutes(1))).hasValue(2);
+    }
+
+    @Test
+    @KnownBug(id = "K2-25", failsWith = "the try that is answered")
+    void aWriteWhoseAnswerTakesThreeMinutesIsAnsweredInTheEnd() throws IOException {
+        assertThat(triesUntilAnswered(Duration.ofMinutes(3)))
+                .as("the try that is answered")
+                .isPresent();
+    }
+
+    private static OptionalInt triesUntilAnswered(Duration answer) throws IOException {
+        FakeTime time = new FakeTime(1);
+        HttpExecuteRequest write = HttpExecuteRequest.builder()
+                .request(SdkHttpRequest.builder()
+                        .method(SdkHttpMethod.PUT)
+                        .uri(URI.create("http://127.0.0.1/bucket/file"))
+                        .build())
+                .build();
+        try (S3Http http = new S3Http(S3Store.SILENCE, time, silence -> new SlowServer(time, answer, silence))) {
+            for (int tries = 1; tries <= 100; tries++) {
+                try {
+                    http.prepareRequest(write).call();
+                    return OptionalInt.of(tries);
+                } catch (SocketTimeoutException _) {
+                    // An upload sends its file again.
+                }
+            }
+            return OptionalInt.empty();
+        }
+    }
+
+    /// Connections that bear a `silence`, to a server that takes `answer` over each request, in fake time.
+    private record SlowServer(FakeTime time, Duration answer, Duration silence) implements SdkHttpClient {
+        @Override
+        public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
+            return new ExecutableHttpRequest() {
+                @Override
+                public HttpExecuteResponse call() throws IOException {
+                    time.step(Math.min(answer.toNanos(), silence.toNanos()));
+                    if (answer.compareTo(silence) > 0) {
+                        throw new SocketTimeoutException();
+                    }
+                    return HttpExecuteResponse.builder().build();
+                }
+
+                @Override
+                public void abort() {}
+            };
+        }
+
+        @Override
+        public void close() {}
     }
 }

@@ -1,0 +1,182 @@
+package dev.tidewater.sim;
+
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.api.Aggregate;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.Params;
+import dev.tidewater.api.State;
+import dev.tidewater.api.ValueState;
+import dev.tidewater.api.Windows;
+import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.sim.cluster.Cluster;
+import dev.tidewater.sim.cluster.Node;
+import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.cluster.World;
+import dev.tidewater.sim.log.Stored;
+import dev.tidewater.sim.world.Dice;
+import dev.tidewater.sim.world.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+
+/// A cluster under a steady load, whose job's calls take simulated time. Every output says when it was due, so its
+/// wait can be told in simulated time too.
+final class LoadedScene implements AutoCloseable {
+    /// Has an output for each event.
+    static final String ANSWERS = "answers";
+    /// Has what the job's [Extra] gives.
+    static final String EXTRAS = "extras";
+
+    static final int CLOSING_SECONDS = 5;
+
+    /// What the job does besides answering.
+    enum Extra {
+        NOTHING,
+        /// The answering function has a timer for each key, and all fall due together.
+        TIMERS,
+        WINDOWS,
+        LATER_STAGE
+    }
+
+    /// @param eventNs how long an event's call takes
+    /// @param dueNs how long a timer's takes, or a window's closing
+    record Load(Extra extra, int keys, int perSecond, long eventNs, long dueNs) {}
+
+    private record Output(String sink, long dueMs, long waitMs) {}
+
+    private record Answering(String name, Load load, LongConsumer spend) implements Job {
+        private static final ValueState<Long> LAST = new ValueState<>("last", Codecs.longs());
+        private static final long CLOSING_MS = CLOSING_SECONDS * 1_000L;
+
+        @Override
+        public void define(Flow flow, Params params) {
+            var both = flow.source("in", Codecs.strings(), Codecs.strings()).process("answer", answer());
+            var answers = both.fromEvents();
+            answers.map(String::valueOf).sink(ANSWERS, Codecs.strings());
+            var extras = switch (load.extra()) {
+                case NOTHING, TIMERS -> both.fromTimers();
+                case WINDOWS ->
+                    answers.window("count", Windows.tumbling(Duration.ofMillis(CLOSING_MS)), Aggregate.count())
+                            .map(window -> {
+                                spend.accept(load.dueNs());
+                                return window.endMs();
+                            });
+                case LATER_STAGE -> answers.keyBy("again", String::valueOf, Codecs.strings(), Codecs.longs());
+            };
+            extras.map(String::valueOf).sink(EXTRAS, Codecs.strings());
+        }
+
+        private KeyedFunction<String, String, Long> answer() {
+            return new KeyedFunction<>() {
+                @Override
+                public List<State> states() {
+                    return List.of(LAST);
+                }
+
+                @Override
+                public void onEvent(String value, Context<String, Long> context) {
+                    var _ = context.get(LAST);
+                    context.put(LAST, context.timeMs());
+                    if (load.extra() == Extra.TIMERS) {
+                        context.setTimer((context.timeMs() / CLOSING_MS + 1) * CLOSING_MS, 0);
+                    }
+                    spend.accept(load.eventNs());
+                    context.emit(context.timeMs());
+                }
+
+                @Override
+                public void onTimer(long tag, Context<String, Long> context) {
+                    var _ = context.get(LAST);
+                    spend.accept(load.dueNs());
+                    context.emit(context.timeMs());
+                }
+            };
+        }
+    }
+
+    final Scheduler scheduler = new Scheduler(null);
+    final World world;
+    final Cluster cluster;
+
+    private final Load load;
+    private final Dice dice = new Dice(2);
+    private final List<Output> outputs = new ArrayList<>();
+    private int unanswered;
+
+    LoadedScene(Setup setup, int lanes, int bins, Load load) {
+        this.load = load;
+        Job job = new Answering("job", load, scheduler::spend);
+        Layout layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(lanes, bins, 1, 4, "secret", Map.of()));
+        world = World.of(layout, setup, scheduler, new Dice(1));
+        cluster = new Cluster(world);
+        for (int lane = 0; lane < lanes; lane++) {
+            watch(new Partition(ANSWERS, lane));
+            watch(new Partition(EXTRAS, lane));
+        }
+    }
+
+    private void watch(Partition sink) {
+        world.brokers().partition(sink).observe(record -> {
+            long dueMs =
+                    Long.parseLong(new String(requireNonNull(record.payload().value()), UTF_8));
+            outputs.add(new Output(sink.topic(), dueMs, nowMs() - dueMs));
+            unanswered -= sink.topic().equals(ANSWERS) ? 1 : 0;
+        });
+    }
+
+    long nowMs() {
+        return scheduler.wallMs();
+    }
+
+    void feed(int seconds) {
+        for (int i = 0; i < seconds * load.perSecond(); i++) {
+            byte[] key = ("k" + dice.below(load.keys())).getBytes(UTF_8);
+            int lane = world.layout().stage(0).laneOf(KeyHash.of(key, 0, key.length));
+            world.brokers().partition(new Partition("in", lane)).produce(new Stored.Payload(key, key, Map.of()));
+            unanswered++;
+            scheduler.runFor(SECOND / load.perSecond());
+        }
+    }
+
+    /// Ends the load, and waits for each event's answer.
+    void finish() {
+        for (int seconds = 0; seconds < CLOSING_SECONDS || unanswered != 0; seconds++) {
+            if (seconds > 600) {
+                throw new AssertionError(unanswered + " events have no answer");
+            }
+            scheduler.runFor(SECOND);
+        }
+    }
+
+    /// A quantile of the waits of the outputs that were due in a span of time.
+    long waitMs(String sink, double quantile, long fromMs, long toMs) {
+        long[] waits = outputs.stream()
+                .filter(output -> output.sink().equals(sink) && output.dueMs() >= fromMs && output.dueMs() < toMs)
+                .mapToLong(Output::waitMs)
+                .sorted()
+                .toArray();
+        return waits[(int) Math.ceil(quantile * waits.length) - 1];
+    }
+
+    Coordinator leader() {
+        return requireNonNull(cluster.leader());
+    }
+
+    @Override
+    public void close() {
+        cluster.nodes().forEach(Node::kill);
+    }
+}
