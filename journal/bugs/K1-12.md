@@ -3,6 +3,7 @@
 - **Found by** a review of the documented limits.
 - **Cause.** A stop is an error that is thrown anywhere in the call. A field that the call was changing stays as it was then.
 - **Fixed:** the threads that worked for the call. See [order-3](order-3.md).
-- **Still open:** fields. The manual forbids changing them, since even an ordinary exception would leave them so, but a library's caches and locks are such fields.
-  The sound fix is to restart the worker at every stop. Owner and standby meet the same input, so each endless loop would then restart two workers. That was judged worse, and was not built.
+- **Fixed:** fields, after a call that runs too long. It now restarts the worker, at the cost that [feeds-3](feeds-3.md) gives. `SharedPoolTest.aCallThatRunsTooLongLeavesNothingInTheJobsFields` shows it.
+- **Still open:** fields, after a stop for memory or size. The manual forbids changing them, since even an ordinary exception would leave them so, but a library's caches and locks are such fields.
+  A stop for size is thrown by the job's own call of the engine, as an exception is. One for memory must free the heap at once, and its input is judged by a second call in the same process. No restart was built for these.
 - **Test.** `UndecidedCallsTest.aStoppedCallLeavesNothingInTheJobsFields` is expected to fail.

@@ -3,8 +3,10 @@
 - **Found by** the outside test of the fix to [order-3](order-3.md).
 - **How it showed.** One input looped in two futures, on a worker with two processors or in a pool of two threads. The two good inputs after it were rejected too.
 - **Cause.** The loops outlive the stop, and later calls wait behind them. The fix to order-3 asked only whether the common pool was busy.
-- **Fix.** No pool is asked. A call that passes its time limit while it is asleep, or inside a future or a parallel stream, is a hang: the worker restarts, and the input is rejected once it has hung in two processes.
-  A plain `sleep` counts, since it may poll a task.
-- **Cost.** Availability. An input that sleeps for ever costs two waits of 20 s and two restarts, where it cost one wait. A loop on the call's own thread costs no restart.
-- **Still open.** A call that polls a task without sleeping is taken for a loop of its own. `GuardTest.norDoesOneThatPollsWithoutSleeping` is expected to fail.
-- **Test.** `GuardTest.norDoesAWaitForAnyOtherThread` and `aLoopOnTheCallsOwnThreadCostsNoProcess`
+- **Fix.** No pool is asked. Every call that passes its time limit is a hang: the worker restarts, which empties all pools. [plain-3](plain-3.md) says when its input is rejected.
+- **Tried first.** Only a call that was asleep, or inside a future or a parallel stream, was a hang. That missed calls that poll a task without sleeping.
+- **Cost.** Availability. An input that sleeps for ever costs two waits of 20 s and two restarts, where it cost one wait. A loop on the call's own thread costs a restart, also of its standby's worker.
+  So does each retry of one that may not be rejected, and each try while the job's format is below 3.
+- **Still open.** A call that ends by itself, but leaves a task looping. Nothing ties a pool's thread to an input, and each new process replays that call.
+  `SharedPoolTest.anInputIsNotRejectedForALoopThatAnEarlierCallHasReturnedFrom` is expected to fail.
+- **Test.** `GuardTest.norDoesAWaitForAnyOtherThread` and `SharedPoolTest.norIsALaterOneThatPollsWithoutSleeping`

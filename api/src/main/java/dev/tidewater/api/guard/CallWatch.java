@@ -2,14 +2,16 @@ package dev.tidewater.api.guard;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 
 /// Follows one [Guard]'s present call, and stops it if it runs too long or fills the heap.
 ///
 /// Only the call's own doing counts as time: its thread's processor time in user mode, and half of what it spends
-/// asleep. A paused process, a starved thread and a slow disk add nothing. A call that outlasts its stops, or
-/// waits for as long where none would reach it, or runs out of time while it depends on other threads, is a [Hang].
+/// asleep. A paused process, a starved thread and a slow disk add nothing. A call that runs out of time, or
+/// waits for as long where no stop would reach it, or outlasts its stops, is a [Hang]. One that runs out of time is
+/// stopped only if nobody replaces the process for it.
 final class CallWatch {
     /// The most that one look adds, in case a virtual machine was frozen and its clocks have jumped.
     private static final long MOST_NS_PER_LOOK = 10 * Watchdog.TICK.toNanos();
@@ -115,7 +117,7 @@ final class CallWatch {
             checkTime(thread, limits, asleepNs > 0);
         }
         if (!isGivenUp && spentNs + blockedNs - GRACE_NS >= stoppedAtNs) {
-            giveUp("it went on after every error that was thrown in it", thread.getStackTrace(), true, false);
+            giveUp("it went on after every error that was thrown in it", thread.getStackTrace(), true);
         } else if (isBlocked && blockedNs >= limits.time().toNanos()) {
             checkWait(thread, limits);
         }
@@ -125,15 +127,42 @@ final class CallWatch {
         StackTraceElement[] stack = thread.getStackTrace();
         if (blockedNs >= limitNs(stack, limits)) {
             String place = thread.getState() == Thread.State.BLOCKED ? "for a monitor" : "in native code";
-            giveUp("it had waited " + place + " for " + blockedNs / 1_000_000 + " ms", stack, false, false);
+            giveUp("it had waited " + place + " for " + blockedNs / 1_000_000 + " ms", stack, false);
         }
     }
 
-    private void giveUp(String why, StackTraceElement[] stack, boolean isOwnDoing, boolean isInPool) {
+    private void giveUp(String why, StackTraceElement[] stack, boolean isOwnDoing) {
         isGivenUp = true;
-        if (guard.call() == call) {
-            isReplaced = guard.giveUp(new Hang(why, methodOf(stack), Failure.textOf(stack), isOwnDoing, isInPool));
+        report(why, stack, isOwnDoing, false);
+    }
+
+    /// Reports the crew's other long calls too, since any of them may be the one that holds up the rest.
+    private void report(String why, StackTraceElement[] stack, boolean isOwnDoing, boolean isInPool) {
+        List<CallWatch> others = Watchdog.watches().stream()
+                .filter(other -> !other.equals(this) && guard.crew.includes(other.guard) && other.isInLongCall())
+                .toList();
+        offer(new Hang(why, methodOf(stack), Failure.textOf(stack), isOwnDoing, isInPool, !others.isEmpty()));
+        if (isReplaced) {
+            others.forEach(CallWatch::reportAsBystander);
         }
+    }
+
+    private void reportAsBystander() {
+        StackTraceElement[] stack = guard.thread.getStackTrace();
+        offer(new Hang(
+                "it was under way when another hung", methodOf(stack), Failure.textOf(stack), false, true, true));
+    }
+
+    private void offer(Hang hang) {
+        if (!isReplaced && guard.call() == call) {
+            isReplaced = guard.giveUp(hang);
+            isGivenUp |= isReplaced;
+        }
+    }
+
+    /// Whether its call has lasted from one look to the next, and still does.
+    private boolean isInLongCall() {
+        return looks > 0 && guard.call() == call;
     }
 
     private static long limitNs(StackTraceElement[] stack, Limits limits) {
@@ -175,9 +204,10 @@ final class CallWatch {
             return;
         }
         String why = "it had run for " + spentNs / 1_000_000 + " ms";
-        if (!isGivenUp && (isAsleep || Helpers.areAwaitedIn(stack))) {
-            // Any sleep may be a wait for other threads. No stop reaches those, and another input may be holding them.
-            giveUp(why + ", and was asleep or waiting for other threads", stack, false, true);
+        if (!isGivenUp && stoppedAtNs == Long.MAX_VALUE) {
+            // Even a busy loop may be a wait for other threads. No stop reaches those, and later calls would need them.
+            boolean waits = isAsleep || Helpers.areAwaitedIn(stack);
+            report(waits ? why + ", and was asleep or waiting for other threads" : why, stack, !waits, true);
         }
         if (!isReplaced) {
             stop(thread, new LimitExceeded(why), () -> true);

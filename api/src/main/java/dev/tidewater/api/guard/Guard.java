@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /// out. Both [#enter] and [#leave] belong inside a `try` that catches everything, and whose handler leaves again.
 public final class Guard {
     private static final ThreadLocal<Guard> OWN = ThreadLocal.withInitial(() -> Watchdog.watch(new Guard()));
-    private static final long TIMED_LATELY_NS = 2_000_000_000L;
+    static final long TIMED_LATELY_NS = 2_000_000_000L;
 
     /// Odd during a call, and different for each.
     private final AtomicLong calls = new AtomicLong();
@@ -21,6 +21,8 @@ public final class Guard {
 
     volatile @Nullable Path status = Waits.statusOfThisThread();
     private volatile Predicate<Hang> rescuer = _ -> false;
+    /// One without members, unless the thread has joined another.
+    volatile Crew crew = new Crew();
 
     volatile Limits limits = Limits.USUAL;
     volatile @Nullable LimitExceeded stop;
@@ -59,6 +61,7 @@ public final class Guard {
     }
 
     public void enter() {
+        crew.giveWay(this);
         calls.setOpaque(calls.getPlain() + 1 | 1);
     }
 
@@ -102,6 +105,11 @@ public final class Guard {
             status = ownStatus;
             limits = before;
         }
+    }
+
+    /// Does work that makes calls, while the rest of the thread's [Crew] makes none.
+    public <T extends @Nullable Object> T alone(Supplier<T> work) {
+        return crew.alone(this, work);
     }
 
     /// Gives a part of a call a stack of its own. Returns what it threw, or null.

@@ -31,6 +31,10 @@ final class Watchdog {
         return WATCHES.stream().anyMatch(watch -> watch.follows(threadId));
     }
 
+    static List<CallWatch> watches() {
+        return WATCHES;
+    }
+
     private static void run() {
         while (true) {
             try {

@@ -2,7 +2,6 @@ package dev.tidewater.api.guard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
@@ -133,19 +132,46 @@ class GuardTest {
         }
     }
 
+    /// It may be polling a task, or have left one behind.
     @Test
-    @KnownBug(id = "feeds-3", failsWith = "the call has ended")
-    void norDoesOneThatPollsWithoutSleeping() throws Exception {
-        norDoesAWaitForAnyOtherThread(task -> {
-            while (!task.isDone()) {
-                Thread.onSpinWait();
-            }
-        });
+    void aLoopOnTheCallsOwnThreadCostsTheProcessToo() throws Exception {
+        AtomicBoolean isOver = new AtomicBoolean();
+        try {
+            Hang hang = hangOf(() -> spinUntil(isOver), SHORT).get();
+
+            assertThat(hang.isOwnDoing()).isTrue();
+            assertThat(hang.isCrowded()).isFalse();
+        } finally {
+            isOver.set(true);
+        }
     }
 
     @Test
-    void aLoopOnTheCallsOwnThreadCostsNoProcess() {
-        assertThatThrownBy(() -> hangOf(GuardTest::halveZero, SHORT).get()).hasRootCauseMessage("the call has ended");
+    void everyLongCallOfACrewIsReportedWithOneThatHangs() throws Exception {
+        Crew crew = new Crew();
+        AtomicBoolean isOver = new AtomicBoolean();
+        CompletableFuture<Boolean> hasBegun = new CompletableFuture<>();
+        Runnable slow = () -> {
+            hasBegun.complete(true);
+            spinUntil(isOver);
+        };
+        try {
+            CompletableFuture<Hang> bystander = hangOf(slow, Limits.GENEROUS, crew);
+            hasBegun.get();
+
+            assertThat(hangOf(() -> spinUntil(isOver), SHORT, crew).get().isCrowded())
+                    .isTrue();
+            assertThat(bystander.get().isCrowded()).isTrue();
+            assertThat(bystander.get().isOwnDoing()).isFalse();
+        } finally {
+            isOver.set(true);
+        }
+    }
+
+    private static void spinUntil(AtomicBoolean isOver) {
+        while (!isOver.get()) {
+            Thread.onSpinWait();
+        }
     }
 
     /// The caller's own part ends as soon as the other has begun.
@@ -213,23 +239,22 @@ class GuardTest {
     @Test
     void aLoopThatSwallowsEveryStopIsAHangOfItsOwnDoing() throws Exception {
         AtomicBoolean isOver = new AtomicBoolean();
-        Runnable spin = () -> {
-            while (!isOver.get()) {
-                Thread.onSpinWait();
-            }
-        };
-        Hang hang = hangOf(
-                        () -> {
-                            while (!isOver.get()) {
-                                try {
-                                    spin.run();
-                                } catch (Throwable _) {
-                                    // It tries again.
-                                }
-                            }
-                        },
-                        SHORT)
-                .get();
+        CompletableFuture<Hang> outlasted = new CompletableFuture<>();
+        Thread.ofPlatform().daemon().start(() -> {
+            // It declines the hang at the time limit, as a worker does whose call has met a cold cell.
+            Guard.ofThisThread().onHang(hang -> !hang.isInPool() && outlasted.complete(hang));
+            Guard.ofThisThread().runWithin(SHORT, () -> {
+                while (!isOver.get()) {
+                    try {
+                        spinUntil(isOver);
+                    } catch (Throwable _) {
+                        // It tries again.
+                    }
+                }
+            });
+            outlasted.completeExceptionally(new AssertionError("the call has ended"));
+        });
+        Hang hang = outlasted.get();
         isOver.set(true);
 
         assertThat(hang.isOwnDoing()).isTrue();
@@ -278,8 +303,13 @@ class GuardTest {
     }
 
     private static CompletableFuture<Hang> hangOf(Runnable call, Limits limits) {
+        return hangOf(call, limits, new Crew());
+    }
+
+    private static CompletableFuture<Hang> hangOf(Runnable call, Limits limits, Crew crew) {
         CompletableFuture<Hang> hang = new CompletableFuture<>();
         Thread.ofPlatform().daemon().start(() -> {
+            crew.join();
             Guard.ofThisThread().onHang(hang::complete);
             Guard.ofThisThread().runWithin(limits, call);
             hang.completeExceptionally(new AssertionError("the call has ended"));

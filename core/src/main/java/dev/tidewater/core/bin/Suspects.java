@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// The inputs of one lane that do not simply run: those that wait for a decision, and those that one has rejected.
@@ -55,6 +56,8 @@ public final class Suspects {
     private final Map<InputId, Suspect> waiting = new LinkedHashMap<>();
     private final Map<InputId, Decision> rejected = new HashMap<>();
     private final Map<InputId, Failure> hung = new HashMap<>();
+    /// All that have hung. They run alone, so that another hang is theirs.
+    private final Set<InputId> isolated = new HashSet<>();
     /// Those that have hung elsewhere, and have since got through here.
     private final Set<InputId> cleared = new HashSet<>();
     /// For each bin that has one, the time of its latest such input.
@@ -91,12 +94,12 @@ public final class Suspects {
         Suspect suspect = waiting.get(id);
         if (suspect == null) {
             Failure hang = hung.get(id);
-            return hang != null ? conclude(hang) : judge(step.guard.run(call), call);
+            return hang != null ? conclude(hang) : attempt(id, () -> judge(step.guard.run(call), call));
         }
         if (!suspect.isRetryDue) {
             return holdUp(suspect);
         }
-        Failure failure = Failure.ofGenerous(step.guard, afresh(call), step::release);
+        Failure failure = attempt(id, () -> Failure.ofGenerous(step.guard, afresh(call), step::release));
         if (!step.isCold) {
             suspect.isRetryDue = false;
             if (failure == null || failure.blame() == Failure.Blame.CERTAIN) {
@@ -107,6 +110,10 @@ public final class Suspects {
             }
         }
         return conclude(failure);
+    }
+
+    private <T> @Nullable T attempt(InputId id, Supplier<@Nullable T> calls) {
+        return isolated.contains(id) ? step.guard.<@Nullable T>alone(calls) : calls.get();
     }
 
     /// Takes what the step's first call threw, or null. Returns why it is rejected, or null.
@@ -216,9 +223,13 @@ public final class Suspects {
     /// Has the inputs that a worker is not to run become suspects, and keeps rehearsals from all that have hung.
     public void heed(HungCalls calls, String worker, Rejections rejections) {
         hung.clear();
+        isolated.clear();
         cleared.retainAll(calls.all().stream().map(HungCall::input).toList());
         for (HungCall call : calls.all()) {
             watch(call.bin(), call.timeMs() + (call.input() == null ? UNREHEARSED_MS : 0));
+            if (call.input() != null) {
+                isolated.add(call.input());
+            }
             Failure.Blame blame = calls.blame(call, worker, rejections);
             if (call.input() != null && !cleared.contains(call.input()) && blame != null) {
                 Failure failure = call.hang().failure(blame);
@@ -236,6 +247,10 @@ public final class Suspects {
         long call = step.call;
         if (!step.guard.isIn(call)) {
             return null;
+        }
+        if (step.isCold && hang.isOwnDoing() && hang.isInPool()) {
+            return null; // It may be trying a cold cell again and again, as it would in any new process. A stop will
+            // do.
         }
         ByteWriter itsCause = new ByteWriter();
         step.cause.accept(itsCause);

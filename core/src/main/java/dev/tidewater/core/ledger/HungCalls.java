@@ -1,6 +1,7 @@
 package dev.tidewater.core.ledger;
 
 import dev.tidewater.api.guard.Failure;
+import dev.tidewater.api.guard.Hang;
 import dev.tidewater.api.guard.InputId;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,8 @@ public final class HungCalls {
 
     private static final int KEPT = 32;
     private static final int WITNESSES_TO_BLAME = 2;
-    /// A bin comes back to one worker only if there is no other. After so many hangs its other bins go on.
+    /// A bin comes back to one worker only if there is no other. After so many hangs that only another worker could
+    /// decide, its other bins go on.
     private static final int PROCESSES_TO_SET_ASIDE = 3;
 
     private final List<HungCall> calls = new ArrayList<>();
@@ -42,17 +44,20 @@ public final class HungCalls {
                 .toList();
     }
 
-    /// Whether its input is at fault. Any number of waits on one worker may be its machine's doing, and a wait on
-    /// another input proves nothing against this one. A busy pool is only its process's.
+    /// Whether its input is at fault, which only a call that ran alone can show. Any number of waits on one worker may
+    /// be its machine's doing, and a wait on another input proves nothing against this one. A busy pool is only its
+    /// process's, so there any second process will do.
     public boolean isProven(HungCall call) {
+        Hang hang = call.hang();
         long witnesses = calls.stream()
                 .filter(other -> call.input() != null && call.input().equals(other.input()))
-                .map(other -> call.hang().isInPool() && other.hang().isInPool()
+                .filter(other -> hang.isInPool() || !other.hang().isCrowded())
+                .map(other -> hang.isInPool() && other.hang().isInPool()
                         ? other.writer().toString()
                         : other.writer().worker())
                 .distinct()
                 .count();
-        return call.hang().isOwnDoing() || witnesses >= WITNESSES_TO_BLAME;
+        return !hang.isCrowded() && (hang.isOwnDoing() || witnesses >= WITNESSES_TO_BLAME);
     }
 
     /// Whose fault a worker takes the call for without running its input, or null if it has to run that. If another
@@ -66,6 +71,7 @@ public final class HungCalls {
         }
         long tries = relatedTo(call).stream()
                 .filter(other -> other.writer().worker().equals(worker))
+                .filter(other -> !other.hang().isCrowded() && !other.hang().isInPool())
                 .count();
         boolean hasTriedEnough = call.writer().worker().equals(worker) && tries >= PROCESSES_TO_SET_ASIDE;
         return hasTriedEnough ? Failure.Blame.MACHINE : null;

@@ -63,7 +63,7 @@ class HungCallsTest {
 
     @Test
     void aWaitForABusyPoolIsBlamedOnItsInputInASecondProcessOfTheSameWorker() {
-        Hang inPool = new Hang("", "join", "", false, true);
+        Hang inPool = new Hang("", "join", "", false, true, false);
         HungCall first = hang(1, "a", 0, inPool, 5);
         assertThat(calls.blame(first, "a", rejections)).isNull();
 
@@ -72,17 +72,28 @@ class HungCallsTest {
     }
 
     @Test
-    @KnownBug(id = "plain-3", failsWith = "the blame of an input that never ran alone")
-    void aWaitForAPoolProvesNothingWhileAnotherInputIsStuckInItToo() {
-        Hang inPool = new Hang("", "join", "", false, true);
-        HungCall good = hang(1, "a", 0, inPool, 5);
-        hang(2, "a", 0, inPool, 6);
-        hang(3, "a", 20_000, inPool, 5);
-        hang(4, "a", 20_000, inPool, 6);
+    void aWaitForAPoolProvesNothingUntilItsInputHasHungAlone() {
+        Hang crowded = new Hang("", "join", "", false, true, true);
+        for (int process = 0; process < 4; process++) {
+            hang(2L * process, "worker-" + process % 2, 0, crowded, 5);
+            hang(2L * process + 1, "worker-" + process % 2, 0, crowded, 6);
+        }
+        HungCall alone = hang(8, "worker-0", 0, new Hang("", "join", "", false, true, false), 6);
 
-        assertThat(calls.blame(good, "a", rejections))
-                .as("the blame of an input that never ran alone")
-                .isNull();
+        assertThat(calls.all())
+                .filteredOn(call -> calls.blame(call, "worker-0", rejections) != null)
+                .containsExactly(alone);
+        assertThat(calls.blame(alone, "worker-0", rejections)).isEqualTo(Failure.Blame.LIKELY);
+    }
+
+    @Test
+    void norDoesALoopOrAWaitInNativeCodeBesideAnotherLongCall() {
+        HungCall loop = hang(1, "a", 0, new Hang("", "poll", "", true, true, true), 6);
+        hang(2, "a", 0, new Hang("", "read", "", false, false, true), 5);
+        HungCall read = hang(3, "b", 0, "read");
+
+        assertThat(calls.blame(loop, "a", rejections)).isNull();
+        assertThat(calls.blame(read, "a", rejections)).isNull();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.tidewater.node.worker;
 
 import dev.tidewater.api.graph.JobEnvironment;
+import dev.tidewater.api.guard.Crew;
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Site;
@@ -40,6 +41,7 @@ final class EventLoop implements Runnable {
             KafkaConfig kafka,
             StateHost state,
             LinkClient links,
+            Crew crew,
             HangReport hangs,
             CpuWatch cpu) {}
 
@@ -57,6 +59,7 @@ final class EventLoop implements Runnable {
 
     @Override
     public void run() {
+        shared.crew.join();
         for (boolean isFirst = true; !leaving; isFirst = false) {
             long startNs = System.nanoTime();
             runWriter(isFirst);

@@ -8,18 +8,23 @@ import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.node.Restart;
 import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Tells a lane's ledger of a call that hangs, and then restarts the process. Only the first is recorded, since any
-/// other may be waiting for that one, and the ledger counts each record as a process.
+/// Tells the lanes' ledgers of the calls that hang, and then restarts the process. They are reported together, and one
+/// that comes too late only has to hang again.
 final class HangReport {
     private static final Logger LOG = LoggerFactory.getLogger(HangReport.class);
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+    private record Entry(Partition ledger, LedgerRecord.Hung record) {}
+
+    private final Queue<Entry> unwritten = new ConcurrentLinkedQueue<>();
     private final KafkaConfig kafka;
     private final Restart restart;
     private final AtomicBoolean hasBegun = new AtomicBoolean();
@@ -31,31 +36,37 @@ final class HangReport {
 
     /// @param ledger null if the record may not be written
     void begin(@Nullable Partition ledger, LedgerRecord.Hung record) {
+        if (ledger != null) {
+            unwritten.add(new Entry(ledger, record));
+        }
         if (!hasBegun.getAndSet(true)) {
-            Thread.ofPlatform().name("restart").start(() -> finish(ledger, record));
+            Thread.ofPlatform().name("restart").start(() -> finish(record));
         }
     }
 
-    private void finish(@Nullable Partition ledger, LedgerRecord.Hung record) {
+    private void finish(LedgerRecord.Hung first) {
         LOG.error(
                 "Restarting, because the job's code hangs on thread {}: {}, at\n{}",
-                record.call().writer().thread(),
-                record.call().hang().why(),
-                record.call().hang().stack().replaceAll("(?m)^", "\t"));
+                first.call().writer().thread(),
+                first.call().hang().why(),
+                first.call().hang().stack().replaceAll("(?m)^", "\t"));
         try {
-            if (ledger != null) {
-                append(ledger, record);
+            if (!unwritten.isEmpty()) {
+                append();
             }
         } finally {
             restart.now();
         }
     }
 
-    private void append(Partition ledger, LedgerRecord.Hung record) {
+    private void append() {
         try (KafkaLog log = KafkaLog.open(kafka, PATIENCE)) {
-            Appender appender = log.appender(ledger);
-            LedgerCodec.append(appender, record);
-            log.await("the record of a hang", PATIENCE, () -> appender.acknowledged() > 0);
+            for (Entry entry; (entry = unwritten.poll()) != null; ) {
+                Appender appender = log.appender(entry.ledger());
+                long before = appender.acknowledged();
+                LedgerCodec.append(appender, entry.record());
+                log.await("the record of a hang", PATIENCE, () -> appender.acknowledged() > before);
+            }
         } catch (KafkaException e) {
             LOG.warn("The next owner will have to find that out for itself: {}", e.getMessage());
         }

@@ -1,5 +1,6 @@
 package dev.tidewater.node.worker;
 
+import dev.tidewater.api.guard.Crew;
 import dev.tidewater.api.guard.Limits;
 import dev.tidewater.core.model.Site;
 import dev.tidewater.core.worker.context.WorkerSettings;
@@ -63,6 +64,7 @@ public final class WorkerNode {
                         Tls.client(config),
                         Token.of(config),
                         cluster.job().id()),
+                new Crew(),
                 new HangReport(cluster.kafka(), restart),
                 CpuWatch.start(memory.threads()));
         MemoryWatch.start(memory, shared.state());

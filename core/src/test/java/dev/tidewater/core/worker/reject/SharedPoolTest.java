@@ -1,0 +1,197 @@
+package dev.tidewater.core.worker.reject;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Params;
+import dev.tidewater.api.guard.Crew;
+import dev.tidewater.api.guard.Guard;
+import dev.tidewater.api.guard.ShortLimits;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.log.MemoryLog;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.worker.WorkerRig;
+import dev.tidewater.testing.KnownBug;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// One worker with a thread for each lane, under the real watchdog. A hang replaces its job, pool and threads.
+class SharedPoolTest {
+    private static final int MOST_PROCESSES = 12;
+
+    private final List<String> output = new CopyOnWriteArrayList<>();
+    private final List<String> rejects = new CopyOnWriteArrayList<>();
+    private long writers;
+
+    private record Lane(List<String> inputs, List<LedgerRecord.Hung> hangs) {}
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyTheInputsThatLoopAreRejectedThoughGoodOnesWaitBesideThem(boolean polls) throws Exception {
+        run(polls, "good-1", "good-2", "bad-1", "bad-2");
+
+        assertThat(rejects).containsExactlyInAnyOrder("bad-1", "bad-2");
+        assertThat(output).containsExactlyInAnyOrder("good-1", "good-2");
+    }
+
+    @Test
+    void norIsALaterOneThatPollsWithoutSleeping() throws Exception {
+        run(true, "bad good");
+
+        assertThat(rejects).containsExactly("bad");
+        assertThat(output).containsExactly("good");
+    }
+
+    @Test
+    void aCallThatRunsTooLongLeavesNothingInTheJobsFields() throws Exception {
+        run(false, "spins good");
+
+        assertThat(rejects).containsExactly("spins");
+        assertThat(output).containsExactly("good");
+    }
+
+    @Test
+    @KnownBug(id = "feeds-3", failsWith = "the rejects behind a forgotten loop")
+    void anInputIsNotRejectedForALoopThatAnEarlierCallHasReturnedFrom() throws Exception {
+        run(false, "forgets good");
+
+        assertThat(rejects).as("the rejects behind a forgotten loop").doesNotContain("good");
+    }
+
+    /// @param inputs those of each lane, with spaces between them
+    private void run(boolean polls, String... inputs) throws Exception {
+        List<Lane> open = new CopyOnWriteArrayList<>(Stream.of(inputs)
+                .map(text -> new Lane(List.of(text.split(" ")), new CopyOnWriteArrayList<>()))
+                .toList());
+        for (int process = 0; process < MOST_PROCESSES && !open.isEmpty(); process++) {
+            try (Pooled job = new Pooled(polls)) {
+                Crew crew = new Crew();
+                List<FutureTask<Boolean>> threads = new ArrayList<>();
+                for (Lane lane : open) {
+                    Writer writer = new Writer(++writers, "only", threads.size());
+                    threads.add(new FutureTask<>(() -> {
+                        crew.join();
+                        return decide(lane, job, writer) && open.remove(lane);
+                    }));
+                }
+                threads.forEach(Thread.ofPlatform().daemon()::start);
+                for (FutureTask<Boolean> thread : threads) {
+                    thread.get();
+                }
+            }
+        }
+        assertThat(open).as("the undecided lanes").isEmpty();
+    }
+
+    /// Returns false if the process has ended first.
+    private boolean decide(Lane lane, Pooled job, Writer writer) {
+        WorkerRig rig = new WorkerRig(job, writer, new MemoryLog.Topics());
+        ShortLimits.applyToThisThread();
+        Guard.ofThisThread()
+                .onHang(hang -> rig.worker.report(hang, (_, record) -> {
+                    lane.hangs.add(record);
+                    job.end.completeOnTimeout(true, 100, MILLISECONDS);
+                }));
+        lane.hangs.forEach(rig::record);
+        rig.assign(1, writer, Tenure.AT_ONCE);
+        rig.time.wallMs = 10;
+        for (String input : lane.inputs) {
+            Slice text = Slice.of(input.getBytes(UTF_8));
+            rig.log.appender(rig.layout.stage(0).partition(0)).append(text, text);
+        }
+        if (lane.inputs.getFirst().startsWith("bad")) {
+            pause(200); // The good calls begin first, and so are the first to pass their limit.
+        }
+        rig.work();
+        if (job.end.isDone()) {
+            return false;
+        }
+        output.addAll(rig.values("out"));
+        rejects.addAll(rig.values("pooled.rejects"));
+        return true;
+    }
+
+    private static void pause(long ms) {
+        new CompletableFuture<>().completeOnTimeout(true, ms, MILLISECONDS).join();
+    }
+
+    /// Passes each value through a pool of one thread, and through a buffer that is empty after every call that ends.
+    private static final class Pooled implements Job, AutoCloseable {
+        /// Of the process, which ends every loop.
+        final CompletableFuture<Boolean> end = new CompletableFuture<>();
+
+        private final ExecutorService pool = Executors.newSingleThreadExecutor();
+        private final ThreadLocal<StringBuilder> buffers = ThreadLocal.withInitial(StringBuilder::new);
+        private final boolean polls;
+
+        Pooled(boolean polls) {
+            this.polls = polls;
+        }
+
+        @Override
+        public String name() {
+            return "pooled";
+        }
+
+        @Override
+        public void define(Flow flow, Params params) {
+            flow.source("in", Codecs.strings(), Codecs.strings())
+                    .map(this::pass)
+                    .sink("out", Codecs.strings());
+        }
+
+        private String pass(String value) {
+            StringBuilder buffer = buffers.get().append(value);
+            switch (value.split("-", -1)[0]) {
+                case "bad" -> await(CompletableFuture.runAsync(() -> spinUntil(end), pool));
+                case "forgets" -> pool.execute(() -> spinUntil(end));
+                case "spins" -> spinUntil(end);
+                default -> {
+                    pause(400);
+                    await(CompletableFuture.runAsync(() -> {}, pool));
+                }
+            }
+            String result = buffer.toString();
+            buffer.setLength(0);
+            return result;
+        }
+
+        private void await(CompletableFuture<?> task) {
+            if (polls) {
+                spinUntil(task);
+            }
+            task.join();
+        }
+
+        /// No frame of a future is on its stack, to show that it waits.
+        private static void spinUntil(CompletableFuture<?> task) {
+            AtomicBoolean isDone = new AtomicBoolean();
+            var _ = task.thenRun(() -> isDone.set(true));
+            while (!isDone.get()) {
+                Thread.onSpinWait();
+            }
+        }
+
+        @Override
+        public void close() {
+            end.complete(true);
+            pool.close();
+        }
+    }
+}
