@@ -17,7 +17,6 @@ import com.fasterxml.jackson.annotation.OptBoolean;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonPOJOBuilder;
 import dev.tidewater.api.graph.Rules;
-import dev.tidewater.testing.KnownBug;
 import java.math.BigDecimal;
 import java.sql.Timestamp;
 import java.time.DayOfWeek;
@@ -371,10 +370,23 @@ class JsonExactlyTest {
             @JsonFormat(pattern = "yyyy-MM-dd'T'HH:mm:ssX") Date at) {}
 
     @Test
-    @KnownBug(id = "plain-4", failsWith = "is no Date")
     void anOffsetOfWholeHoursFitsASingleX() {
-        String at = "{'at':'1970-01-01T01:00:01+01:00'}";
-        assertThat(read(Zoned.class, at).at).hasTime(1000);
+        for (String time : List.of(
+                "1970-01-01T01:00:01+01:00",
+                "1970-01-01T01:00:01+0100",
+                "1970-01-01T01:00:01+01",
+                "1970-01-01T00:00:01+00:00",
+                "1970-01-01T00:00:01Z",
+                "1969-12-31T19:00:01-05:00")) {
+            assertThat(read(Zoned.class, "{'at':'" + time + "'}").at).as(time).hasTime(1000);
+        }
+    }
+
+    @Test
+    void aSingleXDropsNothingElse() {
+        for (String offset : List.of("+05:30", "+0530", "+01:00:30", "+01:00 PM", "+01:0", "+01000", "Z00", "Z:00")) {
+            refused(() -> read(Zoned.class, "{'at':'1970-01-01T01:00:01" + offset + "'}"), "is no Date");
+        }
     }
 
     record Fine(

@@ -25,6 +25,9 @@ record DateTexts(String pattern, Locale locale) {
     /// So is `SSS`, which would take `.5` for 5 milliseconds.
     private static final Pattern SHORT_FRACTION = Pattern.compile(":\\d\\d[.,](?!00?(?!\\d))\\d\\d?(?!\\d)");
 
+    /// A single `X` reads only an offset's hours, which are all of it if its minutes are zero.
+    private static final Pattern ZERO_MINUTES = Pattern.compile("(?<=[+-]\\d\\d):?00");
+
     static DateTexts of(JsonFormat.Value format) {
         return format.hasPattern()
                 ? new DateTexts(format.getPattern(), format.hasLocale() ? format.getLocale() : Locale.US)
@@ -44,6 +47,17 @@ record DateTexts(String pattern, Locale locale) {
         SimpleDateFormat format = new SimpleDateFormat(pattern.isEmpty() ? RFC_1123 : pattern, locale);
         format.setTimeZone(TimeZone.getTimeZone("UTC"));
         ParsePosition end = new ParsePosition(0);
-        return format.parse(text, end) != null && end.getIndex() == text.length();
+        return format.parse(text, end) != null
+                && (end.getIndex() == text.length() || leavesZeroMinutes(text, end.getIndex()));
+    }
+
+    private boolean leavesZeroMinutes(String text, int end) {
+        return pattern.endsWith("X")
+                && !pattern.endsWith("XX")
+                && ZERO_MINUTES
+                        .matcher(text)
+                        .region(end, text.length())
+                        .useTransparentBounds(true)
+                        .matches();
     }
 }
