@@ -3,6 +3,7 @@
 - **Found by** the outside check of the clients' record.
 - **How it showed.** After the release upgrade, a total that a setter adds up went 50, 10, 10, 10 instead of 50, 60, 70, 80. Nothing was rejected, and `verify` passed.
 - **Cause.** The fix of [K1-9](K1-9.md) kept a class on JSON only if a transient field was itself a JSON property. `Fields` calls no setter or creator.
-- **Fix.** `FirstStoredCodec` goes on writing JSON if there is any transient field, at any depth. It does not look for setters, since code of another class may fill the field.
-- **Cost.** More classes have K1-9's open limits, also one whose transient field is only a logger, or is added by an upgrade: linked sets and maps are sorted, and a put that would lose a private field is rejected. No stored form changes.
-- **Test.** `FirstEditionTest`: `aSetterStillWorksOutATransientField`, `aCreatorStillWorksOutATransientFieldOfAnotherClass` and `aClassWithATransientFieldRejectsAPutThatWouldLoseAnother`. All three failed before the fix.
+- **Fix.** Such a job's state stays on its old JSON ([plain-2](plain-2.md)).
+- **Failed attempt.** Keeping only classes with a transient field on JSON missed [feeds-1](feeds-1.md).
+- **Cost.** The open part of K1-9.
+- **Tests.** In `FirstEditionTest`, `aSetterStillWorksOutATransientField` and `aCreatorStillWorksOutATransientFieldOfAnotherClass`.

@@ -5,18 +5,17 @@ import static dev.tidewater.api.Jobs.obstacles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.junit.jupiter.api.Named.named;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.protobuf.StringValue;
+import dev.tidewater.api.graph.CodecFlaws;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.testing.KnownBug;
 import java.util.ArrayDeque;
-import java.util.Calendar;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,53 +28,64 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 
-/// With the fourth rules a job of 0.1.0 leaves its lossy codecs, and keeps what it has stored.
+/// With the fourth rules a job of 0.1.0 gets exact sources and sinks, and its state reads as it always has.
 class FirstEditionTest {
     static final class Mean {
         public long sum;
         private long count;
-        public LinkedHashSet<String> recent = new LinkedHashSet<>();
     }
 
-    @Test
-    void stateChangesOverWhenItIsNextPut() {
-        Codec<Mean> before = codec(3, Mean.class, Use.STORED);
-        Codec<Mean> after = codec(Rules.FOURTH, Mean.class, Use.STORED);
-        Mean mean = Codecs.decode(after, "{\"recent\":[\"b\"],\"sum\":60}".getBytes(UTF_8));
-        mean.count = 3;
-        mean.recent.add("a");
-        for (Codec<Mean> reader : List.of(after, before)) {
-            Mean back = Codecs.decode(reader, Codecs.encode(after, mean));
-            assertThat(back.sum / back.count).isEqualTo(20);
-            assertThat(back.recent).containsExactly("b", "a");
-        }
-        assertThat(Codecs.encode(before, mean)).asString(UTF_8).isEqualTo("{\"recent\":[\"a\",\"b\"],\"sum\":60}");
-    }
-
-    static final class Renamed {
+    static final class KeptMean {
         public long sum;
 
-        @SuppressWarnings("UnusedVariable")
-        private long number;
+        @JsonProperty
+        private Long count = 0L;
+    }
 
-        public LinkedHashSet<String> recent = new LinkedHashSet<>();
+    static final class CachedMean {
+        public long sum;
+        transient long count;
     }
 
     @Test
-    void anUpgradeMustFitTheFieldsToo() {
-        Graph old = FirstEdition.under(3, () -> holding(Codecs.json(Mean.class)));
-        assertThat(obstacles(old, FirstEdition.under(Rules.FOURTH, () -> holding(Codecs.json(Mean.class)))))
-                .isEmpty();
-        assertThat(obstacles(old, FirstEdition.under(Rules.FOURTH, () -> holding(Codecs.json(Renamed.class)))))
-                .anyMatch(obstacle -> obstacle.contains("has lost count"));
+    @KnownBug(id = "K1-9", failsWith = "the private count")
+    void aPrivateCounterIsKept() {
+        Mean mean = new Mean();
+        mean.count = 3;
+        assertThat(putAndGet(Mean.class, mean).count).as("the private count").isEqualTo(3);
+    }
+
+    @Test
+    void aFieldThatIsResetIsNamedUntilAnUpgradeSaysWhatItIs() {
+        assertThat(CodecFlaws.resetFieldsIn(jobWith(Mean.class)))
+                .singleElement()
+                .asString()
+                .contains(
+                        "state 's' of operator 'p'",
+                        "[count] of " + Mean.class.getName(),
+                        "transient",
+                        "@JsonProperty");
+        for (Class<?> settled : List.of(KeptMean.class, CachedMean.class)) {
+            assertThat(obstacles(jobWith(Mean.class), jobWith(settled))).isEmpty();
+            assertThat(CodecFlaws.resetFieldsIn(jobWith(settled))).isEmpty();
+        }
+        KeptMean mean = Codecs.decode(codec(Rules.FOURTH, KeptMean.class, Use.STORED), "{\"sum\":60}".getBytes(UTF_8));
+        mean.count += 3;
+        KeptMean back = putAndGet(KeptMean.class, mean);
+        assertThat(back.sum / back.count).isEqualTo(20);
+    }
+
+    @Test
+    void anUpgradeCannotBringSuchAField() {
+        assertThat(obstacles(jobWith(CachedMean.class), jobWith(Mean.class)))
+                .anyMatch(obstacle -> obstacle.contains("JSON would drop [count]"));
+    }
+
+    private static Graph jobWith(Class<?> state) {
+        return FirstEdition.under(Rules.FOURTH, () -> holding(Codecs.json(state)));
     }
 
     static final class Packed {
@@ -142,7 +152,6 @@ class FirstEditionTest {
     static final class Player {
         public String name = "";
         public long score;
-        long bonus;
     }
 
     static final class Board {
@@ -150,7 +159,6 @@ class FirstEditionTest {
         private Set<String> tags = Set.of();
         public Set<Player> banned = new HashSet<>();
         public Map<String, Long> games = new HashMap<>();
-        public Object extra = "";
 
         public Queue<Player> getBest() {
             return best;
@@ -200,46 +208,34 @@ class FirstEditionTest {
         assertThat(back.tags).containsExactly("go");
     }
 
-    static Stream<Named<Consumer<Board>>> changesThatJsonWouldLose() {
-        return Stream.of(
-                named("a private field in a queue", board -> board.best.element().bonus = 1),
-                named(
-                        "a private field in a set",
-                        board -> board.banned.iterator().next().bonus = 1),
-                named("a number's class", board -> board.extra = 1L),
-                named("a linked set", board -> board.banned = new LinkedHashSet<>(board.banned)),
-                named("a linked map's order", board -> {
-                    board.games = new LinkedHashMap<>(Map.of("go", 2L));
-                    board.games.put("chess", 1L);
-                }),
-                named("a sorted map", board -> board.games = new TreeMap<>(board.games)),
-                named("another comparator", board -> board.tags = new TreeSet<>(Comparator.comparing(String::strip))),
-                named("a bound", board -> board.best = new ArrayBlockingQueue<>(1)));
+    record Counts(Map<String, Long> byName) {}
+
+    @Test
+    void aMapWithAComparatorThatTheJobMakesAnewIsAccepted() {
+        Map<String, Long> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        byName.putAll(Map.of("ana", 1L, "Bo", 2L));
+        assertThat(putAndGet(Counts.class, new Counts(byName)).byName).isEqualTo(Map.of("ana", 1L, "Bo", 2L));
     }
 
-    @ParameterizedTest
-    @MethodSource("changesThatJsonWouldLose")
-    void aValueThatNeitherWayKeepsIsRejected(Consumer<Board> change) {
-        Codec<Board> codec = codec(Rules.FOURTH, Board.class, Use.STORED);
-        Board board = board();
-        assertThat(Codecs.encode(codec, board)).isEqualTo(Codecs.encode(codec(3, Board.class, Use.STORED), board));
-        change.accept(board);
-        assertThatIllegalArgumentException()
-                .isThrownBy(() -> Codecs.encode(codec, board))
-                .withMessageContaining("cannot be stored");
+    @Test
+    void aMapStillComesBackSorted() {
+        Counts counts = putAndGet(Counts.class, new Counts(new LinkedHashMap<>(Map.of("tea", 1L))));
+        counts.byName.put("bread", 2L);
+        assertThat(putAndGet(Counts.class, counts).byName.keySet()).containsExactly("bread", "tea");
+    }
+
+    record Bag(Map<String, Object> things) {}
+
+    record Item(String name) {}
+
+    @Test
+    void aRecordInAPlaceDeclaredObjectStillComesBackAsAMap() {
+        assertThat(putAndGet(Bag.class, new Bag(Map.of("item", new Item("tea"), "n", 1L))).things)
+                .isEqualTo(Map.of("item", Map.of("name", "tea"), "n", 1));
     }
 
     static final class Names {
         public Set<String> all = new HashSet<>();
-    }
-
-    @Test
-    void aComparatorThatNothingRestoresIsRejected() {
-        Names names = new Names();
-        names.all = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-        assertThatIllegalArgumentException()
-                .isThrownBy(() -> Codecs.encode(codec(Rules.FOURTH, Names.class, Use.STORED), names))
-                .withMessageContaining("comparator cannot be stored");
     }
 
     static final class Word {
@@ -386,15 +382,6 @@ class FirstEditionTest {
     }
 
     @Test
-    void aComparatorThatNothingRestoresIsRejectedBesideAParentLinkToo() {
-        Trip trip = new Trip();
-        trip.setStops(List.of(new Stop()));
-        trip.visits = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-        assertThatIllegalArgumentException().isThrownBy(() -> putAndGet(Trip.class, trip));
-    }
-
-    @Test
-    @KnownBug(id = "plain-1", failsWith = "cannot be stored")
     void aMapBesideAComparatorTakesKeysInAnyOrder() {
         Board board = putAndGet(Board.class, board());
         board.games.put("bridge", 3L);
@@ -414,7 +401,6 @@ class FirstEditionTest {
     }
 
     @Test
-    @KnownBug(id = "plain-2", failsWith = "the sum after the release upgrade")
     void aPrivateCacheDoesNotGoStale() {
         Memo memo = new Memo();
         memo.all = List.of(1L);
@@ -428,7 +414,6 @@ class FirstEditionTest {
     }
 
     @Test
-    @KnownBug(id = "plain-2", failsWith = "the order after the release upgrade")
     void aHashedSetComesBackInTheOrderThatItDid() {
         Names names = new Names();
         names.all.addAll(List.of("bread", "milk", "tea"));
@@ -437,6 +422,18 @@ class FirstEditionTest {
         assertThat(putAndGet(Names.class, names).all)
                 .as("the order after the release upgrade")
                 .containsExactly("tea", "bread", "milk");
+    }
+
+    @Test
+    void soDoesOneFromASource() {
+        byte[] input = "{\"all\":[\"bread\",\"milk\",\"tea\"]}".getBytes(UTF_8);
+        for (int rules : List.of(3, Rules.FOURTH)) {
+            assertThat(Codecs.decode(codec(rules, Names.class, Use.SOURCE), input).all)
+                    .containsExactly("tea", "bread", "milk");
+        }
+        assertThat(Codecs.decode(Codecs.json(Names.class).forUse(Use.SOURCE), input).all)
+                .as("in a new job")
+                .containsExactly("bread", "milk", "tea");
     }
 
     static final class Lazy {
@@ -449,72 +446,12 @@ class FirstEditionTest {
         Lazy lazy = new Lazy();
         lazy.players = List.of(player("ana", 1));
         lazy.found = lazy.players.getFirst();
-        assertThatIllegalArgumentException()
-                .isThrownBy(() -> putAndGet(Lazy.class, lazy))
-                .withMessageContaining("field 'found' of Lazy");
-    }
-
-    static final class Plain {
-        private Set<String> recent = Set.of();
-        private long count;
-
-        public Set<String> getRecent() {
-            return recent;
-        }
-
-        public void setRecent(Set<String> recent) {
-            this.recent = recent;
-        }
-    }
-
-    static final class Plains {
-        public final Map<String, List<Plain>> all;
-        public final long since;
-
-        @JsonCreator
-        Plains(@JsonProperty("since") long since, @JsonProperty("all") Map<String, List<Plain>> all) {
-            this.all = all;
-            this.since = since;
-        }
-    }
-
-    record Shelf(Plains plains) {}
-
-    @Test
-    void accessorsThatOnlyCopyDoNotKeepAClassOnJson() {
-        Plain plain = new Plain();
-        plain.setRecent(new LinkedHashSet<>(List.of("b", "a")));
-        plain.count = 3;
-        Plain back = putAndGet(Shelf.class, new Shelf(new Plains(1, Map.of("k", List.of(plain)))))
-                .plains
-                .all
-                .get("k")
-                .getFirst();
-        assertThat(back.recent).containsExactly("b", "a");
-        assertThat(back.count).isEqualTo(3);
+        assertThat(putAndGet(Lazy.class, lazy).found).isNull();
     }
 
     private static <T> T putAndGet(Class<T> type, T value) {
         Codec<T> codec = codec(Rules.FOURTH, type, Use.STORED);
         return Codecs.decode(codec, Codecs.encode(codec, value));
-    }
-
-    static final class Cached {
-        transient String shown = "";
-        public long sum;
-        long count;
-    }
-
-    @Test
-    void aClassWithATransientFieldRejectsAPutThatWouldLoseAnother() {
-        Codec<Cached> codec = codec(Rules.FOURTH, Cached.class, Use.STORED);
-        Cached cached = new Cached();
-        cached.shown = "0";
-        assertThat(Codecs.decode(codec, Codecs.encode(codec, cached)).shown).isEmpty();
-        cached.count = 3;
-        assertThatIllegalArgumentException()
-                .isThrownBy(() -> Codecs.encode(codec, cached))
-                .withMessageContaining("field 'count' of Cached");
     }
 
     record Level(byte level, LinkedHashSet<String> recent) {}
@@ -538,52 +475,25 @@ class FirstEditionTest {
         assertThatIllegalArgumentException().isThrownBy(() -> Codecs.encode(text, StringValue.of("\ud800")));
     }
 
-    static final class Dated {
-        public Calendar since;
-        private long count;
-    }
-
-    @Test
-    @KnownBug(id = "K1-9", failsWith = "field 'count' of Dated would not come back")
-    void aClassThatHasToStayJsonLosesNothing() {
-        Codec<Dated> codec = codec(Rules.FOURTH, Dated.class, Use.STORED);
-        Dated dated = new Dated();
-        dated.count = 3;
-        assertThat(Codecs.decode(codec, Codecs.encode(codec, dated)).count)
-                .as("the private count")
-                .isEqualTo(3);
-    }
-
-    record Diary(Map<String, List<Dated>> pages) {}
-
-    @Test
-    void aClassThatHasToStayJsonRejectsAPutThatWouldLoseAField() {
-        Dated dated = new Dated();
-        dated.since = Calendar.getInstance();
-        Diary diary = new Diary(Map.of("a", List.of(dated)));
-        Codec<Diary> before = codec(3, Diary.class, Use.STORED);
-        Codec<Diary> after = codec(Rules.FOURTH, Diary.class, Use.STORED);
-        assertThat(Codecs.encode(after, diary)).isEqualTo(Codecs.encode(before, diary));
-
-        dated.count = 3;
-
-        assertThatIllegalArgumentException()
-                .isThrownBy(() -> Codecs.encode(after, diary))
-                .withMessageContaining("field 'count' of Dated");
-        assertThat(Codecs.decode(after, Codecs.encode(before, diary)).pages.get("a"))
-                .allMatch(back -> back.count == 0);
-    }
-
-    record Visits(Calendar since, LinkedHashSet<String> recent) {}
+    record Visits(LinkedHashSet<String> recent) {}
 
     @Test
     @KnownBug(id = "K1-9", failsWith = "the order of the linked set")
-    void aClassThatHasToStayJsonKeepsItsOrder() {
-        Codec<Visits> codec = codec(Rules.FOURTH, Visits.class, Use.STORED);
-        Visits visits = new Visits(null, new LinkedHashSet<>(List.of("b", "a")));
-        assertThat(Codecs.decode(codec, Codecs.encode(codec, visits)).recent)
+    void aLinkedSetKeepsItsOrder() {
+        assertThat(putAndGet(Visits.class, new Visits(new LinkedHashSet<>(List.of("b", "a")))).recent)
                 .as("the order of the linked set")
                 .containsExactly("b", "a");
+    }
+
+    @Test
+    @KnownBug(id = "K1-9", failsWith = "the comparator of the set")
+    void aSortedSetKeepsItsComparator() {
+        Names names = new Names();
+        names.all = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        names.all.add("tea");
+        assertThat(putAndGet(Names.class, names).all.contains("TEA"))
+                .as("the comparator of the set")
+                .isTrue();
     }
 
     private static <T> Codec<T> codec(int rules, Class<T> type, Use use) {

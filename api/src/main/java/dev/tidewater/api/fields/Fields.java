@@ -1,10 +1,8 @@
 package dev.tidewater.api.fields;
 
-import com.fasterxml.jackson.databind.JavaType;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Form;
 import dev.tidewater.api.graph.Rules;
-import java.lang.reflect.Field;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -17,9 +15,6 @@ import java.util.TreeMap;
 /// Stores objects of one class so that they come back as they were: every field, each number's class and scale, and
 /// each collection's order. JSON has no way to say some of that.
 public final class Fields {
-    /// What every stored value begins with, and no JSON does.
-    public static final byte FIRST_BYTE = 1;
-
     private final Slot root;
     /// Writes as the rules before the fourth did: it drops more fields, and takes any collection.
     private final Slot earlier;
@@ -27,28 +22,13 @@ public final class Fields {
     private final Slot blind;
 
     private final boolean isExact;
-    private final List<Field> transients;
-    private final List<JavaType> types;
 
     /// @param rules the number of the [Rules] by which it writes. It reads what any have written.
     public Fields(Class<?> type, int rules) {
-        Storers storers = new Storers(true, false);
-        root = storers.slotFor(type);
-        transients = List.copyOf(storers.transients);
-        types = List.copyOf(storers.met);
+        root = new Storers(true, false).slotFor(type);
         earlier = new Storers(false, false).slotFor(type);
         blind = new Storers(true, true).slotFor(type);
         isExact = rules >= Rules.FOURTH;
-    }
-
-    /// The fields that it leaves out, at any depth.
-    public List<Field> transients() {
-        return transients;
-    }
-
-    /// All that a value may be made of.
-    public List<JavaType> types() {
-        return types;
     }
 
     /// The same by any rules. A flaw that only the later ones find is tolerated.

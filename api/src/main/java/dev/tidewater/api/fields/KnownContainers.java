@@ -1,7 +1,6 @@
 package dev.tidewater.api.fields;
 
 import java.lang.reflect.Constructor;
-import java.lang.reflect.Modifier;
 import java.util.AbstractCollection;
 import java.util.AbstractList;
 import java.util.AbstractMap;
@@ -139,15 +138,6 @@ final class KnownContainers {
                         || Objects.equals(settingOf(container), settingOf(Instances.make(constructor))));
     }
 
-    /// Whether its contents, its setting and any fields of the job's own class are all that there is to it.
-    static boolean showsItsSetting(Object container) {
-        Class<?> base = Storers.jdkBaseOf(container.getClass());
-        return isPlain(base)
-                || container instanceof BlockingQueue
-                || base == Object.class
-                || Modifier.isAbstract(base.getModifiers());
-    }
-
     /// All of the JDK's lists append, and its sorted sets and maps show their comparators.
     private static boolean isPlain(Class<?> type) {
         return PLAIN.contains(type)
@@ -157,7 +147,7 @@ final class KnownContainers {
     }
 
     /// What a constructor's argument may have given it.
-    static @Nullable Object settingOf(Object container) {
+    private static @Nullable Object settingOf(Object container) {
         return switch (container) {
             case SortedSet<?> set -> set.comparator();
             case SortedMap<?, ?> map -> map.comparator();
@@ -171,7 +161,7 @@ final class KnownContainers {
     }
 
     /// One that is unmodifiable, or a view that nothing can be added to, is no more than its contents in order.
-    static boolean cannotGrow(Object container) {
+    private static boolean cannotGrow(Object container) {
         try {
             if (container instanceof Map<?, ?> map) {
                 map.putAll(Map.of());

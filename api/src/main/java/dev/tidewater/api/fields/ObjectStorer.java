@@ -42,7 +42,6 @@ final class ObjectStorer implements Storer {
     }
 
     static Storer of(JavaType type, Storers storers) {
-        storers.met.add(type);
         Class<?> raw = type.getRawClass();
         List<String> components = raw.isRecord()
                 ? Arrays.stream(raw.getRecordComponents())
@@ -69,7 +68,6 @@ final class ObjectStorer implements Storer {
                                 "nothing would set its transient field '%s'. Give it a constructor with no arguments"
                                         .formatted(field.getName()));
                     }
-                    storers.transients.add(field);
                     continue;
                 }
                 JavaType fieldType = storers.types.resolveMemberType(field.getGenericType(), owner.getBindings());

@@ -5,14 +5,11 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.lang.reflect.Field;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// Picks the storer for each type that one class is made of.
@@ -27,12 +24,6 @@ final class Storers {
 
     /// Whether it writes by the fourth [dev.tidewater.api.graph.Rules] or later ones.
     final boolean isExact;
-
-    /// Those that it has met.
-    final List<Field> transients = new ArrayList<>();
-
-    /// The declared types that it has met, and their cases.
-    final Set<JavaType> met = new LinkedHashSet<>();
 
     /// Whether it writes a container with no order as one that was filled in sorted order. That is only to compare.
     final boolean isBlind;
@@ -67,7 +58,6 @@ final class Storers {
     }
 
     private Storer storerFor(JavaType type) {
-        met.add(type);
         Class<?> raw = type.getRawClass();
         Scalar scalar = Scalar.of(raw);
         if (scalar != null) {

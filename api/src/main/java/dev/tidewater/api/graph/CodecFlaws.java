@@ -3,9 +3,14 @@ package dev.tidewater.api.graph;
 import dev.tidewater.api.Form;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /// Finds the codecs of a job that cannot do what it uses them for.
 public final class CodecFlaws {
+    /// Flaws are known by their texts, and this is that of a state's class with fields that its JSON leaves out.
+    private static final Pattern DROPPED_FROM_STATE = Pattern.compile("(in state .*), JSON would drop (.*): add .*");
+
     private final List<Form.Flaw> found = new ArrayList<>();
 
     private CodecFlaws() {}
@@ -25,6 +30,18 @@ public final class CodecFlaws {
         if (!texts.isEmpty()) {
             throw new IllegalArgumentException(String.join("; ", texts));
         }
+    }
+
+    /// Names the fields that a job of the first [Edition] does not keep in its state, and how an upgrade settles each.
+    public static List<String> resetFieldsIn(Graph graph) {
+        return in(graph).stream()
+                .map(flaw -> DROPPED_FROM_STATE.matcher(flaw.text()))
+                .filter(Matcher::matches)
+                .map(flaw ->
+                        ("%s, each read resets %s, as it has since Tidewater 0.1.0 created this job. In an upgrade,"
+                                        + " make a cache transient, and give a field to keep @JsonProperty and a type that is not primitive")
+                                .formatted(flaw.group(1), flaw.group(2)))
+                .toList();
     }
 
     private void visit(Node node) {

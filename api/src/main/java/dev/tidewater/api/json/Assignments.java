@@ -6,23 +6,18 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.LoadInstruction;
-import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Method;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
-/// Reads from class files which fields a constructor or method works out, or only copies.
+/// Reads from class files which fields a constructor or method works out.
 final class Assignments {
     private final List<Class<?>> family;
     private final Set<String> followed = new HashSet<>();
@@ -38,31 +33,6 @@ final class Assignments {
         Assignments found = new Assignments(owner);
         found.follow(code.getDeclaringClass(), nameOf(code), descriptorOf(code));
         return found.names;
-    }
-
-    /// The fields that it returns or sets to its arguments, in the order of those. Empty if it does anything else.
-    static List<String> copiedBy(Executable code) {
-        SortedMap<Integer, String> bySlot = new TreeMap<>();
-        int slot = 0;
-        for (CodeElement element : bodyOf(code.getDeclaringClass(), nameOf(code), descriptorOf(code))) {
-            boolean onlyCopies = switch (element) {
-                case LoadInstruction load -> {
-                    slot = load.slot();
-                    yield true;
-                }
-                case FieldInstruction field ->
-                    field.opcode() == (slot == 0 ? Opcode.GETFIELD : Opcode.PUTFIELD)
-                            && bySlot.put(slot, field.name().stringValue()) == null;
-                case InvokeInstruction call ->
-                    call.owner().name().equalsString("java/lang/Object")
-                            && call.name().equalsString("<init>");
-                default -> element instanceof ReturnInstruction || !(element instanceof Instruction);
-            };
-            if (!onlyCopies) {
-                return List.of();
-            }
-        }
-        return List.copyOf(bySlot.values());
     }
 
     private static String nameOf(Executable code) {

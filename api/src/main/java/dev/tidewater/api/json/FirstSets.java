@@ -21,7 +21,11 @@ final class FirstSets extends SimpleModule {
     public void setupModule(SetupContext context) {
         addSerializer((Class) Set.class, new Sorted());
         super.setupModule(context);
-        context.addAbstractTypeResolver(new LinkedContainers(element -> hashesByIdentity(element, new HashSet<>())));
+        context.addAbstractTypeResolver(new LinkedContainers(FirstSets::hashesByIdentity));
+    }
+
+    static boolean hashesByIdentity(Class<?> type) {
+        return hashesByIdentity(type, new HashSet<>());
     }
 
     private static boolean hashesByIdentity(Class<?> type, Set<Class<?>> seen) {

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Keeps hashes out of the order of sets and maps, since they differ between processes. One is read in the order of the
@@ -37,9 +38,17 @@ import org.jspecify.annotations.Nullable;
 final class FixedOrder extends SimpleModule {
     private static final JsonFormat.Feature SORTED = JsonFormat.Feature.WRITE_SORTED_MAP_ENTRIES;
 
+    private final Predicate<Class<?>> linkedKeys;
+
+    /// @param linkedKeys picks the sets and maps that are read in the order of the JSON, by their elements' or keys'
+    /// class
+    FixedOrder(Predicate<Class<?>> linkedKeys) {
+        this.linkedKeys = linkedKeys;
+    }
+
     @Override
     public void setupModule(SetupContext context) {
-        context.addAbstractTypeResolver(new LinkedContainers(_ -> true));
+        context.addAbstractTypeResolver(new LinkedContainers(linkedKeys));
         context.configOverride(Map.class).setFormat(JsonFormat.Value.empty().withFeature(SORTED));
         context.appendAnnotationIntrospector(new NopAnnotationIntrospector() {
             @Override

@@ -11,7 +11,6 @@ import dev.tidewater.api.Form;
 import dev.tidewater.api.Unreadable;
 import dev.tidewater.api.Use;
 import dev.tidewater.api.fields.Fields;
-import dev.tidewater.api.fields.Losses;
 import dev.tidewater.api.graph.Edition;
 import dev.tidewater.api.graph.Rules;
 import java.io.IOException;
@@ -41,9 +40,6 @@ public final class JsonCodec<T> implements Codec<T> {
     private final Class<T> valueClass;
     private final Variant variant;
     private final boolean hasFirstWords;
-    /// Whether it is state or a value between stages, and rejects what would come back without a field.
-    private final boolean checksFields;
-
     private final Form form;
     private final ObjectReader reader;
     private final ObjectWriter writer;
@@ -66,15 +62,12 @@ public final class JsonCodec<T> implements Codec<T> {
         return (Codec<T>) requireNonNull(made.get(variant));
     }
 
-    /// A job of the first edition keeps to JSON for a class that [Fields] cannot store.
+    /// A job of the first edition keeps to JSON. It may rest on anything that JSON does, such as resetting a private
+    /// field or sorting a map, and no class shows whether it does.
     private static <T> Codec<T> stored(Class<T> valueClass, Variant variant) {
-        FieldsCodec<T> fields =
-                new FieldsCodec<>(new Fields(valueClass, variant.rules), use -> of(valueClass, variant.with(use)));
-        if (variant.edition == Edition.CURRENT) {
-            return fields;
-        }
-        Codec<T> json = new JsonCodec<>(valueClass, variant);
-        return fields.storedForm().flaws().isEmpty() ? FirstStoredCodec.of(json, fields, variant.rules) : json;
+        return variant.edition == Edition.FIRST
+                ? new JsonCodec<>(valueClass, variant)
+                : new FieldsCodec<>(new Fields(valueClass, variant.rules), use -> of(valueClass, variant.with(use)));
     }
 
     private JsonCodec(Class<T> valueClass, Variant variant) {
@@ -88,9 +81,9 @@ public final class JsonCodec<T> implements Codec<T> {
         form = JsonForms.of(valueClass, asked, flaws, variant.use).with(flaws.in(variant.use));
         losses = variant.use == null && !isFirst ? flaws.losses() : List.of();
         boolean isFourth = variant.rules >= Rules.FOURTH && (!isFirst || mayLeaveFirst(valueClass, variant));
-        ObjectMapper mapper = isFourth ? Mappers.FOURTH : original;
+        ObjectMapper exact = isFirst ? Mappers.FOURTH_OF_FIRST_EDITION : Mappers.FOURTH;
+        ObjectMapper mapper = isFourth ? exact : original;
         hasFirstWords = isFirst && !isFourth;
-        checksFields = variant.use == Use.STORED && variant.rules >= Rules.FOURTH;
         reader = mapper.readerFor(valueClass);
         writer = mapper.writerFor(valueClass);
     }
@@ -125,11 +118,7 @@ public final class JsonCodec<T> implements Codec<T> {
             throw new IllegalArgumentException(String.join("; ", losses));
         }
         try {
-            byte[] bytes = writer.writeValueAsBytes(value);
-            if (checksFields) {
-                Losses.checkNone(requireNonNull(value), requireNonNull(decode(bytes, 0, bytes.length)));
-            }
-            out.putBytes(bytes);
+            out.putBytes(writer.writeValueAsBytes(value));
         } catch (IOException e) {
             if (hasFirstWords) {
                 throw new UncheckedIOException(e);

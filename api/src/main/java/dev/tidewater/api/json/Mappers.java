@@ -21,6 +21,7 @@ import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import dev.tidewater.api.Nesting;
 import java.io.IOException;
 import java.util.Locale;
+import java.util.function.Predicate;
 
 /// Jackson's settings under each of the [dev.tidewater.api.graph.Rules].
 final class Mappers {
@@ -31,16 +32,27 @@ final class Mappers {
             .build();
 
     /// That of the second and third rules, which must not change either.
-    static final ObjectMapper SECOND = strict().addModule(new ExactInput(false)).build();
+    static final ObjectMapper SECOND =
+            strict(_ -> true).addModule(new ExactInput(false)).build();
 
-    static final ObjectMapper FOURTH = strict().addModule(new ExactInput(true))
-            .addModule(WholeMaps.module())
-            .addModule(WholeTimestamps.module())
-            .build();
+    static final ObjectMapper FOURTH = fourth(_ -> true);
+
+    /// For the sources and sinks of a job that began with [#FIRST], whose sets stay in the order that they were read
+    /// in.
+    static final ObjectMapper FOURTH_OF_FIRST_EDITION = fourth(FirstSets::hashesByIdentity);
 
     private Mappers() {}
 
-    private static JsonMapper.Builder strict() {
+    private static ObjectMapper fourth(Predicate<Class<?>> linkedKeys) {
+        return strict(linkedKeys)
+                .addModule(new ExactInput(true))
+                .addModule(WholeMaps.module())
+                .addModule(WholeTimestamps.module())
+                .build();
+    }
+
+    /// @param linkedKeys see [LinkedContainers]
+    private static JsonMapper.Builder strict(Predicate<Class<?>> linkedKeys) {
         return common(JsonFactory.builder()
                         .streamReadConstraints(StreamReadConstraints.builder()
                                 .maxNestingDepth(Nesting.LIMIT)
@@ -56,7 +68,7 @@ final class Mappers {
                 .defaultLeniency(false)
                 .withCoercionConfigDefaults(all -> all.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
                 .addModule(new Jdk8Module())
-                .addModule(new FixedOrder())
+                .addModule(new FixedOrder(linkedKeys))
                 .addModule(new SimpleModule("names").addKeySerializer(String.class, new WholeNames()))
                 .addModule(new Times());
     }
