@@ -56,7 +56,10 @@ final class AvroCodec<T> implements Codec<T> {
         nesting = new AvroNesting(schema);
         textClasses =
                 model instanceof SpecificData && rules >= Rules.FOURTH ? AvroTrust.textClassesOf(schema) : Set.of();
-        reader = Erasure.erase(model.createDatumReader(schema));
+        GenericData reading = model instanceof SpecificData generated && rules >= Rules.FOURTH
+                ? AvroDecimals.asDeclared(generated, schema)
+                : model;
+        reader = Erasure.erase(reading.createDatumReader(schema));
         writing = model instanceof SpecificData specific ? specific : SpecificData.get();
     }
 

@@ -5,7 +5,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.avro.specific.SpecificData;
 import org.apache.avro.util.ClassSecurityValidator;
@@ -19,7 +18,7 @@ final class AvroTrust {
     private AvroTrust() {}
 
     static synchronized void addGeneratedClassesOf(Schema schema) {
-        Set<String> names = within(schema, new HashSet<>())
+        Set<String> names = AvroParts.of(schema)
                 .filter(part -> Set.of(Schema.Type.RECORD, Schema.Type.ENUM, Schema.Type.FIXED)
                         .contains(part.getType()))
                 .map(SpecificData::getClassName)
@@ -34,7 +33,7 @@ final class AvroTrust {
 
     /// The classes that a schema has its texts and its maps' keys read as, such as `java.net.URI`.
     static Set<String> textClassesOf(Schema schema) {
-        return within(schema, new HashSet<>())
+        return AvroParts.of(schema)
                 .map(part -> switch (part.getType()) {
                     case STRING -> part.getProp(SpecificData.CLASS_PROP);
                     case MAP -> part.getProp(SpecificData.KEY_CLASS_PROP);
@@ -49,17 +48,5 @@ final class AvroTrust {
         return classes.isEmpty()
                 ? read.get()
                 : ScopedValue.where(FOR_THIS_READ, classes).call(read::get);
-    }
-
-    private static Stream<Schema> within(Schema schema, Set<String> seen) {
-        Stream<Schema> parts = switch (schema.getType()) {
-            case RECORD ->
-                seen.add(schema.getFullName()) ? schema.getFields().stream().map(Schema.Field::schema) : Stream.empty();
-            case ARRAY -> Stream.of(schema.getElementType());
-            case MAP -> Stream.of(schema.getValueType());
-            case UNION -> schema.getTypes().stream();
-            default -> Stream.empty();
-        };
-        return Stream.concat(Stream.of(schema), parts.flatMap(part -> within(part, seen)));
     }
 }
