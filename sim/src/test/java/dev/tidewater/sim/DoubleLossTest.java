@@ -2,6 +2,7 @@ package dev.tidewater.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// A power cut takes the store's latest files and the workers' disks. The lane's first record has been trimmed.
@@ -20,6 +22,7 @@ class DoubleLossTest {
     private final Scene scene =
             new Scene(DamagedStoreTest.realState(Setup.standard(2, 1).withStandbys(0)));
     private final RealStore store = (RealStore) scene.world.store();
+    private final LaneLedger ledger = scene.watchLedger();
 
     @BeforeEach
     void start() {
@@ -128,6 +131,38 @@ class DoubleLossTest {
         restartAfter(cut);
 
         demandThatBinsWait();
+    }
+
+    /// The first owner after the loss has opened the checkpoint with the lost input, and the ledger has its counts.
+    /// In the longer time it gets their digests too.
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "10, false"})
+    void aReserveDropsNoOutputAfterAnOwnerHasCountedLostInput(int ownedSeconds, boolean isSentWhileDown) {
+        Runnable cut = store.stopSyncing();
+        send("b", 25);
+        long end = scene.source.end();
+        send("lost", 60);
+        scene.world.brokers().goBack(scene.source, end);
+        scene.pass(10);
+        var _ = scene.leader().acceptLosses();
+        scene.await(
+                () -> !ledger.rewinds().all().isEmpty() && ledger.all().stream().allMatch(ledger::hasCut));
+        scene.pass(ownedSeconds);
+
+        Runnable repair = store.backUp();
+        Runnable input = () -> scene.send("key", "c");
+        if (isSentWhileDown) {
+            restartAfter(cut, input);
+        } else {
+            restartAfter(cut);
+            input.run();
+        }
+        scene.pass(90);
+        assertThat(scene.problems()).anyMatch(problem -> problem.contains("a replay gave other output"));
+        repair.run();
+        send("d", 200);
+
+        assertThat(scene.output()).containsExactly("a 1", "b 2", "lost 3", "c 4", "d 5");
     }
 
     private void demandThatBinsWait() {

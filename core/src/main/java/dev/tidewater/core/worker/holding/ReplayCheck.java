@@ -11,6 +11,9 @@ import java.util.List;
 ///
 /// A digest covers all of a channel's records so far, so one comparison for each channel is enough.
 public final class ReplayCheck {
+    /// The digest of a witness that says only by when its count was reached.
+    private static final int NO_DIGEST = 0;
+
     public enum Verdict {
         PENDING,
         SAME,
@@ -26,13 +29,18 @@ public final class ReplayCheck {
     private boolean differs;
 
     /// Forwards are copies, which no job code computes.
-    public ReplayCheck(Ownership tenure, List<Channel> channels) {
+    ///
+    /// @param mayLackInput whether the cut may count the output of lost input that the copy has not had. New output
+    ///     would then pass for repeats, so counts are compared even where there is no digest.
+    public ReplayCheck(Ownership tenure, List<Channel> channels, boolean mayLackInput) {
         this.tenure = tenure;
         this.cut = tenure.start();
         for (int channel = 0; channel < cut.digests().size(); channel++) {
             int digest = cut.digests().get(channel);
             if (digest != 0 && !(channels.get(channel) instanceof Channel.Forward)) {
                 all.add(new Cut.Witness(channel, cut.ordinals().get(channel), digest, cut.timeMs()));
+            } else if (mayLackInput && cut.ordinals().get(channel) > 0) {
+                all.add(new Cut.Witness(channel, cut.ordinals().get(channel), NO_DIGEST, cut.timeMs()));
             }
         }
         all.addAll(cut.witnesses());
@@ -50,6 +58,7 @@ public final class ReplayCheck {
         for (int i = open.size() - 1; i >= 0; i--) {
             Cut.Witness witness = open.get(i);
             if (witness.channel() == output.channel && output.ordinal == witness.count() - 1) {
+                differs |= witness.digest() == NO_DIGEST && output.timeMs > witness.timeMs();
                 compare(i, output.digest);
             } else if (witness.channel() == output.channel && output.ordinal == witness.count()) {
                 compare(i, output.digestBefore);
@@ -58,12 +67,15 @@ public final class ReplayCheck {
     }
 
     private void compare(int index, int digest) {
-        differs |= open.remove(index).digest() != digest;
+        int sent = open.remove(index).digest();
+        differs |= sent != NO_DIGEST && sent != digest;
     }
 
     /// Whether the copy has passed a place of comparison unseen.
     boolean hasMissed(Bin bin) {
-        return open.stream().anyMatch(witness -> bin.produced(witness.channel()) > witness.count());
+        return open.stream()
+                .anyMatch(witness ->
+                        bin.produced(witness.channel()) > witness.count() - (witness.digest() == NO_DIGEST ? 1 : 0));
     }
 
     /// A copy that [#hasMissed] a place must come from a checkpoint after it, which then stands for what was sent.

@@ -155,10 +155,12 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
 
     private Start beginCheck(Holding holding, int generation) {
         scanning.clear(holding.number);
+        Checkpoint current = ledger.status(holding.number).current();
         ReplayCheck check = new ReplayCheck(
                 new Ownership(generation, ledger.lastCut(holding.number), stage.kind() == Stage.Kind.BRIDGE),
-                stage.channels());
-        if (!holding.submitTo(check, ledger.status(holding.number).current().id())) {
+                stage.channels(),
+                ledger.rewinds().liesBetween(id.index(), current.offset(), current.offset()));
+        if (!holding.submitTo(check, current.id())) {
             loadAgain(holding);
         }
         if (check.cut.rejectsFrom() == 0) {
