@@ -14,8 +14,12 @@
 | `AddedPartitions` | In a job of 0.1.0, a key's records overtook its older ones |
 | `RewindSearch` | Records that had survived a loss were taken for new ones |
 | `KeyInspector` | `key` answered before earlier input was applied |
+| `Intents`, `TopicClaims` | A new job took a topic that was used, or that another creation was taking. Only their query, `BlockingLog.end`, has a test |
+| `Histories` | `owners --history` lacked the latest tenures. It has no test |
 
-- **Left as they are.** A low end only makes a later read start earlier in `Checkpointer`, `Marker`, `Stillness`, `SinkScan`, `FenceWatch`, `Election` and `LedgerCursor`. `Resumption` takes the highest of it and a fence, `PartitionWatch` ignores it, and `WriteOnceRecord.read` settles nothing. What `SendGuard` sends to a deposed leader is never replicated.
+- **Left as they are.** A low end only makes a later read start earlier in `Checkpointer`, `Marker`, `Stillness`, `SinkScan`, `FenceWatch`, `Election` and `LedgerCursor`. `Resumption` takes the highest of it and a fence, `PartitionWatch` ignores it, and `WriteOnceRecord.read` settles nothing. What `SendGuard` sends to a deposed leader is never replicated. `Startup` only waits longer, and `JobCreation.hasRun` is misled only by a leader that was deposed before the job's first record.
 - **Cost.** Each such question takes one request for each in-sync replica, side by side. While one of them is silent, a bridge's clock, leases, rejections and takeovers wait until Kafka drops it, as appends do. A worker that alone cannot reach a follower is evicted after about 22 s ([ends-2](ends-2.md)).
-- **What it rests on.** The in-sync replicas are those that a broker last named. A successor goes unasked only if it joined them later, and all that were named have missed its election.
+- **Still open.** The in-sync replicas are those that a broker last named. A successor goes unasked only if it joined them later, and all that were named have missed its election.
+  That lasts until the worker's metadata comes from a broker that knows. No fix was built: asking every replica would stop a bridge for each dead broker, and a stale broker cannot say which are alive.
 - **Tests.** `DeposedLeaderTest`, `RejecterTest.notEvenIfADeposedLeaderOfTheExchangeLacksItsRecord`, `TailReaderTest`, `EvictionCheckTest`, `AddedPartitionsTest`, `RewindSearchTest` and `KeyInspectorTest`.
+  `DeposedLeaderTest.aSuccessorThatJoinedTheInSyncReplicasLateIsAskedToo` is expected to fail.

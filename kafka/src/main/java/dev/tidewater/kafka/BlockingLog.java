@@ -7,6 +7,7 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
 
@@ -31,6 +32,13 @@ public final class BlockingLog implements AutoCloseable {
         if (log.failure() != null) {
             throw new KafkaException(log.failure());
         }
+    }
+
+    /// See [Log#provenEnd].
+    public long end(Partition partition) {
+        CompletableFuture<Long> end = log.provenEnd(partition);
+        log.await("the end of " + partition, TIMEOUT, end::isDone);
+        return AdminCalls.join(end);
     }
 
     /// Shows the records before `end` that are in no transaction.

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /// Passes on a leader's answer once it is known that the leader had not been replaced when the question was put.
 ///
@@ -16,6 +17,9 @@ final class EndProof {
     /// Kafka drops a dead or frozen broker from the in-sync replicas when its session ends, by default after 9 s. This
     /// leaves time for a change of controller too. A follower that is silent for longer is taken to serve others.
     private static final long DROPPED_NS = 20_000 * MS;
+
+    /// A follower that is well answers long before this.
+    private static final long NAMED_NS = 5_000 * MS;
 
     final CompletableFuture<Long> result = new CompletableFuture<>();
 
@@ -36,6 +40,15 @@ final class EndProof {
     /// When the followers should have answered or been dropped. `Long.MAX_VALUE` until the leader has answered.
     long dueNs() {
         return dueNs;
+    }
+
+    /// The followers that have kept it waiting for some seconds since the leader answered.
+    Stream<Broker> silent(long nowNs) {
+        return dueNs - DROPPED_NS + NAMED_NS > nowNs
+                ? Stream.empty()
+                : route.inSync.stream()
+                        .filter(replica -> answers.containsKey(replica)
+                                && !answers.get(replica).isDone());
     }
 
     /// Returns whether it is over.

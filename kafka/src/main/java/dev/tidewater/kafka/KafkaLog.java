@@ -236,6 +236,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public List<String> silentFollowers() {
+        return offsets.silentFollowers();
+    }
+
+    @Override
     public List<Integer> absentBrokers() {
         return routes.outOfSync();
     }

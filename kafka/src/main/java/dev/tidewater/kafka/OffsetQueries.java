@@ -99,6 +99,16 @@ final class OffsetQueries {
         return dueNs;
     }
 
+    /// See [EndProof#silent].
+    List<String> silentFollowers() {
+        return proofs.stream()
+                .flatMap(proof -> proof.silent(time.nowNs()))
+                .map(Broker::toString)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     void step() {
         proofs.removeIf(proof -> proof.step(time.nowNs()));
         unsent.removeIf(query -> query.result().isCancelled());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.kafka.ScriptedBroker.Belief;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -79,9 +80,45 @@ class DeposedLeaderTest {
         log.await("a stall", Duration.ofSeconds(45), () -> log.stalledMs() > 0);
         assertThat(Duration.ofNanos(System.nanoTime() - askedNs)).isGreaterThanOrEqualTo(Duration.ofSeconds(20));
         assertThat(end).isNotDone();
+        assertThat(log.silentFollowers()).containsExactly(brokers.get(2).address());
         brokers.forEach(broker -> broker.belief = new Belief(0, 4, List.of(0, 1), 10, 11));
         assertThat(join(end)).isEqualTo(11);
         assertThat(log.stalledMs()).isZero();
+        assertThat(log.silentFollowers()).isEmpty();
+    }
+
+    /// Broker 2 would give the election away if it were asked for its metadata, which it is every third time.
+    @Test
+    @KnownBug(id = "tally-1", failsWith = "the end after an election that the named replicas have missed")
+    void aSuccessorThatJoinedTheInSyncReplicasLateIsAskedToo() {
+        Belief before = new Belief(0, 4, List.of(0, 1), 10, 11);
+        brokers.forEach(broker -> broker.belief = before);
+        brokers.get(2).described = before;
+        log.close();
+        log = KafkaLog.open(new KafkaConfig(brokers.getFirst().address()));
+        assertThat(join(log.leadersEnd(PARTITION))).isEqualTo(11);
+        elect(2);
+        int asked = brokers.get(2).offsetRequests.get();
+        CompletableFuture<Long> end = log.leadersEnd(PARTITION);
+        log.await(
+                "an answer or a question",
+                Rig.TIMEOUT,
+                () -> end.isDone() || brokers.get(2).offsetRequests.get() > asked);
+        brokers.get(2).described = null;
+
+        assertThat(join(end))
+                .as("the end after an election that the named replicas have missed")
+                .isEqualTo(21);
+    }
+
+    @Test
+    void aJobsCreationIsToldWhatTheNewLeaderHasReplicated() {
+        try (Topics topics = Topics.open(new KafkaConfig(brokers.getFirst().address()));
+                BlockingLog blocking = new BlockingLog(topics)) {
+            assertThat(blocking.end(PARTITION)).isEqualTo(10);
+            elect(1, 2);
+            assertThat(blocking.end(PARTITION)).isEqualTo(20);
+        }
     }
 
     /// Broker 2 takes over, and only these know.

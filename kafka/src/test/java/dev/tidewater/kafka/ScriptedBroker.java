@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -28,6 +29,7 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /// A replica of one partition, which tells of its leader and its end by whatever a test has it believe.
 final class ScriptedBroker implements AutoCloseable {
@@ -39,6 +41,8 @@ final class ScriptedBroker implements AutoCloseable {
 
     final AtomicInteger offsetRequests = new AtomicInteger();
     volatile Belief belief;
+    /// What its metadata says, if that is not its belief.
+    volatile @Nullable Belief described;
 
     private final ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final List<ScriptedBroker> cluster;
@@ -90,7 +94,7 @@ final class ScriptedBroker implements AutoCloseable {
         return switch (header.apiKey()) {
             case API_VERSIONS -> versions();
             case INIT_PRODUCER_ID -> new InitProducerIdResponseData().setProducerId(1);
-            case METADATA -> metadata(belief);
+            case METADATA -> metadata(Objects.requireNonNullElse(described, belief));
             case LIST_OFFSETS ->
                 offsets(belief, ListOffsetsRequest.parse(new ByteBufferAccessor(body), header.apiVersion()));
             default -> throw new AssertionError(header);

@@ -74,6 +74,11 @@ public interface Log {
     /// quota explains does not count.
     long stalledMs();
 
+    /// The addresses of the in-sync followers for which the proof of an end has waited some seconds.
+    default List<String> silentFollowers() {
+        return List.of();
+    }
+
     /// The longest wait that a broker's quota has lately imposed, or 0.
     default long throttledMs() {
         return 0;

@@ -40,6 +40,23 @@ class ShortfallsTest {
                 .isEqualTo(1);
     }
 
+    /// A writer without bins asks no follower anything, so it has no stall to report.
+    @Test
+    @KnownBug(id = "ends-2", failsWith = "the bins of a worker that is still cut off")
+    void aWorkerThatCannotReachAFollowerGetsNoBinsBack() {
+        Rig rig = Rig.running(2, 0);
+        rig.writer("w0").logStalledMs = 9_000;
+        rig.run(5_000);
+        assertThat(rig.bins()).containsExactly(0, 248);
+        rig.writer("w0").running = false;
+        rig.startWriter("w0");
+        rig.run(120_000);
+
+        assertThat(rig.worker("w0").bins())
+                .as("the bins of a worker that is still cut off")
+                .isZero();
+    }
+
     /// Each bin has a mebibyte.
     @Test
     void aTakeoverOverfillsNoDiskWhileAnotherHasRoom() {

@@ -48,6 +48,7 @@ public final class MemoryLog implements Log {
     public boolean knowsClock = true;
     public long clockOffsetMs;
     public long throttledMs;
+    public List<String> silentFollowers = List.of();
     /// One for each reader that has been opened.
     public final List<Partition> reads = new ArrayList<>();
 
@@ -250,6 +251,11 @@ public final class MemoryLog implements Log {
     @Override
     public String failure() {
         return null;
+    }
+
+    @Override
+    public List<String> silentFollowers() {
+        return silentFollowers;
     }
 
     @Override

@@ -68,7 +68,7 @@ final class Histories {
     }
 
     private static void read(KafkaLog log, Partition ledger, long offset, ObjLongConsumer<LedgerRecord> records) {
-        CompletableFuture<Long> end = log.endOffset(ledger);
+        CompletableFuture<Long> end = log.provenEnd(ledger);
         log.await("the end of " + ledger, PATIENCE, end::isDone);
         try (LogReader reader = log.read(ledger, offset, Log.Isolation.REPLICATED)) {
             while (reader.position() < end.join()) {

@@ -34,7 +34,7 @@ record Intents(Topics kafka, BlockingLog log) {
         log.read(
                 new Partition(scratch, 0),
                 kafka.startOffsets(scratch).getFirst(),
-                kafka.endOffsets(scratch).getFirst(),
+                log.end(new Partition(scratch, 0)),
                 record -> {
                     if (!record.value().isNull() && record.timestampMs() > sinceMs) {
                         topics.clear();

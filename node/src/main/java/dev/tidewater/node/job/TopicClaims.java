@@ -14,6 +14,7 @@ import dev.tidewater.node.config.UserError;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /// Keeps a new job off other jobs' topics, and off what earlier jobs have left. In a shared sink, a takeover would take
@@ -68,7 +69,9 @@ final class TopicClaims {
         if (topic.use() == Topic.Use.LEDGER || topic.use() == Topic.Use.PULSE) {
             return;
         }
-        List<Long> ends = kafka.endOffsets(name);
+        List<Long> ends = IntStream.range(0, kafka.identify(name).partitions())
+                .mapToObj(index -> log.end(new Partition(name, index)))
+                .toList();
         if (ends.stream().allMatch(end -> end == 0)) {
             return;
         }

@@ -78,6 +78,10 @@ public final class Heartbeats {
         if (trouble != null) {
             problems.add(new WorkerMessage.Problem(null, BinSet.EMPTY, trouble));
         }
+        for (String address : context.log().silentFollowers()) {
+            String text = "it waits for the broker at " + address + ", an in-sync replica that does not answer it";
+            problems.add(new WorkerMessage.Problem(null, BinSet.EMPTY, text));
+        }
         lanes.forEach(lane -> problems.addAll(lane.problems()));
         return problems;
     }

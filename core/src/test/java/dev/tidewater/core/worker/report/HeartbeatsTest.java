@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.core.worker.Echo;
 import dev.tidewater.core.worker.WorkerRig;
 import dev.tidewater.core.worker.context.WorkerSettings;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class HeartbeatsTest {
@@ -20,6 +21,15 @@ class HeartbeatsTest {
             rig.work();
         }
         assertThat(rig.leader.heartbeats.getLast().logStalledMs()).isEqualTo(20 * INTERVAL_MS);
+    }
+
+    @Test
+    void aFollowerThatKeepsItWaitingIsNamed() {
+        rig.log.silentFollowers = List.of("kafka-2:9092");
+        rig.time.nowMs = INTERVAL_MS;
+        rig.work();
+        assertThat(rig.leader.heartbeats.getLast().problems())
+                .anyMatch(problem -> problem.text().contains("waits for the broker at kafka-2:9092"));
     }
 
     @Test
