@@ -388,6 +388,37 @@ class FirstEditionTest {
         assertThat(putAndGet(Board.class, board).games).containsOnlyKeys("bridge", "chess", "go");
     }
 
+    static final class Leg {
+        public int number;
+
+        @JsonIgnore
+        Leg previous;
+    }
+
+    static final class Route {
+        private List<Leg> legs = List.of();
+
+        public List<Leg> getLegs() {
+            return legs;
+        }
+
+        public void setLegs(List<Leg> all) {
+            legs = all;
+            for (int i = 1; i < all.size(); i++) {
+                all.get(i).previous = all.get(i - 1);
+            }
+        }
+    }
+
+    @Test
+    void aLongChainThatASetterLinksIsAccepted() {
+        Route route = new Route();
+        route.setLegs(Stream.generate(Leg::new).limit(250).toList());
+        List<Leg> back = putAndGet(Route.class, route).legs;
+        assertThat(back).hasSize(250);
+        assertThat(back.getLast().previous).isSameAs(back.get(248));
+    }
+
     static final class Memo {
         public List<Long> all = List.of();
         private long sum = -1;
