@@ -6,6 +6,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.core.wire.OutputPosition;
+import dev.tidewater.testkit.Output;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -22,7 +23,10 @@ final class BridgeRejects implements AutoCloseable {
     /// @param offset of its original, or [#UNKNOWN] if it was sent by a release that did not say
     private record Sent(ConsumerRecord<byte[], byte[]> record, long timeMs, long offset) {
         boolean isCopyOf(ConsumerRecord<byte[], byte[]> original) {
-            return Arrays.equals(record.key(), original.key()) && Arrays.equals(record.value(), original.value());
+            byte[] key = Output.cut(original.key(), null);
+            return Unread.is(original)
+                    || (Arrays.equals(record.key(), key)
+                            && Arrays.equals(record.value(), Output.cut(original.value(), key)));
         }
     }
 
@@ -67,12 +71,15 @@ final class BridgeRejects implements AutoCloseable {
             next = peek();
         }
         long dueMs = timeMs;
+        ConsumerRecord<byte[], byte[]> due = original;
         if (next != null && isOf(next, original, timeMs)) {
             sent.remove();
             unclaimed = Math.max(unclaimed, next.offset() + 1);
             dueMs = unbroken > original.offset() ? timeMs : Math.max(timeMs, next.timeMs());
+            due = Unread.is(original) ? next.record() : original;
         }
-        outputs.expect(sink.topic(), dueMs, original.key(), original.value());
+        byte[] key = Output.cut(due.key(), null);
+        outputs.expect(sink.topic(), dueMs, key, Output.cut(due.value(), key));
     }
 
     /// The partition has been read up to this offset.

@@ -18,11 +18,14 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /// Checks that every record which belongs in one lane, but was written elsewhere, has a copy there: unchanged, dated,
-/// and
-/// the first copies from each origin in order. The first pass took the copies as the events, and would not miss one.
+/// and the first copies from each origin in order. The first pass took the copies as the events, and would not miss
+/// one.
 ///
 /// A bridged topic may have lost records since they were copied, to compaction or retention. Their copies stand alone.
 final class ForwardCheck {
+    /// In place of the digest of an [Unread] record, which any copy without a key stands for.
+    static final long UNREAD = Long.MIN_VALUE;
+
     /// The records that one other partition owes this one.
     private final class Debt {
         final Strays strays;
@@ -66,7 +69,7 @@ final class ForwardCheck {
                 fault = finding(Kind.SURPLUS, origin, copy, "was copied here, but should not have been");
             } else if (origin > due.offset()) {
                 fault = finding(Kind.LOST, due.offset(), copy, "has no copy, although a later record has");
-            } else if (digest(copy) != due.digest()) {
+            } else if (due.digest() == UNREAD ? copy.key() != null : digest(copy) != due.digest()) {
                 fault = finding(Kind.ALTERED, origin, copy, "differs from its copy");
             } else {
                 long givenMs = signed.timeMs() == 0 ? copy.timestamp() : signed.timeMs();

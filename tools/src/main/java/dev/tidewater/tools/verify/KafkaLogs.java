@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.TrimmedException;
-import dev.tidewater.core.model.Topic;
 import dev.tidewater.tools.StockKafka;
 import java.time.Duration;
 import java.util.List;
@@ -15,7 +14,6 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.internals.RecordHeaders;
 
 /// Reads with Kafka's own consumer, so that a fault in the engine's client cannot hide itself.
 public record KafkaLogs(StockKafka kafka) implements Logs {
@@ -39,24 +37,6 @@ public record KafkaLogs(StockKafka kafka) implements Logs {
         return open(partition, offset, IsolationLevel.READ_UNCOMMITTED);
     }
 
-    /// Only compression gets such a record into a source. It is rejected without being read.
-    private static ConsumerRecord<byte[], byte[]> asRead(ConsumerRecord<byte[], byte[]> record) {
-        return (long) record.serializedKeySize() + record.serializedValueSize() <= Topic.MAX_INPUT_BYTES
-                ? record
-                : new ConsumerRecord<>(
-                        record.topic(),
-                        record.partition(),
-                        record.offset(),
-                        record.timestamp(),
-                        record.timestampType(),
-                        -1,
-                        -1,
-                        null,
-                        null,
-                        new RecordHeaders(),
-                        record.leaderEpoch());
-    }
-
     private Cursor open(Partition partition, long offset, IsolationLevel isolation) {
         TopicPartition assigned = StockKafka.inKafka(partition);
         Consumer<byte[], byte[]> consumer = kafka.consumer(Map.of(partition, offset), isolation);
@@ -70,7 +50,7 @@ public record KafkaLogs(StockKafka kafka) implements Logs {
                     var next = records.nextOffsets().get(assigned);
                     position = next == null ? position : next.offset();
                     return records.records(assigned).stream()
-                            .map(KafkaLogs::asRead)
+                            .map(Unread::ifTooLarge)
                             .toList();
                 } catch (OffsetOutOfRangeException e) {
                     long start = requireNonNull(

@@ -50,7 +50,8 @@ final class MergedStrays implements Strays {
                                 scope.layout().stage(home.stage()),
                                 scope.layout().spec())
                         == home.index()) {
-            next.add(new Notes.Stray(record.offset(), ForwardCheck.digest(key, value)));
+            long digest = Unread.is(record) ? ForwardCheck.UNREAD : ForwardCheck.digest(key, value);
+            next.add(new Notes.Stray(record.offset(), digest));
         }
     }
 

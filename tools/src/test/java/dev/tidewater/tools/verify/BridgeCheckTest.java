@@ -80,6 +80,33 @@ class BridgeCheckTest {
         assertThat(run.check(scratch).findings()).isEmpty();
     }
 
+    @Test
+    void theFirstBytesOfARecordThatIsTooLargePassAsItsCopy() throws InterruptedException {
+        copyOneThatIsTooLarge(new Slice());
+        logs.entries(new Partition("job.rejects", 0))
+                .add(new MemoryLogs.Entry(
+                        COPIED_MS,
+                        null,
+                        new byte[1_000_000],
+                        FinishedRun.header(new OutputPosition(0, 0, 1, 0, 4_000, 0))));
+        assertThat(run.check(scratch).findings()).isEmpty();
+    }
+
+    @Test
+    void butNotWithAKeyWhichWouldMakeThemAnEvent() throws InterruptedException {
+        copyOneThatIsTooLarge(Slice.of(new byte[1]));
+        assertThat(run.check(scratch).findings()).extracting(Finding::kind).contains(Finding.Kind.ALTERED);
+    }
+
+    private void copyOneThatIsTooLarge(Slice key) {
+        Slice first = Slice.of(new byte[1_000_000]);
+        ByteWriter origin = new ByteWriter();
+        new Origin(new LaneId(1, 0), 2, 4_000).write(origin, new Signer(layout.spec()), HOME, key, first);
+        logs.appender(new Partition("in", 0), 4_000).append(Slice.of(new byte[1]), Slice.of(new byte[5_000_000]));
+        logs.appender(layout.stage(0).partition(0), COPIED_MS)
+                .append(key, first, new Header(Origin.HEADER, new Slice().set(origin)));
+    }
+
     private void pass(int partition, long timeMs) {
         Partition from = new Partition("in", partition);
         Slice text = Slice.of(("at " + timeMs).getBytes(UTF_8));

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// A job of the first format has rejected three records of its bridged topic, the last with an early timestamp.
@@ -50,6 +52,16 @@ class BridgeRejectsTest {
             run.logs.starts.put(IN, start);
             assertThat(run.check(scratch).findings()).as("from %d", start).isEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4200000, 4194304", "5000000, 4194304", "5000000, -1"})
+    void aLargeRecordPassesWithWhatItsRejectKeeps(int bytes, int kept) throws InterruptedException {
+        run.logs.appender(IN, 4_000).append(new Slice(), Slice.of(new byte[bytes]));
+        reject(3, 4_000);
+        MemoryLogs.Entry last = rejects.removeLast();
+        rejects.add(new MemoryLogs.Entry(4_000, null, kept < 0 ? null : new byte[kept], last.headers()));
+        assertThat(run.check(scratch).findings()).isEmpty();
     }
 
     @Test

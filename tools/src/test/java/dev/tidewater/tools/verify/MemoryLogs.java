@@ -122,18 +122,18 @@ final class MemoryLogs implements Logs {
                     Entry entry = entries(partition).get(next);
                     RecordHeaders headers = new RecordHeaders();
                     entry.headers().forEach(headers::add);
-                    batch.add(new ConsumerRecord<>(
+                    batch.add(Unread.ifTooLarge(new ConsumerRecord<>(
                             partition.topic(),
                             partition.index(),
                             next,
                             entry.timeMs(),
                             TimestampType.LOG_APPEND_TIME,
-                            0,
-                            0,
+                            entry.key() == null ? -1 : entry.key().length,
+                            entry.value() == null ? -1 : entry.value().length,
                             entry.key(),
                             entry.value(),
                             headers,
-                            Optional.empty()));
+                            Optional.empty())));
                 }
                 if (!batch.isEmpty()) {
                     firstRead(partition).complete(null);
