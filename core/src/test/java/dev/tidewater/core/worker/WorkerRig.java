@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// A whole worker on a job with one lane and by default one bin in each stage, driven by hand. It reads the source's
@@ -186,6 +187,9 @@ public final class WorkerRig {
         public CheckpointId newest = CheckpointId.ORIGIN;
         public double stretch = 1;
         public long missingBytes;
+        /// Is asked for every bin.
+        BooleanSupplier needsRoom = () -> false;
+
         public List<Capture> captured = List.of();
         /// The latest load, which only a test completes.
         public CompletableFuture<List<Restored>> restoring = new CompletableFuture<>();
@@ -196,6 +200,11 @@ public final class WorkerRig {
                 @Override
                 public long missingBytes() {
                     return missingBytes;
+                }
+
+                @Override
+                public boolean needsRoom() {
+                    return needsRoom.getAsBoolean();
                 }
             };
         }

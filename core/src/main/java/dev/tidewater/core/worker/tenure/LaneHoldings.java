@@ -26,6 +26,7 @@ public final class LaneHoldings implements AutoCloseable {
     private final BinLoader loader;
     private final HoldingSet all;
     private final BitSet diverged = new BitSet();
+    private final BitSet cramped = new BitSet();
     private int nextToCheck;
 
     public LaneHoldings(WriterContext context, LaneId lane, Outlet outlet, BinLoader loader) {
@@ -45,6 +46,7 @@ public final class LaneHoldings implements AutoCloseable {
             if (holding != null) {
                 all.drop(bin);
                 diverged.clear(bin);
+                cramped.clear(bin);
                 loader.forget(holding);
             }
             return null;
@@ -70,7 +72,8 @@ public final class LaneHoldings implements AutoCloseable {
                 .forEach(holding -> holding.held.dropMarked(channel -> marks.records(holding.number, channel)));
     }
 
-    /// Looks at a few more bins for damage and divergence. A pass over all of them begins only if it `mayBegin`.
+    /// Looks at a few more bins for damage, divergence and lack of room. A pass over all of them begins only if it
+    /// `mayBegin`.
     public void checkSome(boolean mayBegin) {
         if (!mayBegin && nextToCheck == 0) {
             return;
@@ -85,17 +88,17 @@ public final class LaneHoldings implements AutoCloseable {
             diverged.set(
                     holding.number,
                     holding.ownership() != null && holding.ownership().hasDiverged());
+            cramped.set(holding.number, needsRoom(holding));
         }
         nextToCheck = 0;
     }
 
     public Stream<WorkerMessage.Problem> problems() {
-        BinSet cramped = BinSet.of(all.stream().filter(LaneHoldings::needsRoom).mapToInt(holding -> holding.number));
         return Stream.of(
                         new WorkerMessage.Problem(lane, BinSet.copyOf(diverged), WorkerMessage.Problem.DIVERGED),
                         new WorkerMessage.Problem(
                                 lane,
-                                cramped,
+                                BinSet.copyOf(cramped),
                                 "an input reads so much state that it needs the disk, which has no room for the bin's files"))
                 .filter(problem -> !problem.bins().isEmpty());
     }

@@ -1,0 +1,43 @@
+package dev.tidewater.core.worker;
+
+import static dev.tidewater.core.worker.WorkerRig.SELF;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.log.MemoryLog;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Formats;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ManyBinsTest {
+    private static final int BINS = 2_000;
+
+    private final WorkerRig rig = new WorkerRig(new Echo(), SELF, new MemoryLog.Topics(), Formats.NEWEST, BINS);
+
+    @Test
+    void binsThatNeedRoomAreFoundAFewAtATime() {
+        BinSet all = BinSet.of(IntStream.range(0, BINS));
+        rig.record(new LedgerRecord.Assign(1, all, new Tenure(1, SELF, Tenure.AT_ONCE), null));
+        rig.pass(1_000);
+        AtomicInteger looks = new AtomicInteger();
+        rig.state.needsRoom = () -> looks.incrementAndGet() > 0;
+
+        for (int cycle = 0; cycle < 50; cycle++) {
+            looks.set(0);
+            rig.time.nowMs += 20;
+            rig.worker.doWork();
+            assertThat(looks.get()).as("bins looked at in one cycle").isLessThan(BINS / 10);
+        }
+
+        assertThat(rig.leader.heartbeats.getLast().problems())
+                .singleElement()
+                .satisfies(problem -> assertThat(problem.bins()).isEqualTo(all));
+
+        rig.state.needsRoom = () -> false;
+        IntStream.range(0, 12).forEach(_ -> rig.pass(80));
+        assertThat(rig.problems()).isEmpty();
+    }
+}
