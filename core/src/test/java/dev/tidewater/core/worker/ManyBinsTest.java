@@ -3,9 +3,14 @@ package dev.tidewater.core.worker;
 import static dev.tidewater.core.worker.WorkerRig.SELF;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Params;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.MemoryLog;
+import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,7 +24,7 @@ class ManyBinsTest {
 
     @Test
     void binsThatNeedRoomAreFoundAFewAtATime() {
-        BinSet all = BinSet.of(IntStream.range(0, BINS));
+        BinSet all = BinSet.range(0, BINS);
         rig.record(new LedgerRecord.Assign(1, all, new Tenure(1, SELF, Tenure.AT_ONCE), null));
         rig.pass(1_000);
         AtomicInteger looks = new AtomicInteger();
@@ -39,5 +44,38 @@ class ManyBinsTest {
         rig.state.needsRoom = () -> false;
         IntStream.range(0, 12).forEach(_ -> rig.pass(80));
         assertThat(rig.problems()).isEmpty();
+    }
+
+    /// Each new frontier is noted in every bin.
+    @Test
+    void aThreadWithVeryManyBinsReportsFrontiersLessOftenButStillTheLast() {
+        int bins = 40_000;
+        WorkerRig large = new WorkerRig(new Relay("relay"), SELF, new MemoryLog.Topics(), Formats.NEWEST, bins);
+        large.record(new LedgerRecord.Assign(1, BinSet.range(0, bins), new Tenure(1, SELF, Tenure.AT_ONCE), null));
+        IntStream.range(0, 10).forEach(_ -> large.pass(100));
+        large.leader.frontiers.clear();
+
+        for (int ms = 1; ms <= 200; ms++) {
+            large.append(ms, 1);
+            large.time.nowMs++;
+            large.worker.doWork();
+        }
+        large.pass(200);
+
+        assertThat(large.leader.frontiers.stream()
+                        .map(WorkerMessage.Frontier::timeMs)
+                        .distinct())
+                .as("the frontiers of 200 ms")
+                .hasSizeBetween(5, 20)
+                .endsWith(200L);
+    }
+
+    private record Relay(String name) implements Job {
+        @Override
+        public void define(Flow flow, Params params) {
+            flow.source("in", Codecs.strings(), Codecs.strings())
+                    .keyBy("again", value -> value, Codecs.strings(), Codecs.strings())
+                    .sink("out", Codecs.strings());
+        }
     }
 }

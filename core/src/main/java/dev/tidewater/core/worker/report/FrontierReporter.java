@@ -19,6 +19,10 @@ import java.util.List;
 public final class FrontierReporter {
     private static final long REPEAT_MS = 1_000;
     private static final int MAX_PROBES = 64;
+    /// A new frontier is noted in each of its bins. Reports then rest for a millisecond for so many of those, or a
+    /// thread with very many bins would do little else.
+    private static final int BINS_PER_REST_MS = 2_000;
+
     private static final BinSet FORWARDER = BinSet.range(Stage.HOUSEKEEPING_BIN, Stage.HOUSEKEEPING_BIN + 1);
 
     /// Frontiers that become facts once the barrier has passed.
@@ -54,7 +58,9 @@ public final class FrontierReporter {
             }
         }
 
-        void probe() {
+        /// Returns in how many bins it has noted a new frontier.
+        int probe() {
+            int noted = 0;
             List<WorkerMessage.Frontier> now = new ArrayList<>(1);
             for (Cursor cursor : lane.cursors.all()) {
                 if (exchange == lane.id.stage()) {
@@ -68,6 +74,7 @@ public final class FrontierReporter {
                     now.add(frontier);
                     if (!probed.contains(frontier)) {
                         commit(cursor, frontier.timeMs());
+                        noted += cursor.members().size();
                     }
                 }
             }
@@ -79,6 +86,7 @@ public final class FrontierReporter {
                 proven = probes.removeFirst().frontiers();
                 isNews = true;
             }
+            return noted;
         }
     }
 
@@ -91,6 +99,7 @@ public final class FrontierReporter {
     private List<WorkerMessage.Order> reportedOrders = List.of();
     private long checkedMs = Long.MIN_VALUE / 2;
     private long repeatedMs = Long.MIN_VALUE / 2;
+    private long restedMs = Long.MIN_VALUE / 2;
     private long intervalMs = 2;
     private boolean isBehind;
 
@@ -125,23 +134,29 @@ public final class FrontierReporter {
 
     /// How long until it should be called again, even if nothing arrives.
     public long idleMs(long nowMs) {
-        return isBehind ? checkedMs + intervalMs - nowMs : Long.MAX_VALUE;
+        return isBehind ? dueMs() - nowMs : Long.MAX_VALUE;
+    }
+
+    private long dueMs() {
+        return Math.max(checkedMs + intervalMs, restedMs);
     }
 
     public void report(long nowMs) {
-        isBehind = nowMs - checkedMs < intervalMs;
+        isBehind = nowMs < dueMs();
         if (isBehind) {
             return;
         }
         boolean inFull = nowMs - repeatedMs >= REPEAT_MS;
         List<WorkerMessage.Frontier> frontiers = new ArrayList<>();
+        int noted = 0;
         for (Feed feed : feeds) {
-            feed.probe();
+            noted += feed.probe();
             if (feed.isNews || inFull) {
                 frontiers.addAll(feed.proven);
                 feed.isNews = false;
             }
         }
+        restedMs = nowMs + noted / BINS_PER_REST_MS;
         List<WorkerMessage.Want> wants = wants();
         boolean tellWants = inFull || !wants.equals(reportedWants);
         repeatedMs = inFull ? nowMs : repeatedMs;
