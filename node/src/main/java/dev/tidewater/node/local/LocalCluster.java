@@ -73,12 +73,8 @@ public final class LocalCluster {
         if (nodes().isEmpty()) {
             directory.readConfig();
         }
-        directory.locked(
-                () -> processes.stop(nodes().stream().map(Directory.Node::name).toList()));
-        if (nodes().stream().map(Directory.Node::name).anyMatch(processes::isUnrecorded)) {
-            throw new UserError(
-                    "Every node has stopped, but not cleanly. Start the job again before its sinks' records expire.");
-        }
+        directory.locked(new Shutdown(
+                directory, processes, progress, () -> cluster().operator().status())::run);
     }
 
     /// Kills every node, and starts none again. The files stay. Any thread may call it at any time.

@@ -27,6 +27,8 @@ import java.util.stream.IntStream;
 public final class WorkerNode {
     /// Is left in its directory if it has stopped without recording where its output ends.
     public static final String UNRECORDED_FILE = "unrecorded";
+    /// Is in its directory from before it can send output until it has recorded where that ends, so a death leaves it.
+    public static final String SENDING_FILE = "sending";
 
     private final String name;
     private final Path data;
@@ -36,7 +38,6 @@ public final class WorkerNode {
     /// @param data holds its cache
     public WorkerNode(String name, Cluster cluster, Path data, Restart restart) throws IOException {
         this.data = data;
-        Files.deleteIfExists(data.resolve(UNRECORDED_FILE));
         this.name = name;
         this.cluster = cluster;
         Config config = cluster.config();
@@ -74,6 +75,8 @@ public final class WorkerNode {
         config.find(Setting.HEALTH_PORT)
                 .ifPresent(port ->
                         HealthServer.start(new InetSocketAddress(config.get(Setting.LISTEN), port), this::isReady));
+        Files.writeString(data.resolve(SENDING_FILE), "");
+        Files.deleteIfExists(data.resolve(UNRECORDED_FILE));
         for (int thread = 0; thread < loops.size(); thread++) {
             Thread.ofPlatform()
                     .name("writer-" + thread)
@@ -116,12 +119,14 @@ public final class WorkerNode {
 
     /// Hands its bins over if it can, and returns when the process may end.
     public void leave() {
-        if (!new Departure(name, loops, cluster).run(cluster.config().get(Setting.LEAVE_TIMEOUT))) {
-            try {
+        try {
+            if (new Departure(name, loops, cluster).run(cluster.config().get(Setting.LEAVE_TIMEOUT))) {
+                Files.deleteIfExists(data.resolve(SENDING_FILE));
+            } else {
                 Files.writeString(data.resolve(UNRECORDED_FILE), "");
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
             }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 }

@@ -53,6 +53,60 @@ class LocalClusterTest {
     }
 
     @Test
+    void downFailsIfAWorkerDiesBeforeItHasRecordedWhereItsOutputEnds() throws IOException {
+        Process worker = standInForWorker();
+        try {
+            Files.createFile(new Directory(dir).data("worker-0").resolve(WorkerNode.SENDING_FILE));
+            List<String> said = new ArrayList<>();
+            LocalCluster local = LocalCluster.at(dir, said::add);
+
+            assertThatThrownBy(local::down).hasMessageContaining("not cleanly");
+            assertThat(said).containsExactly("Stopping 1 worker", "worker-0 could not record where its output ends.");
+            assertThatThrownBy(local::down).hasMessageContaining("not cleanly");
+        } finally {
+            worker.destroyForcibly();
+        }
+    }
+
+    @Test
+    void downAcceptsAWorkerOfAReleaseThatLeavesNoFile() throws IOException {
+        Process worker = standInForWorker();
+        try {
+            List<String> said = new ArrayList<>();
+
+            LocalCluster.at(dir, said::add).down();
+            LocalCluster.at(dir, said::add).down();
+
+            assertThat(said).containsExactly("Stopping 1 worker");
+        } finally {
+            worker.destroyForcibly();
+        }
+    }
+
+    @Test
+    void downOnlyNamesADeadWorkerOfAClusterThatIsDownAlready() throws IOException {
+        Directory directory = new Directory(dir);
+        directory.write(new Directory.Listing(
+                1, "", "", List.of(new Directory.Node("worker-0", "worker", Integer.MAX_VALUE, "", ""))));
+        Files.createFile(Files.createDirectories(directory.data("worker-0")).resolve(WorkerNode.SENDING_FILE));
+        List<String> said = new ArrayList<>();
+
+        LocalCluster.at(dir, said::add).down();
+
+        assertThat(said).singleElement().asString().contains("worker-0 had died");
+    }
+
+    /// A process that counts as `worker-0`, and that SIGTERM ends at once.
+    private Process standInForWorker() throws IOException {
+        Directory directory = new Directory(dir);
+        Path data = Files.createDirectories(directory.data("worker-0"));
+        Process process = new ProcessBuilder("/bin/sh", "-c", "read line", "-Dtidewater.node=" + data, "more").start();
+        directory.write(new Directory.Listing(
+                1, "", "", List.of(new Directory.Node("worker-0", "worker", process.pid(), "", ""))));
+        return process;
+    }
+
+    @Test
     void aListingOfAnotherFormatIsRefused() {
         Directory directory = new Directory(dir);
         directory.write(new Directory.Listing(2, "", "", List.of()));
