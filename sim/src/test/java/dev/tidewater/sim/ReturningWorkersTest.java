@@ -78,6 +78,29 @@ class ReturningWorkersTest {
         }
     }
 
+    /// With both restarted, each gets its share by a takeover. With one, it is refilled.
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aNewLeaderDoesNotRefillOneThatAnOperatorHasEmptied(int restarted) {
+        try (Scene scene = new Scene(Setup.standard(2, 1), LANES)) {
+            scene.pass(15);
+            List<? extends Node> returning = scene.cluster.workers().subList(0, restarted);
+            returning.forEach(Node::kill);
+            scene.pass(restarted == 1 ? 10 : 0);
+            returning.forEach(Node::start);
+            scene.pass(60);
+            assertThat(scene.leader().status().workers()).hasSize(2).allMatch(worker -> worker.bins() > 0);
+            var _ = scene.leader().move(0, BinSet.range(0, LANES), "w1", Tenure.AT_ONCE, Start.NOW);
+            scene.pass(20);
+            assertThat(scene.leader().owners()).allMatch(owner -> owner.worker().equals("w1"));
+
+            scene.cluster.leaders().forEach(Node::kill);
+            scene.pass(60);
+
+            assertThat(scene.leader().owners()).allMatch(owner -> owner.worker().equals("w1"));
+        }
+    }
+
     private static List<String> outputOfAllLanes(Scene scene) {
         return IntStream.range(0, LANES)
                 .mapToObj(lane -> scene.world.brokers().partition(new Partition("out", lane)))

@@ -23,6 +23,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /// Makes the plans that nobody has to ask for: it empties drained and leaving workers of whatever is still on them,
 /// takes bins from writers on which they are stuck, gives workers that come back their share, and runs the
@@ -192,7 +193,7 @@ public final class AutoPlanner {
 
     private boolean refillWorkers() {
         List<Member> takers = survey.takers("");
-        SortedSet<String> back = rejoinDelay.takeDue(takers, this::isPassedOver);
+        SortedSet<String> back = rejoinDelay.takeDue(takers, this::isSettled, this::isPassedOver);
         if (!back.isEmpty()) {
             plans.start(
                     Plan.Kind.REBALANCE,
@@ -206,14 +207,30 @@ public final class AutoPlanner {
         return !back.isEmpty();
     }
 
+    /// Whether a rebalance has meant to give it its share, or an operator has moved bins off its worker.
+    private boolean isSettled(Member member) {
+        return plansSinceArrival(member)
+                .anyMatch(plan -> plan.steps().stream()
+                        .anyMatch(step ->
+                                (plan.kind() == Plan.Kind.REBALANCE && step.to().equals(member.slot()))
+                                        || (plan.kind() == Plan.Kind.MOVE
+                                                && step.from().worker().equals(member.worker()))));
+    }
+
     /// Whether it has no bins, and no plan has meant to give it any. One that an operator stopped is not made again.
     private boolean isPassedOver(Member member) {
-        long arrivedMs = clock.wallMs() - (clock.nowMs() - member.firstHeardMs());
         return member.count(LaneShare::newest) == 0
-                && ledger.state().plans().stream()
-                        .filter(stored -> stored.isApplied() && stored.plan().createdMs() >= arrivedMs)
-                        .flatMap(stored -> stored.plan().steps().stream())
+                && plansSinceArrival(member)
+                        .flatMap(plan -> plan.steps().stream())
                         .noneMatch(step -> step.to().equals(member.slot()));
+    }
+
+    private Stream<Plan> plansSinceArrival(Member member) {
+        long arrivedMs = clock.wallMs() - (clock.nowMs() - member.firstHeardMs());
+        return ledger.state().plans().stream()
+                .filter(StoredPlan::isApplied)
+                .map(StoredPlan::plan)
+                .filter(plan -> plan.createdMs() >= arrivedMs);
     }
 
     private void steer() {

@@ -31,15 +31,21 @@ public final class RejoinDelay {
 
     /// The workers whose time has come. Each writer counts once, unless nothing came of that: no plan can be made
     /// at a moment when the bins' owners are late with their heartbeats.
-    public SortedSet<String> takeDue(List<Member> takers, Predicate<Member> isPassedOver) {
+    ///
+    /// @param isSettled whether a plan has decided a writer's share since it came back, under whichever leader
+    public SortedSet<String> takeDue(List<Member> takers, Predicate<Member> isSettled, Predicate<Member> isPassedOver) {
         SortedSet<String> due = new TreeSet<>();
         for (Member taker : takers) {
             Long retryMs = retriesMs.get(taker.id());
             if (taker.returns() > 0
                     && isDue(taker)
                     && (retryMs == null || (clock.nowMs() >= retryMs && isPassedOver.test(taker)))) {
-                retriesMs.put(taker.id(), clock.nowMs() + firstWaitMs);
-                due.add(taker.worker());
+                if (isSettled.test(taker)) {
+                    retriesMs.put(taker.id(), Long.MAX_VALUE);
+                } else {
+                    retriesMs.put(taker.id(), clock.nowMs() + firstWaitMs);
+                    due.add(taker.worker());
+                }
             }
             if (taker.count(LaneShare::newest) > 0) {
                 retriesMs.replace(taker.id(), Long.MAX_VALUE);
