@@ -91,6 +91,9 @@ final class Endpoints {
         if (loop.standing() == Standing.IN_DOUBT) {
             return Reply.text(Metrics.inDoubt());
         }
+        if (!loop.leads() && readiness().status() == HTTP_UNAVAILABLE) {
+            return Reply.text(Metrics.unready());
+        }
         return Reply.text(Metrics.text(
                 loop.leads()
                         ? loop.view(leader -> leader.isLeader() ? Optional.of(leader.status()) : Optional.empty())

@@ -35,6 +35,13 @@ final class Metrics {
         return text(Optional.empty()) + metrics.text;
     }
 
+    /// Of a standby that could not take over. It does not know whether the job runs.
+    static String unready() {
+        Metrics metrics = new Metrics();
+        metrics.problems(1);
+        return text(Optional.empty()) + metrics.text;
+    }
+
     private void running(boolean running) {
         one("running", "Whether every bin is known to have a living owner.", bit(running));
     }

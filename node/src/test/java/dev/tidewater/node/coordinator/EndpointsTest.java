@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Config;
+import dev.tidewater.node.http.Reply;
 import dev.tidewater.node.http.Request;
 import dev.tidewater.node.http.Route;
 import java.io.IOException;
@@ -57,13 +58,22 @@ class EndpointsTest {
         assertThat(status("/readyz")).isEqualTo(503);
     }
 
+    @Test
+    void aSpareWithoutKafkaRaisesTheAlertForProblems() {
+        assertThat(get("/metrics").body().lines().filter(line -> !line.startsWith("#")))
+                .containsExactly("tidewater_leader 0", "tidewater_problems 1");
+    }
+
     private int status(String path) {
+        return get(path).status();
+    }
+
+    private Reply get(String path) {
         return routes.stream()
                 .filter(route -> route.path().equals(path))
                 .findFirst()
                 .orElseThrow()
                 .handler()
-                .apply(Request.get(path))
-                .status();
+                .apply(Request.get(path));
     }
 }
