@@ -17,3 +17,4 @@ These are single runs on 32 cores that others loaded unevenly, so they do not sh
 | a76f2a3f | Light | 60 to 100 | Four evictions, and no end in ten minutes |
 | The heartbeat's fix | Light | 35 to 110 | No eviction, and no end in ten minutes |
 | Both fixes | Light | 35 to 45 | No eviction. The move ended, and every output was right |
+| Both fixes | Full | About 55 | No eviction, and the run had not ended when it was stopped after 450 s. Nothing was checked |
