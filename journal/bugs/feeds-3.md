@@ -6,7 +6,7 @@
 - **Fix.** No pool is asked. Every call that passes its time limit is a hang: the worker restarts, which empties all pools. [plain-3](plain-3.md) says when its input is rejected.
 - **Tried first.** Only a call that was asleep, or inside a future or a parallel stream, was a hang. That missed calls that poll a task without sleeping.
 - **Cost.** Availability. An input that sleeps for ever costs two waits of 20 s and two restarts, where it cost one wait. A loop on the call's own thread costs a restart, also of its standby's worker.
-  So does each retry of one that may not be rejected, and each try while the job's format is below 3.
+  [loops-1](loops-1.md) says where a call is only stopped.
 - **Still open.** A call that ends by itself, but leaves a task looping. Nothing ties a pool's thread to an input, and each new process replays that call.
   `SharedPoolTest.anInputIsNotRejectedForALoopThatAnEarlierCallHasReturnedFrom` is expected to fail.
 - **Test.** `GuardTest.norDoesAWaitForAnyOtherThread` and `SharedPoolTest.norIsALaterOneThatPollsWithoutSleeping`

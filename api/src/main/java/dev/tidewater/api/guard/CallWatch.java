@@ -2,6 +2,7 @@ package dev.tidewater.api.guard;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
@@ -42,6 +43,9 @@ final class CallWatch {
     private long blockedNs;
     /// What those two added up to when the call was first stopped, or the greatest long.
     private long stoppedAtNs;
+
+    /// Whether the call was asleep or waiting for other threads when it ran out of time.
+    private boolean waits;
 
     private boolean isGivenUp;
     /// Whether the process is going to be replaced for this call.
@@ -96,6 +100,7 @@ final class CallWatch {
             spentNs = 0;
             blockedNs = 0;
             stoppedAtNs = Long.MAX_VALUE;
+            waits = false;
             isGivenUp = false;
             isReplaced = false;
             allocatedBefore = allocated;
@@ -206,12 +211,21 @@ final class CallWatch {
         String why = "it had run for " + spentNs / 1_000_000 + " ms";
         if (!isGivenUp && stoppedAtNs == Long.MAX_VALUE) {
             // Even a busy loop may be a wait for other threads. No stop reaches those, and later calls would need them.
-            boolean waits = isAsleep || Helpers.areAwaitedIn(stack);
+            waits = isAsleep || Helpers.areAwaitedIn(outsideArithmetic(stack));
             report(waits ? why + ", and was asleep or waiting for other threads" : why, stack, !waits, true);
         }
         if (!isReplaced) {
-            stop(thread, new LimitExceeded(why), () -> true);
+            stop(thread, waits ? new LimitExceeded.OfWait(why) : new LimitExceeded(why), () -> true);
         }
+    }
+
+    /// Java multiplies large numbers in tasks, which it runs on the calling thread.
+    private static StackTraceElement[] outsideArithmetic(StackTraceElement[] stack) {
+        int from = stack.length;
+        while (from > 0 && !stack[from - 1].getClassName().startsWith("java.math.")) {
+            from--;
+        }
+        return Arrays.copyOfRange(stack, from, stack.length);
     }
 
     /// The error must land in this very call, and not where the engine is changing what outlives the call.

@@ -128,6 +128,11 @@ public record Failure(Blame blame, Throwable thrown) {
         return thrown instanceof LimitExceeded.OfHang;
     }
 
+    /// Whether the call was stopped in a wait, for which another input's work may be to blame.
+    public boolean isStoppedWait() {
+        return thrown instanceof LimitExceeded.OfWait;
+    }
+
     static String textOf(StackTraceElement[] stack) {
         return Arrays.stream(stack)
                 .limit(FRAMES)

@@ -24,6 +24,13 @@ public class LimitExceeded extends Error {
         }
     }
 
+    /// The call ran out of time while it may have been waiting for other threads.
+    static final class OfWait extends LimitExceeded {
+        OfWait(String why) {
+            super(why);
+        }
+    }
+
     /// Stands for a call that hung in another process.
     static final class OfHang extends LimitExceeded {
         final String stack;

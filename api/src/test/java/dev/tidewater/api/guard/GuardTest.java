@@ -7,6 +7,7 @@ import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.Pipe;
@@ -141,6 +142,23 @@ class GuardTest {
 
             assertThat(hang.isOwnDoing()).isTrue();
             assertThat(hang.isCrowded()).isFalse();
+        } finally {
+            isOver.set(true);
+        }
+    }
+
+    /// Java multiplies large numbers in tasks, which it runs on the calling thread.
+    @Test
+    void slowArithmeticIsNoWaitForOtherThreads() throws Exception {
+        AtomicBoolean isOver = new AtomicBoolean();
+        BigInteger large = BigInteger.ONE.shiftLeft(1 << 22).subtract(BigInteger.ONE);
+        Runnable squares = () -> {
+            while (!isOver.get()) {
+                assertThat(large.multiply(large).signum()).isPositive();
+            }
+        };
+        try {
+            assertThat(hangOf(squares, SHORT).get().isOwnDoing()).isTrue();
         } finally {
             isOver.set(true);
         }

@@ -13,6 +13,7 @@ import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Site;
@@ -332,11 +333,12 @@ public final class Worker implements AutoCloseable {
 
     /// For another thread, while this one hangs in job code: hands on the record to append, with its ledger,
     /// before the process is replaced. The ledger is null if some node may be unable to read the record; only
-    /// a new process can learn that this has changed. Returns false if the call has ended after all.
+    /// a new process can learn that this has changed. Returns false if the call has ended after all, or is to be
+    /// stopped instead: older releases would take the record of one that merely ran long as proof.
     public boolean report(Hang hang, BiConsumer<@Nullable Partition, LedgerRecord.Hung> recorder) {
         for (LaneWorker lane : List.copyOf(lanes)) {
             LedgerRecord.Hung record = lane.recordOf(hang);
-            if (record != null) {
+            if (record != null && (!hang.isInPool() || lane.format() >= Formats.FOURTH)) {
                 recorder.accept(
                         lane.format() < record.format()
                                 ? null

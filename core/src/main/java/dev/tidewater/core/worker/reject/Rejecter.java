@@ -248,6 +248,9 @@ public final class Rejecter implements AutoCloseable {
         if (ledger.format() < LedgerRecord.Rejected.FORMAT) {
             return "some nodes run a release that could not read the decision; upgrade them";
         }
+        if (suspect.failure().isStoppedWait()) {
+            return "another input may have held it up, which is found out once every node is upgraded";
+        }
         if (context.clock().nowMs() - proposedMs
                 < (ledger.rejections().kept().size() - UNPACED_DECISIONS) / DECISIONS_PER_MS_OF_WAIT) {
             return "so many inputs have been rejected since the last checkpoints that it has to wait its turn";
