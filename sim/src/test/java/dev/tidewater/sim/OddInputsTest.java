@@ -153,11 +153,10 @@ class OddInputsTest {
         demandOrderInTheFirstFormat(2, 0, 1);
     }
 
-    /// As it does when a topic that has grown from one partition to two grows to three, and a producer hears of that
-    /// before the bridge.
+    /// As it does when a topic that has grown from one partition to two grows to three.
     @Test
     @KnownBug(id = "feeds-4", failsWith = "the key's last output")
-    void alsoIfTheKeyMovesBackBeforeTheBridgeHearsOfTheGrowth() {
+    void alsoIfTheKeyMovesBackFromAnAddedPartition() {
         demandOrderInTheFirstFormat(1, 1, 0);
     }
 

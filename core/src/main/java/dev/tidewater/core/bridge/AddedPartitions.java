@@ -7,9 +7,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
-/// In a job of the first format, keeps the records of added partitions behind those of the lane's own partition, for as
-/// long as its bin copies those and no [Merge] sees them. A key that moves to an added partition has its older records
-/// there.
+/// In a job of the first format, keeps the records of added partitions behind those of the lane's own partition, which
+/// its bin copies and no [Merge] sees. A key that moves to an added partition has its older records there.
 ///
 /// It asks where the added partitions end, and only then where the own one does. Whatever was written before a record
 /// within the first answer lies within the second.
@@ -35,13 +34,6 @@ final class AddedPartitions {
     void add(Inflow inflow) {
         inflow.holdBackFrom(0);
         added.add(inflow);
-    }
-
-    /// Holds nothing back any more.
-    void release() {
-        added.forEach(inflow -> inflow.holdBackFrom(Long.MAX_VALUE));
-        added.clear();
-        phase = new Idle();
     }
 
     /// Begins to make way for the records that are held back, if there are any.

@@ -56,8 +56,6 @@ public final class Ferry implements AutoCloseable {
     private final Header[] tooLargeHeaders = {headers[0], new Header(Topic.TOO_LARGE_HEADER, Slice.of(new byte[0]))};
 
     private int partitions;
-    private long ownSent;
-    private boolean mergesOwn;
     private long probedMs = Long.MIN_VALUE / 2;
     private long announcedMs = Long.MIN_VALUE / 2;
 
@@ -102,7 +100,6 @@ public final class Ferry implements AutoCloseable {
 
     /// Hears that the lane's bin has sent its copies of all records before an offset of its own partition.
     public void onOwnSent(long offset) {
-        ownSent = Math.max(ownSent, offset);
         added.advance(offset);
     }
 
@@ -127,22 +124,13 @@ public final class Ferry implements AutoCloseable {
     private void openNewPartitions(long presentMs) {
         boolean wasUnwatched =
                 merge.timeMs() != Dating.NONE && presentMs - Math.max(merge.timeMs(), merge.heardMs()) > HISTORY_MS;
-        int count = log.partitions(share.stage().topic());
-        if (!mergesOwn && share.mergesOwn(count)) {
-            mergesOwn = true;
-            added.release();
-            merge.awaitBacklogs();
-            long offset = Math.max(ownSent, start.offsets().getOrDefault(share.lane(), 0L));
-            merge.add(new Inflow(
-                    log, share.stage().partition(share.lane()), offset, merge.timeMs(), wasUnwatched, onSkip));
-        }
-        for (; partitions < count; partitions++) {
+        for (int count = log.partitions(share.stage().topic()); partitions < count; partitions++) {
             if (share.merges(partitions)) {
                 Partition partition = share.stage().partition(partitions);
                 long offset = start.offsets().getOrDefault(partitions, spec.startOffset(partition));
                 Inflow inflow = new Inflow(log, partition, offset, merge.timeMs(), wasUnwatched, onSkip);
                 merge.add(inflow);
-                if (!share.hasSourceTime() && !mergesOwn) {
+                if (!share.hasSourceTime()) {
                     added.add(inflow);
                 }
             }
@@ -150,7 +138,7 @@ public final class Ferry implements AutoCloseable {
     }
 
     private void copy(int partition, LogRecord record, long timeMs) {
-        if (isLeftOut(partition, record)) {
+        if (Leftovers.includes(record, share.stage().partition(partition), partitions)) {
             return;
         }
         key.set(record.key().array(), record.key().offset(), record.key().length());
@@ -167,16 +155,6 @@ public final class Ferry implements AutoCloseable {
             originBytes.set(origin);
             homes[home].append(key, value, Copies.isTooLarge(record, spec) ? tooLargeHeaders : headers);
         }
-    }
-
-    /// Of the lane's own partition it copies just what the bin does, which rejects the rest.
-    private boolean isLeftOut(int partition, LogRecord record) {
-        Partition from = share.stage().partition(partition);
-        return share.isOwn(partition)
-                ? record.key().length() <= 0
-                        || Copies.isTooLarge(record, spec)
-                        || Leftovers.isForward(record, from, share.stage().lanes())
-                : Leftovers.includes(record, from, partitions);
     }
 
     private void announce(long nowMs) {

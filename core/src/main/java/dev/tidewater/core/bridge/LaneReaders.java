@@ -5,13 +5,11 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.model.BridgeShare;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Signer;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// Opens a lane's input as its bins are to see it.
@@ -63,18 +61,6 @@ public final class LaneReaders {
     }
 
     private LaneReaders() {}
-
-    /// Keeps a bridge's bin behind the [Ferry] once that [BridgeShare#mergesOwn]. The bin's copies are then repeats,
-    /// which can overtake nothing, whoever sends them and when.
-    ///
-    /// @param mergedBefore gives how far the ferry's copies of the lane's own partition are acknowledged
-    public static LogReader behindFerry(LogReader records, Log log, BridgeShare share, LongSupplier mergedBefore) {
-        return new TrailingReader(
-                records,
-                () -> share.mergesOwn(log.partitions(share.stage().topic()))
-                        ? mergedBefore.getAsLong()
-                        : Long.MAX_VALUE);
-    }
 
     public static LogReader open(
             Log log,

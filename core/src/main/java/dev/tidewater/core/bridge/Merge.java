@@ -44,8 +44,6 @@ final class Merge implements AutoCloseable {
     /// See [Recopy#passedMs].
     private long passedMs;
 
-    private boolean awaitsBacklogs;
-
     private long timeMs;
     private long heardMs;
     /// The latest of the records' own times.
@@ -67,12 +65,6 @@ final class Merge implements AutoCloseable {
     /// Has it begin with the records that were copied before.
     void beginWith(Recopy earlier) {
         recopy = earlier;
-    }
-
-    /// Has even a late record wait for partitions that are still being fetched. Backlogs whose stamps tell nothing
-    /// then go in the order of their partitions.
-    void awaitBacklogs() {
-        awaitsBacklogs = true;
     }
 
     void add(Inflow inflow) {
@@ -167,8 +159,7 @@ final class Merge implements AutoCloseable {
 
     /// A late record gains nothing by waiting, and a stream of them would keep the other partitions' records back.
     private boolean mayGo(Inflow first, long quietMs, long presentMs) {
-        boolean awaitsBacklog = awaitsBacklogs && quietMs == Long.MIN_VALUE;
-        return (first.headMs() <= timeMs && !awaitsBacklog) || first.arrivedMs(presentMs) <= quietMs;
+        return first.headMs() <= timeMs || first.arrivedMs(presentMs) <= quietMs;
     }
 
     private static long quietMs(Inflow headless) {

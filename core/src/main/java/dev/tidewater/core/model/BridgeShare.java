@@ -39,12 +39,6 @@ public record BridgeShare(Stage stage, int lane, Stage home, boolean hasSourceTi
         return hasSourceTime || (partition != lane && partition % stage.lanes() == lane);
     }
 
-    /// Whether the lane merges its own partition too, while the topic has so many. Until it has more than doubled, keys
-    /// can only have left that partition. After that they can have come back, as from 4 partitions to 6.
-    public boolean mergesOwn(int partitions) {
-        return !hasSourceTime && partitions > 2 * stage.lanes();
-    }
-
     public boolean feeds(int homeLane) {
         return !hasSourceTime || homeLane % stage.lanes() == lane;
     }

@@ -16,7 +16,6 @@ import dev.tidewater.core.message.Account.Activity;
 import dev.tidewater.core.message.Account.Hold;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.model.BridgeShare;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.SourceOrder;
@@ -107,7 +106,6 @@ public final class Cursor implements BinCursor, AutoCloseable {
     private @Nullable String gap;
     private @Nullable Skip skip;
     private long neededBefore;
-    private long mergedBefore;
 
     public Cursor(WriterContext context, LaneId lane, BinRunner runner, Listener listener, Checkpoint start) {
         this.context = context;
@@ -227,17 +225,8 @@ public final class Cursor implements BinCursor, AutoCloseable {
     }
 
     private LogReader open(long offset) {
-        LogReader records = LaneReaders.open(
+        return LaneReaders.open(
                 context.log(), context.layout(), context.signer(), lane, offset, landmark(), this::onSkip);
-        return stage.kind() == Stage.Kind.BRIDGE
-                ? LaneReaders.behindFerry(
-                        records, context.log(), BridgeShare.of(context.layout(), lane), () -> mergedBefore)
-                : records;
-    }
-
-    @Override
-    public void setMergedBefore(long offset) {
-        mergedBefore = offset;
     }
 
     /// Has it stop, where a bridge would otherwise go on, if records before this offset have been removed. A bin that

@@ -35,9 +35,6 @@ public interface BinCursor {
     @Nullable
     Skip takeSkip();
 
-    /// For a bridge, says how far the ledger shows the ferry to have copied the lane's own partition.
-    void setMergedBefore(long offset);
-
     /// Has the events of its next slice pass timers that are due, as fresh ones do.
     void letEventsPass();
 

@@ -57,10 +57,6 @@ final class Bridge implements AutoCloseable {
             // A follower's first copy should not wait for the topic to be described.
             var _ = context.log()
                     .partitions(context.layout().stage(lane.stage()).topic());
-            Holding.Copy copy = holding.copy();
-            if (copy != null) {
-                copy.cursor.setMergedBefore(ledger.bridged().offsets().getOrDefault(lane.index(), 0L));
-            }
         }
         if (holding != null && holding.isSending() && ledger.format() > Formats.FIRST) {
             worked = run(holding, nowMs);
@@ -91,8 +87,9 @@ final class Bridge implements AutoCloseable {
             savedMs = nowMs;
         }
         Holding.Copy copy = holding.copy();
-        long sentOffset = copy != null && holding.sendsThrough(copy.timeMs()) ? copy.cursor.position() : 0;
-        ferry.onOwnSent(Math.max(holding.checkpointOffset(), sentOffset));
+        if (copy != null && holding.sendsThrough(copy.timeMs())) {
+            ferry.onOwnSent(copy.cursor.position());
+        }
         Skip skip = copy == null ? null : copy.cursor.takeSkip();
         if (skip != null && skip.to() > holding.checkpointOffset()) {
             onSkip(skip);
