@@ -40,6 +40,18 @@ class SharedValuesTest {
     }
 
     @Test
+    void aMergeGetsAFreshTotalAsItWasMadeAndNotAsItWouldBeStored() {
+        Codec<String> initial = Codecs.mapped(TEXT, text -> text, text -> text.substring(0, 1));
+        Aggregate<String, String> lengths =
+                Aggregate.merging(initial, word -> word, (_, fresh) -> Integer.toString(fresh.length()));
+        JobTester tester = tester(
+                in -> in.window("w", Windows.tumbling(ofMillis(10)), lengths).map(Windowed::value));
+        List.of("a", "five").forEach(word -> tester.send("in", "k", word));
+        tester.advanceTo(20);
+        assertThat(seen(tester, "out")).containsExactly("4@10");
+    }
+
+    @Test
     void eachSlidingWindowGetsTheValueAsItCame() {
         Aggregate<List<String>, List<String>> all = Aggregate.reduce(WORDS, (total, words) -> {
             words.addAll(total);
