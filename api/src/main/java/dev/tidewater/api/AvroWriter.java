@@ -5,12 +5,14 @@ import dev.tidewater.api.graph.Rules;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.time.LocalTime;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.apache.avro.Conversion;
 import org.apache.avro.Conversions;
 import org.apache.avro.LogicalType;
+import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericContainer;
 import org.apache.avro.generic.GenericFixed;
@@ -74,6 +76,20 @@ final class AvroWriter<T> extends SpecificDatumWriter<T> {
             PlainCodecs.checkWhole(datum.toString());
         }
         super.writeString(datum, out);
+    }
+
+    /// Avro takes the first branch for a value's class. Only a time of day can have two, as an `int` and as a `long`.
+    @Override
+    protected int resolveUnion(Schema union, Object datum) {
+        if (thorough && datum instanceof LocalTime time && time.toNanoOfDay() % 1_000_000 != 0) {
+            Integer index = union.getIndexNamed(Schema.Type.LONG.getName());
+            if (index != null
+                    && union.getTypes().get(index).getLogicalType() instanceof LogicalTypes.TimeMicros micros
+                    && getData().getConversionByClass(LocalTime.class, micros) != null) {
+                return index;
+            }
+        }
+        return super.resolveUnion(union, datum);
     }
 
     /// A time loses the digits that its logical type has no room for.

@@ -23,6 +23,7 @@ import com.fasterxml.jackson.databind.util.ClassUtil;
 import java.io.IOException;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.Calendar;
@@ -31,12 +32,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TimeZone;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// Refuses the input that Jackson would turn into another value: 200 into the byte -56, 1e999 into infinity, 7 into
 /// true, and 1 into an enum's second constant.
 final class ExactInput extends SimpleModule {
     private static final Set<Class<?>> CHECKED = Set.of(byte.class, boolean.class, float.class, double.class);
+
+    /// Jackson reads the text `"null"` as a null one of these too.
+    private static final Set<Class<?>> OTHER_NUMBERS =
+            Set.of(Short.class, Integer.class, Long.class, BigInteger.class, BigDecimal.class, Number.class);
+
+    /// Java reads `1d` and `98.6F` as literals, but in data the letter is more likely a unit.
+    private static final Pattern SUFFIX = Pattern.compile("[\\d.][dDfF]");
 
     /// @param isThorough false for the second and third rules, which check fewer arrays and classes
     ExactInput(boolean isThorough) {
@@ -47,7 +56,9 @@ final class ExactInput extends SimpleModule {
                     DeserializationConfig config, BeanDescription type, JsonDeserializer<?> standard) {
                 Class<?> primitive = ClassUtil.primitiveType(type.getBeanClass());
                 boolean isTime = isDate(type.getBeanClass()) || type.getBeanClass() == TimeZone.class;
-                return (primitive != null && CHECKED.contains(primitive)) || (isTime && isThorough)
+                // Jackson describes a `Long` as a `long`, so only its reader tells them apart.
+                boolean isNumber = standard.handledType() != null && OTHER_NUMBERS.contains(standard.handledType());
+                return (primitive != null && CHECKED.contains(primitive)) || (isThorough && (isTime || isNumber))
                         ? new Checked(standard, isThorough)
                         : isThorough
                                 ? PresentPrimitives.around(standard, type)
@@ -105,12 +116,18 @@ final class ExactInput extends SimpleModule {
     private static boolean says(String text, @Nullable Object value, DateTexts dates) {
         return switch (value) {
             case Byte small -> small >= 0 || text.contains("-");
+            case BigDecimal _, BigInteger _ -> true;
             case Number real -> !Double.isInfinite(real.doubleValue()) || text.contains("I");
             case Date _, Calendar _ -> text.isBlank() || dates.fit(text.trim());
             // The JDK gives GMT for a name that it does not know.
             case TimeZone zone -> !zone.getID().equals("GMT") || text.trim().equals("GMT");
             case null, default -> true;
         };
+    }
+
+    private static boolean hasSuffix(String text, @Nullable Object value) {
+        return (value instanceof Double || value instanceof Float)
+                && SUFFIX.matcher(text).find();
     }
 
     private static final class CheckedKey extends KeyDeserializer {
@@ -125,7 +142,7 @@ final class ExactInput extends SimpleModule {
         @Override
         public Object deserializeKey(String name, DeserializationContext context) throws IOException {
             Object key = standard.deserializeKey(name, context);
-            return says(name, key, DateTexts.STANDARD)
+            return says(name, key, DateTexts.STANDARD) && !hasSuffix(name, key)
                     ? key
                     : context.reportInputMismatch(type, "%s is no %s", name, type.getSimpleName());
         }
@@ -178,10 +195,16 @@ final class ExactInput extends SimpleModule {
                 case Date _, Calendar _ when !json.hasToken(JsonToken.VALUE_STRING) -> true;
                 case null, default -> says(json.getText(), value, dates);
             };
-            return fits
+            return fits && !(isThorough && bendsText(json, value))
                     ? value
                     : context.reportInputMismatch(
                             this, "%s is no %s", json.getText(), handledType().getSimpleName());
+        }
+
+        /// An enum's annotation may ask for null in place of an unknown name.
+        private boolean bendsText(JsonParser json, @Nullable Object value) throws IOException {
+            return json.hasToken(JsonToken.VALUE_STRING)
+                    && (value == null ? !handledType().isEnum() : hasSuffix(json.getText(), value));
         }
 
         private static boolean isNumber(String text) {

@@ -32,8 +32,10 @@ final class Mappers {
             .build();
 
     /// That of the second and third rules, which must not change either.
-    static final ObjectMapper SECOND =
-            strict(_ -> true).addModule(new ExactInput(false)).build();
+    static final ObjectMapper SECOND = strict(_ -> true)
+            .addModule(new Times(false))
+            .addModule(new ExactInput(false))
+            .build();
 
     static final ObjectMapper FOURTH = fourth(_ -> true);
 
@@ -45,6 +47,7 @@ final class Mappers {
 
     private static ObjectMapper fourth(Predicate<Class<?>> linkedKeys) {
         return strict(linkedKeys)
+                .addModule(new Times(true))
                 .addModule(new ExactInput(true))
                 .addModule(WholeMaps.module())
                 .addModule(WholeTimestamps.module())
@@ -69,8 +72,7 @@ final class Mappers {
                 .withCoercionConfigDefaults(all -> all.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
                 .addModule(new Jdk8Module())
                 .addModule(new FixedOrder(linkedKeys))
-                .addModule(new SimpleModule("names").addKeySerializer(String.class, new WholeNames()))
-                .addModule(new Times());
+                .addModule(new SimpleModule("names").addKeySerializer(String.class, new WholeNames()));
     }
 
     /// Jackson writes half of a surrogate pair in a map's key, but does not read it back.

@@ -19,13 +19,17 @@ import dev.tidewater.api.fields.IsoTimes;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDateTime;
 import java.time.Year;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +46,11 @@ final class Times extends SimpleModule {
     /// An offset of whole hours, as PostgreSQL writes it.
     private static final Pattern HOURS_OFFSET = Pattern.compile("(:[\\d.]+[+-]\\d\\d)$");
 
-    Times() {
+    private final boolean refusesGaps;
+
+    /// @param refusesGaps false for the second and third rules, which move a time that its zone skips
+    Times(boolean refusesGaps) {
+        this.refusesGaps = refusesGaps;
         for (IsoTimes.Kind kind : IsoTimes.KINDS) {
             add(kind.type(), kind);
         }
@@ -89,6 +97,17 @@ final class Times extends SimpleModule {
         return kind.type() == Instant.class ? pattern.withZone(ZoneOffset.UTC) : pattern;
     }
 
+    /// With no offset, a time that the clocks skip names no instant, and Java would move it past the gap.
+    private static void checkExists(TemporalAccessor parsed) {
+        ZoneId zone = parsed.query(TemporalQueries.zoneId());
+        if (zone != null && !parsed.isSupported(ChronoField.OFFSET_SECONDS)) {
+            LocalDateTime local = LocalDateTime.from(parsed);
+            if (zone.getRules().getValidOffsets(local).isEmpty()) {
+                throw new DateTimeException("the clocks of " + zone + " skip " + local);
+            }
+        }
+    }
+
     private static final class Writer extends StdScalarSerializer<Object> implements ContextualSerializer {
         private final IsoTimes.Kind kind;
         private final @Nullable DateTimeFormatter pattern;
@@ -110,7 +129,7 @@ final class Times extends SimpleModule {
         }
     }
 
-    private static final class Reader extends StdScalarDeserializer<Object> implements ContextualDeserializer {
+    private final class Reader extends StdScalarDeserializer<Object> implements ContextualDeserializer {
         private final IsoTimes.Kind kind;
         private final @Nullable DateTimeFormatter pattern;
 
@@ -148,7 +167,14 @@ final class Times extends SimpleModule {
 
         Object parse(String text, DeserializationContext context) throws IOException {
             try {
-                return pattern == null || kind.from() == null ? parseIso(text) : pattern.parse(text, kind.from());
+                if (pattern == null || kind.from() == null) {
+                    return parseIso(text);
+                }
+                Object time = pattern.parse(text, kind.from());
+                if (refusesGaps && (time instanceof Instant || time instanceof ZonedDateTime)) {
+                    checkExists(pattern.parse(text));
+                }
+                return time;
             } catch (DateTimeException e) {
                 return context.reportInputMismatch(
                         this,

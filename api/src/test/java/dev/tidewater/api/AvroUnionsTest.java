@@ -1,0 +1,46 @@
+package dev.tidewater.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.tidewater.api.graph.Rules;
+import java.time.LocalTime;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.Schema;
+import org.apache.avro.data.TimeConversions;
+import org.apache.avro.specific.SpecificData;
+import org.junit.jupiter.api.Test;
+
+class AvroUnionsTest {
+    /// With the conversions that a generated class has.
+    private static Codec<LocalTime> millisOrMicros() {
+        SpecificData model = new SpecificData();
+        model.addLogicalTypeConversion(new TimeConversions.TimeMillisConversion());
+        model.addLogicalTypeConversion(new TimeConversions.TimeMicrosConversion());
+        return new AvroCodec<>(
+                Schema.createUnion(
+                        Schema.create(Schema.Type.NULL),
+                        LogicalTypes.timeMillis().addToSchema(Schema.create(Schema.Type.INT)),
+                        LogicalTypes.timeMicros().addToSchema(Schema.create(Schema.Type.LONG))),
+                model);
+    }
+
+    @Test
+    void aTimeTakesTheFirstBranchThatKeepsIt() {
+        Codec<LocalTime> codec = millisOrMicros();
+        LocalTime micro = LocalTime.ofNanoOfDay(1_000);
+
+        assertThat(Codecs.encode(codec, LocalTime.ofNanoOfDay(1_000_000))).containsExactly(2, 2);
+        assertThat(Codecs.encode(codec, micro)).containsExactly(4, 2);
+        assertThat(Codecs.decode(codec, new byte[] {4, 2})).isEqualTo(micro);
+        assertThat(Codecs.encode(Rules.during(3, AvroUnionsTest::millisOrMicros), micro))
+                .containsExactly(2, 0);
+    }
+
+    @Test
+    void oneThatNoBranchKeepsIsRefused() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Codecs.encode(millisOrMicros(), LocalTime.ofNanoOfDay(1)))
+                .withMessageContaining("does not fit an Avro time-micros");
+    }
+}
