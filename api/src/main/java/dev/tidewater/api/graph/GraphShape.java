@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// All about a graph that its stored state and topics depend on, as plain data that can be kept as JSON.
@@ -114,12 +115,19 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
 
     /// Says why `next` cannot take over this version's state, in a sentence for each reason. It can if there is none.
     public List<String> obstaclesTo(GraphShape next) {
+        return obstaclesTo(next, List::of);
+    }
+
+    /// The same for a version that follows others, whose timers may still be set.
+    ///
+    /// @param earlier asked only if `next` takes timer tags that this version does not use
+    public List<String> obstaclesTo(GraphShape next, Supplier<List<GraphShape>> earlier) {
         List<String> obstacles = new ArrayList<>();
         compare("the job's name", job, next.job, obstacles);
         compare("the stages", starts(), next.starts(), obstacles);
         if (starts().equals(next.starts())) {
             for (int index = 0; index < stages.size(); index++) {
-                compareStages(stages.get(index), next.stages.get(index), obstacles);
+                compareStages(stages.get(index), next.stages.get(index), earlier, obstacles);
             }
         }
         next.flaws.stream().filter(flaw -> !flaws.contains(flaw)).forEach(obstacles::add);
@@ -130,7 +138,8 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
         return stages.stream().map(Stage::start).toList();
     }
 
-    private static void compareStages(Stage old, Stage next, List<String> obstacles) {
+    private static void compareStages(
+            Stage old, Stage next, Supplier<List<GraphShape>> earlier, List<String> obstacles) {
         Place place = old.valueType == null ? Place.SOURCE_KEY : Place.EXCHANGE;
         obstacles.addAll(FormComparison.obstacles("the key type of " + old.start, old.keyType, next.keyType, place));
         if (old.valueType != null && next.valueType != null) {
@@ -143,19 +152,20 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
                     .filter(candidate -> candidate.name.equals(operator.name))
                     .findFirst()
                     .ifPresentOrElse(
-                            successor -> compareOperators(operator, successor, obstacles),
+                            successor -> compareOperators(operator, successor, earlier, obstacles),
                             () -> obstacles.add("operator '%s' is gone from %s, so its state and timers would be lost"
                                     .formatted(operator.name, old.start)));
         }
     }
 
-    private static void compareOperators(Operator old, Operator next, List<String> obstacles) {
+    private static void compareOperators(
+            Operator old, Operator next, Supplier<List<GraphShape>> earlier, List<String> obstacles) {
         if (old.node != next.node) {
             obstacles.add(
                     "operator '%s' moved from place %d to %d, so its timers would be lost: declare new operators last"
                             .formatted(old.name, old.node, next.node));
         }
-        if (old.timers == Timers.FUNCTION && next.timers == Timers.ENGINE) {
+        if (next.timers == Timers.ENGINE && mayHoldAnyTag(old, earlier)) {
             obstacles.add(
                     ("the timers of operator '%s' may have any tag, and a time to live or a built-in operator would take"
                                     + " some for its own: put that in a new operator, or remove the values with the function's timers")
@@ -187,6 +197,19 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
                 obstacles.add(state + " is gone, so what it holds would be lost");
             }
         });
+    }
+
+    /// Timers stay set when their function loses its `onTimer`.
+    private static boolean mayHoldAnyTag(Operator operator, Supplier<List<GraphShape>> earlier) {
+        return switch (operator.timers) {
+            case FUNCTION -> true;
+            case ENGINE -> false;
+            case NOBODY ->
+                earlier.get().stream()
+                        .flatMap(shape -> shape.stages.stream())
+                        .flatMap(stage -> stage.operators.stream())
+                        .anyMatch(before -> before.node == operator.node && before.timers == Timers.FUNCTION);
+        };
     }
 
     private static boolean expires(Form state) {

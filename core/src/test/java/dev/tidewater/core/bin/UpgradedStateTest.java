@@ -12,6 +12,7 @@ import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.OneBin.Event;
+import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,17 @@ class UpgradedStateTest {
         one.upgrade(3, 200, living(1_000));
         assertThat(run(one, "10 a x", "109 a ?", "110 a ?", "300 a ?"))
                 .containsExactly("109 a=x", "110 a=null", "300 a=null");
+    }
+
+    @Test
+    @KnownBug(id = "audit-1", failsWith = "the value that expired unread")
+    void aValueThatExpiredUnreadStaysGone() {
+        OneBin one = new OneBin(0, 1 << 20, living(1_000));
+        one.upgrade(2, 50, living(100));
+        one.upgrade(3, 200, living(1_000));
+        assertThat(run(one, "10 a x", "300 a ?"))
+                .as("the value that expired unread")
+                .containsExactly("300 a=null");
     }
 
     @Test

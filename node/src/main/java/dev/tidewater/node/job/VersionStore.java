@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The code and parameters of a job's later versions, in the checkpoint store. Each file is named by its SHA-256, and
@@ -148,12 +149,19 @@ public final class VersionStore {
     /// Refuses a graph that cannot take over the state of the last of these upgrades.
     public void check(List<JobVersion> upgrades, Graph next) {
         Graph before = upgrades.isEmpty() ? first : graph(upgrades.getLast());
-        List<String> obstacles = GraphShape.of(before).obstaclesTo(GraphShape.of(next));
+        List<String> obstacles = GraphShape.of(before).obstaclesTo(GraphShape.of(next), () -> shapesOf(upgrades));
         if (!obstacles.isEmpty()) {
             throw new UserError("This version cannot take over the job's state, so nothing has changed:\n- "
                     + String.join("\n- ", obstacles) + "\nChange it, or run it as a new job under another name.");
         }
         BinRunner.check(new Layout(next, job.spec(), next.rules()));
+    }
+
+    /// Of the first version and these upgrades.
+    private List<GraphShape> shapesOf(List<JobVersion> upgrades) {
+        return Stream.concat(Stream.of(first), upgrades.stream().map(this::graph))
+                .map(GraphShape::of)
+                .toList();
     }
 
     private JobCode load(byte[] jar, int rules) {

@@ -1,0 +1,9 @@
+# audit-1: a longer time to live brings back a value that expired unread
+
+- **Found by** the outside check of clients' records, by reading `Expiring`.
+- **How it showed.** A value is put at 10 ms with a life of 1,000 ms. Upgrades make that 100 ms at 50, and 1,000 ms at 200. A read at 300 gives the value, unless there was one between 110 and 200.
+- **Cause.** A cell holds when it was put, and its timer stays set for the first life. A version knows only its own life, so nothing records that the shorter one ran out.
+- **Open.** No fix was tried. A read needs the earlier versions' lives and the times at which its lane left them, which operators are not given.
+- **Not chosen.** Refusing a longer life after a shorter one, which would forbid going back from a mistaken upgrade.
+- **To avoid it,** lengthen the life only once the first life has passed since it was shortened.
+- **Test.** `UpgradedStateTest.aValueThatExpiredUnreadStaysGone`, a known bug.
