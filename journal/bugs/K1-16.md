@@ -7,4 +7,4 @@
 - **Cause.** A starved worker looks like a dead one, and each eviction throws a replay away. K1-17 and K2-34 were not traced, and may have other causes.
 - **What was tried.** Two causes showed in the simulator, and are fixed: [evictions without end](K2-18.md), and [a worker left without bins](K1-17.md). A cluster with too little processor time for its input still falls behind.
 - **The four seeds** ran once each at 98390e76, with their 40 or 20 faults, two at a time on 32 otherwise idle cores. All passed, with every output checked. After the faults stopped, output resumed in at most 35 s.
-- **Test.** None that is expected to fail. It has shown only under load.
+- **Test.** `StarvedWorkersTest.theirOutputResumesWithinTwoMinutesOfTheirEvictions` is expected to fail. In the simulator the longest wait was 176 to 330 s in seven runs of eight, and 24 to 68 s with `standbys=0`. That points to replays from the rare checkpoints of bins with standbys.

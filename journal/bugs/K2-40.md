@@ -14,5 +14,6 @@ The first run of 0.3.0 had no warm standby, so it copied the bin, and its handof
 
 The pace costs nothing here and cannot help. One bin has all of the traffic, so one handoff holds up every key, and a bin is the smallest step.
 A slower move would lower the ratio without making any event sooner, so that was not built. No fix was tried for the handoff's own wait.
+It has no test, since such a handoff stayed within 2x in the simulator.
 
 `bench M1-add --extra-warm-up 10 --seconds 10` ran once at 98390e76, on a quiet machine. In the move alone it gave 1.52x for scores, and at most 1.62x for another sink.
