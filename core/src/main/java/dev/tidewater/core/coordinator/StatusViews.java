@@ -200,6 +200,15 @@ final class StatusViews {
                 && roster.takers().isEmpty()) {
             problems.add(worker + " cannot be emptied, because no other worker could take its bins");
         }
+        if (alive.stream().anyMatch(member -> member.heartbeat().leaving() && member.count(LaneShare::newest) > 0)) {
+            state.plans().stream()
+                    .filter(plan -> plan.isPausedDrain()
+                            && plan.pending()
+                                    .anyMatch(step -> step.from().worker().equals(worker)))
+                    .forEach(plan ->
+                            problems.add("%s is stopping, but keeps bins while plan %d is paused; give `plan resume %d`"
+                                    .formatted(worker, plan.id(), plan.id())));
+        }
         List<Member> evicted = writers.stream().filter(roster::isLatelyDoomed).toList();
         if (evicted.size() > 2 * evicted.stream().map(Member::slot).distinct().count()) {
             problems.add("%s is evicted again and again, lately because: %s"

@@ -11,8 +11,10 @@ import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -20,6 +22,7 @@ import java.util.function.Function;
 public final class LocalCluster {
     private static final Duration POLL = Duration.ofMillis(50);
     private static final Duration JOIN_TIME = Duration.ofSeconds(20);
+    private static final Duration SLOW_STOP = Duration.ofSeconds(5);
 
     private final Directory directory;
     private final Processes processes;
@@ -136,8 +139,31 @@ public final class LocalCluster {
     public void stop(String node) {
         Duration patience =
                 directory.readConfig().config(node).get(Setting.LEAVE_TIMEOUT).plusSeconds(10);
-        Processes.terminate(List.of(process(node)), patience);
+        NodeProcess process = process(node);
+        if (LocalConfig.roleOf(node).equals(Optional.of(Role.WORKER))) {
+            Cluster cluster = cluster();
+            Thread.startVirtualThread(() -> explainWait(node, process, cluster));
+        }
+        Processes.terminate(List.of(process), patience);
         progress.accept(node + " has stopped.");
+    }
+
+    /// Passes on the leader's problems with a worker that is slow to stop, each once.
+    private void explainWait(String node, NodeProcess process, Cluster cluster) {
+        Set<String> told = new HashSet<>();
+        while (!Waits.until(SLOW_STOP, POLL, () -> !process.isAlive())) {
+            List<String> reasons;
+            try {
+                reasons = cluster.operator().status().problems().stream()
+                        .filter(problem -> problem.startsWith(node + " "))
+                        .toList();
+            } catch (UserError e) {
+                reasons = List.of("Cannot see what %s waits for: %s".formatted(node, e.getMessage()));
+            }
+            reasons.stream()
+                    .filter(reason -> process.isAlive() && told.add(reason))
+                    .forEach(progress);
+        }
     }
 
     /// Sends SIGKILL, and waits until the node has ended.

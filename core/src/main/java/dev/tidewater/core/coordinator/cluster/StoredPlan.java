@@ -58,6 +58,11 @@ public record StoredPlan(long id, Plan plan, Plan.State state, long startAtMs, S
         return state == Plan.State.RUNNING && wallMs >= startAtMs;
     }
 
+    /// Whether it was emptying a worker when it was paused. No plan that is made unasked takes over its bins.
+    public boolean isPausedDrain() {
+        return state == Plan.State.PAUSED && (plan.kind() == Plan.Kind.DRAIN || plan.kind() == Plan.Kind.LEAVE);
+    }
+
     StoredPlan with(Plan.State newState, long newStartAtMs) {
         return new StoredPlan(id, plan, newState, newStartAtMs, outcomes);
     }

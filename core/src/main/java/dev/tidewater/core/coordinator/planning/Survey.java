@@ -15,7 +15,6 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.Host;
-import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Slot;
 import dev.tidewater.core.plan.Step;
 import java.util.ArrayList;
@@ -81,11 +80,8 @@ public final class Survey {
         return mover.pending()
                 .filter(move -> {
                     StoredPlan plan = state.plan(move.planId());
-                    Plan.Kind kind = plan.plan().kind();
                     boolean soon = plan.isDue(wallMs) && plan.plan().plannedMs() <= wallMs;
-                    boolean held =
-                            plan.state() == Plan.State.PAUSED && (kind == Plan.Kind.DRAIN || kind == Plan.Kind.LEAVE);
-                    return soon || held || move.phase() == Move.Phase.ASSIGNED;
+                    return soon || plan.isPausedDrain() || move.phase() == Move.Phase.ASSIGNED;
                 })
                 .map(Move::step);
     }

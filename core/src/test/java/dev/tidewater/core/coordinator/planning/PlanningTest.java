@@ -87,6 +87,29 @@ class PlanningTest {
     }
 
     @Test
+    void aPausedDrainThatHoldsUpAStopIsAProblem() {
+        Rig rig = Rig.running(2, 0);
+        rig.writer("w1").copies = false;
+        PlanView shown = rig.await(rig.leader().previewDrain("w0"));
+        long id = rig.await(rig.leader().applyPreview(shown.preview(), 0)).id();
+        rig.await(rig.leader().pause(id));
+        rig.writer("w1").copies = true;
+        rig.run(5_000);
+        assertThat(rig.leader().status().problems()).isEmpty();
+
+        rig.writer("w0").leaving = true;
+        rig.run(5_000);
+        assertThat(rig.worker("w0").bins()).isPositive();
+        assertThat(rig.leader().status().problems())
+                .containsExactly("w0 is stopping, but keeps bins while plan 1 is paused; give `plan resume 1`");
+
+        rig.await(rig.leader().resume(id));
+        rig.run(5_000);
+        assertThat(rig.worker("w0").bins()).isZero();
+        assertThat(rig.leader().status().problems()).isEmpty();
+    }
+
+    @Test
     void movesThatWaitForTheirTimeCountAgainstTheLimit() {
         Rig rig = Rig.running(2, 0);
         long timeMs = rig.clock.wallMs() + DAY_MS;
