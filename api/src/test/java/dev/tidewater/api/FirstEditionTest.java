@@ -31,7 +31,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/// With the fourth rules a job of 0.1.0 gets exact sources and sinks, and its state reads as it always has.
+/// With the fourth rules a job of 0.1.0 gets checked sources and sinks, and its state reads as it always has.
 class FirstEditionTest {
     static final class Mean {
         public long sum;
@@ -488,7 +488,7 @@ class FirstEditionTest {
     record Level(byte level, LinkedHashSet<String> recent) {}
 
     @Test
-    void sourcesAndSinksBecomeExactAndKeysKeepTheirBytes() {
+    void bentInputIsRejectedAndSinksAndKeysKeepTheirBytes() {
         byte[] tooHigh = "{\"level\":200}".getBytes(UTF_8);
         assertThat(Codecs.decode(codec(3, Level.class, Use.SOURCE), tooHigh).level)
                 .isEqualTo((byte) -56);
@@ -497,7 +497,7 @@ class FirstEditionTest {
         Level level = new Level((byte) 1, new LinkedHashSet<>(List.of("b", "a")));
         assertThat(Codecs.encode(codec(Rules.FOURTH, Level.class, Use.SINK), level))
                 .asString(UTF_8)
-                .contains("[\"b\",\"a\"]");
+                .contains("[\"a\",\"b\"]");
         assertThat(Codecs.encode(codec(Rules.FOURTH, Level.class, Use.KEY), level))
                 .asString(UTF_8)
                 .contains("[\"a\",\"b\"]");

@@ -2,6 +2,7 @@ package dev.tidewater.api.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.io.IOException;
@@ -12,10 +13,18 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /// Sets in the first edition. All are written sorted. They are read in the order of their hashes, as a replay must find
 /// them, unless those hashes differ between processes and so gave no order to keep.
 final class FirstSets extends SimpleModule {
+    private final Supplier<ObjectMapper> mapper;
+
+    /// @param mapper writes the elements
+    FirstSets(Supplier<ObjectMapper> mapper) {
+        this.mapper = mapper;
+    }
+
     @Override
     @SuppressWarnings({"unchecked", "rawtypes"})
     public void setupModule(SetupContext context) {
@@ -52,12 +61,12 @@ final class FirstSets extends SimpleModule {
         }
     }
 
-    private static final class Sorted extends JsonSerializer<Set<?>> {
+    private final class Sorted extends JsonSerializer<Set<?>> {
         @Override
         public void serialize(Set<?> set, JsonGenerator json, SerializerProvider provider) throws IOException {
             List<String> elements = new ArrayList<>();
             for (Object element : set) {
-                elements.add(Mappers.FIRST.writeValueAsString(element));
+                elements.add(mapper.get().writeValueAsString(element));
             }
             elements.sort(Comparator.naturalOrder());
             json.writeRawValue("[" + String.join(",", elements) + "]");

@@ -14,6 +14,7 @@ import dev.tidewater.api.fields.Fields;
 import dev.tidewater.api.graph.Edition;
 import dev.tidewater.api.graph.Rules;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,8 @@ public final class JsonCodec<T> implements Codec<T> {
     private final Form form;
     private final ObjectReader reader;
     private final ObjectWriter writer;
+    private final @Nullable ObjectReader readCheck;
+    private final @Nullable ObjectWriter writeCheck;
 
     /// What writing would lose. No job's definition checks a codec with no known use, such as one inside another.
     private final List<String> losses;
@@ -86,6 +89,8 @@ public final class JsonCodec<T> implements Codec<T> {
         hasFirstWords = isFirst && !isFourth;
         reader = mapper.readerFor(valueClass);
         writer = mapper.writerFor(valueClass);
+        readCheck = isFirst && isFourth ? Mappers.CHECK_OF_FIRST_EDITION.readerFor(valueClass) : null;
+        writeCheck = isFirst && isFourth ? Mappers.CHECK_OF_FIRST_EDITION.writerFor(valueClass) : null;
     }
 
     /// Sources and sinks may, if their class suits a new job. Bytes that may be a key's or stored must stay.
@@ -118,7 +123,11 @@ public final class JsonCodec<T> implements Codec<T> {
             throw new IllegalArgumentException(String.join("; ", losses));
         }
         try {
-            out.putBytes(writer.writeValueAsBytes(value));
+            byte[] bytes = writer.writeValueAsBytes(value);
+            if (writeCheck != null) {
+                writeCheck.writeValue(OutputStream.nullOutputStream(), value);
+            }
+            out.putBytes(bytes);
         } catch (IOException e) {
             if (hasFirstWords) {
                 throw new UncheckedIOException(e);
@@ -131,6 +140,9 @@ public final class JsonCodec<T> implements Codec<T> {
     public T decode(byte[] bytes, int offset, int length) {
         T value;
         try {
+            if (readCheck != null) {
+                readCheck.readValue(bytes, offset, length);
+            }
             value = reader.readValue(bytes, offset, length);
         } catch (IOException e) {
             if (hasFirstWords) {

@@ -22,14 +22,12 @@ import dev.tidewater.api.Nesting;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /// Jackson's settings under each of the [dev.tidewater.api.graph.Rules].
 final class Mappers {
     /// Jobs replay their input with this, so what it accepts and gives must never change.
-    static final ObjectMapper FIRST = common(new JsonFactory())
-            .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
-            .addModule(new FirstSets())
-            .build();
+    static final ObjectMapper FIRST = first(() -> Mappers.FIRST).build();
 
     /// That of the second and third rules, which must not change either.
     static final ObjectMapper SECOND = strict(_ -> true)
@@ -37,21 +35,35 @@ final class Mappers {
             .addModule(new ExactInput(false))
             .build();
 
-    static final ObjectMapper FOURTH = fourth(_ -> true);
+    static final ObjectMapper FOURTH = fourth(_ -> true).build();
 
-    /// For the sources and sinks of a job that began with [#FIRST], whose sets stay in the order that they were read
-    /// in.
-    static final ObjectMapper FOURTH_OF_FIRST_EDITION = fourth(FirstSets::hashesByIdentity);
+    /// For the sources and sinks of a job that began with [#FIRST], whose answers may rest on any value or order that
+    /// it gave. This gives the same, but drops no entry of a map.
+    static final ObjectMapper FOURTH_OF_FIRST_EDITION = first(() -> Mappers.FOURTH_OF_FIRST_EDITION)
+            .addModule(WholeMaps.module())
+            .build();
+
+    /// Refuses what [#FOURTH_OF_FIRST_EDITION] would bend. The job's constructors see the sets and nodes that they
+    /// know.
+    static final ObjectMapper CHECK_OF_FIRST_EDITION = fourth(FirstSets::hashesByIdentity)
+            .disable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .enable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+            .build();
 
     private Mappers() {}
 
-    private static ObjectMapper fourth(Predicate<Class<?>> linkedKeys) {
+    private static JsonMapper.Builder first(Supplier<ObjectMapper> built) {
+        return common(new JsonFactory())
+                .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+                .addModule(new FirstSets(built));
+    }
+
+    private static JsonMapper.Builder fourth(Predicate<Class<?>> linkedKeys) {
         return strict(linkedKeys)
                 .addModule(new Times(true))
                 .addModule(new ExactInput(true))
                 .addModule(WholeMaps.module())
-                .addModule(WholeTimestamps.module())
-                .build();
+                .addModule(WholeTimestamps.module());
     }
 
     /// @param linkedKeys see [LinkedContainers]

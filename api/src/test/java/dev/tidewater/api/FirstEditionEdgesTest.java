@@ -1,0 +1,88 @@
+package dev.tidewater.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tidewater.api.graph.Rules;
+import java.math.BigDecimal;
+import java.sql.Timestamp;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// What the sources and sinks of a 0.1.0 job accept is the same before and after the release upgrade.
+class FirstEditionEdgesTest {
+    @ParameterizedTest
+    @ValueSource(ints = {3, Rules.FOURTH})
+    void aNodesFractionIsADouble(int rules) {
+        JsonNode price = read(rules, JsonNode.class, "{\"price\":2.50}").get("price");
+        assertThat(price.asText()).isEqualTo("2.5");
+        assertThat(price.isDouble()).isTrue();
+    }
+
+    record Sale(JsonNode price) {
+        Sale {
+            if (!price.isDouble()) {
+                throw new IllegalArgumentException("no price");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, Rules.FOURTH})
+    void aConstructorSeesADoubleToo(int rules) {
+        assertThat(read(rules, Sale.class, "{\"price\":2.50}").price.asText()).isEqualTo("2.5");
+    }
+
+    record Loose(Object any, Number number, Map<String, Object> map) {}
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, Rules.FOURTH})
+    void aLongFractionInAnUntypedPlaceIsADouble(int rules) {
+        String json = "{\"any\":X,\"number\":X,\"map\":{\"a\":X}}".replace("X", "0.5000000000000000000001");
+        assertThat(read(rules, Loose.class, json)).isEqualTo(new Loose(0.5, 0.5, Map.of("a", 0.5)));
+    }
+
+    record Ordered(LinkedHashSet<String> linked, LinkedHashMap<String, Long> map, TreeSet<Long> tree) {}
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, Rules.FOURTH})
+    void aSinkSortsEverySetAndMapAsText(int rules) {
+        LinkedHashMap<String, Long> map = new LinkedHashMap<>(Map.of("b", 1L));
+        map.put("a", 2L);
+        Ordered value = new Ordered(new LinkedHashSet<>(List.of("b", "a")), map, new TreeSet<>(List.of(9L, 10L)));
+        assertThat(write(rules, Ordered.class, value))
+                .isEqualTo("{\"linked\":[\"a\",\"b\"],\"map\":{\"a\":2,\"b\":1},\"tree\":[10,9]}");
+    }
+
+    record Prices(Set<Map<BigDecimal, Long>> all) {}
+
+    record Stamp(Timestamp at) {}
+
+    @ParameterizedTest
+    @ValueSource(ints = Rules.FOURTH)
+    void aSinkLosesNothing(int rules) {
+        Prices prices = new Prices(Set.of(Map.of(new BigDecimal("2.5"), 1L, new BigDecimal("2.50"), 2L)));
+        assertThat(write(rules, Prices.class, prices)).isEqualTo("{\"all\":[{\"2.5\":1,\"2.50\":2}]}");
+        Stamp fine = new Stamp(Timestamp.from(Instant.ofEpochSecond(1, 1)));
+        assertThatIllegalArgumentException().isThrownBy(() -> write(rules, Stamp.class, fine));
+    }
+
+    private static <T> T read(int rules, Class<T> type, String json) {
+        return Codecs.decode(
+                FirstEdition.under(rules, () -> Codecs.json(type)).forUse(Use.SOURCE), json.getBytes(UTF_8));
+    }
+
+    private static <T> String write(int rules, Class<T> type, T value) {
+        Codec<T> codec = FirstEdition.under(rules, () -> Codecs.json(type)).forUse(Use.SINK);
+        return new String(Codecs.encode(codec, value), UTF_8);
+    }
+}
