@@ -6,3 +6,4 @@
 - **Fix.** A new job's JSON only decides what is rejected. The value and the bytes come from the settings of 0.1.0, so no list of differences has to be complete. The one exception is that a sink drops no entry of a map whose keys compare as equal.
 - **Cost.** Such a job reads its JSON input twice, and writes its JSON output twice. This was not timed. As in 0.3.0, its sinks sort linked sets, an untyped fraction is rounded to a `double`, and it has no `java.time`.
 - **Tests.** `FirstEditionEdgesTest` runs the same cases under rules 3 and 4, and four failed under 4 before the fix. `FirstEditionTest` had expected a sink's new order, and now expects that of 0.3.0.
+- **Rerun.** The case that showed it counts `{2.5=4}` on a cluster that 0.1.0 created, and `verify` passes.
