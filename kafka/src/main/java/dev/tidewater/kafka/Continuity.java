@@ -19,7 +19,7 @@ final class Continuity {
         /// Whether the log reaches beyond the landmark, after the leader has not shown its batch. One that has yet
         /// to hear from its followers shows too little, but calls an offset out of range only if it is.
         LENGTH,
-        /// The same, after compaction has removed the batch. The leader's list of epochs is then all that can tell.
+        /// The same, after the batch has left a hole, as by compaction. Only the leader's list of epochs can tell then.
         EPOCH
     }
 
@@ -77,7 +77,9 @@ final class Continuity {
     }
 
     /// Takes in an answer to a question that came with no error, and returns whether it shows a loss.
-    boolean showsLoss(PartitionData answer, Landmark landmark) {
+    ///
+    /// @param emptyUntil the answer proves that the log has no batch from the asked offset up to this one, or is -1
+    boolean showsLoss(PartitionData answer, Landmark landmark, long emptyUntil) {
         if (question != Question.CONTENT) {
             // An epoch may also be missing because compaction left nothing of it. It then ends later.
             boolean diverges = answer.divergingEpoch().epoch() >= 0
@@ -91,7 +93,9 @@ final class Continuity {
         }
         ByteBuffer fetched = answer.records() instanceof MemoryRecords batches ? batches.buffer() : null;
         Landmark found = fetched == null ? null : BatchHeaders.first(fetched);
-        if (fetched == null || found == null) {
+        if (emptyUntil > landmark.offset()) {
+            question = Question.EPOCH;
+        } else if (fetched == null || found == null) {
             question = answer.highWatermark() > landmark.offset() ? Question.CONTENT : Question.LENGTH;
         } else if (BatchHeaders.baseOffset(fetched) > landmark.offset()) {
             question = Question.EPOCH;

@@ -17,6 +17,7 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -193,10 +194,13 @@ final class Fetcher {
 
     private void onAnswer(List<KafkaReader> group, FetchResponseData answer, long pollEndNs) {
         boolean brought = false;
+        boolean hasRoom = true;
         for (KafkaReader reader : group) {
             PartitionData result = find(answer, reader.route);
             if (result != null) {
-                brought |= deliver(reader, result);
+                boolean isEmpty = FetchResponse.recordsSize(result) == 0;
+                brought |= deliver(reader, result, hasRoom && isEmpty);
+                hasRoom &= isEmpty;
             } else if (answer.throttleTimeMs() > 0) {
                 reader.onThrottled(answer.throttleTimeMs() * MS);
             } else {
@@ -211,10 +215,10 @@ final class Fetcher {
         }
     }
 
-    private boolean deliver(KafkaReader reader, PartitionData result) {
+    private boolean deliver(KafkaReader reader, PartitionData result, boolean isBare) {
         OldFormats.convert(result);
         boolean hasRecords = reader.isFetchingRecords();
-        boolean brought = reader.onAnswer(result);
+        boolean brought = reader.onAnswer(result, isBare);
         if (brought && hasRecords) {
             boolean mayFetchAhead = heldBytes() < bufferBytes;
             readers.forEach(other -> other.overhear(reader, result, mayFetchAhead));

@@ -265,7 +265,9 @@ final class KafkaReader implements LogReader {
     }
 
     /// Returns whether the answer brought any batch.
-    boolean onAnswer(PartitionData answer) {
+    ///
+    /// @param isBare whether it is empty, as are all before it in the request, so that no limit kept a batch out
+    boolean onAnswer(PartitionData answer, boolean isBare) {
         inFlight = false;
         answeredNs = time.nowNs();
         Errors error = Errors.forCode(answer.errorCode());
@@ -279,7 +281,7 @@ final class KafkaReader implements LogReader {
             fetcher.onRetry(route, error);
             onLost();
         } else if (seen != null && continuity.isAsking()) {
-            return judge(answer, seen);
+            return judge(answer, seen, isBare);
         } else {
             return accept(answer);
         }
@@ -287,8 +289,8 @@ final class KafkaReader implements LogReader {
     }
 
     /// Returns whether the reader may go on.
-    private boolean judge(PartitionData answer, Landmark seen) {
-        if (continuity.showsLoss(answer, seen)) {
+    private boolean judge(PartitionData answer, Landmark seen, boolean isBare) {
+        if (continuity.showsLoss(answer, seen, isBare ? endOf(answer) : -1)) {
             stop(new RewoundException(new Sighting(route.partition, seen)));
         } else if (continuity.isAsking()) {
             restUntil(time.nowNs() + (answer.highWatermark() > seen.offset() ? MS : RETRY_NS));
@@ -299,11 +301,15 @@ final class KafkaReader implements LogReader {
         return false;
     }
 
+    private long endOf(PartitionData answer) {
+        return isolation == Isolation.COMMITTED ? answer.lastStableOffset() : answer.highWatermark();
+    }
+
     private boolean accept(PartitionData answer) {
         long before = records.fetchOffset();
         boolean committed = isolation == Isolation.COMMITTED;
         answerDueNs = Long.MAX_VALUE;
-        end = committed ? answer.lastStableOffset() : answer.highWatermark();
+        end = endOf(answer);
         if (answer.records() instanceof MemoryRecords batches && batches.sizeInBytes() > 0) {
             try {
                 records.add(
