@@ -1,7 +1,7 @@
 # K1-38: bad records hold other keys for longer than 30 s
 
 - **Found by** a review of the documented limits.
-- **Cause.** A call runs on the thread of all its bins, and each hang costs a restart.
+- **Cause.** A call runs on the thread of all its bins, and each hang costs a restart. A loop on the call's own thread costs only its 10 s ([loops-3](loops-3.md)).
 - **Still open.** The fix of [K1-11](K1-11.md) made it worse: two records that hang held other keys for 42 s. Shorter limits reject good inputs. A fix
   has to run suspects on another thread or process, which was not tried.
 - **A suspected livelock.** Six inputs that loop, sleep or hang once gave no output for 170 s. A second run of that script decided all six in 65 s.

@@ -10,9 +10,8 @@ import java.util.regex.Pattern;
 /// Follows one [Guard]'s present call, and stops it if it runs too long or fills the heap.
 ///
 /// Only the call's own doing counts as time: its thread's processor time in user mode, and half of what it spends
-/// asleep. A paused process, a starved thread and a slow disk add nothing. A call that runs out of time, or
-/// waits for as long where no stop would reach it, or outlasts its stops, is a [Hang]. One that runs out of time is
-/// stopped only if nobody replaces the process for it.
+/// asleep. A paused process, a starved thread and a slow disk add nothing. A call that outlasts its stops, or
+/// waits for as long where none would reach it, or runs out of time while it depends on other threads, is a [Hang].
 final class CallWatch {
     /// The most that one look adds, in case a virtual machine was frozen and its clocks have jumped.
     private static final long MOST_NS_PER_LOOK = 10 * Watchdog.TICK.toNanos();
@@ -146,7 +145,8 @@ final class CallWatch {
         List<CallWatch> others = Watchdog.watches().stream()
                 .filter(other -> !other.equals(this) && guard.crew.includes(other.guard) && other.isInLongCall())
                 .toList();
-        offer(new Hang(why, methodOf(stack), Failure.textOf(stack), isOwnDoing, isInPool, !others.isEmpty()));
+        boolean isCrowded = !others.isEmpty() || (isInPool && guard.crew.hasStoppedSoloist());
+        offer(new Hang(why, methodOf(stack), Failure.textOf(stack), isOwnDoing, isInPool, isCrowded));
         if (isReplaced) {
             others.forEach(CallWatch::reportAsBystander);
         }
@@ -210,11 +210,14 @@ final class CallWatch {
         }
         String why = "it had run for " + spentNs / 1_000_000 + " ms";
         if (!isGivenUp && stoppedAtNs == Long.MAX_VALUE) {
-            // Even a busy loop may be a wait for other threads. No stop reaches those, and later calls would need them.
+            // Any sleep may be a wait for other threads. No stop reaches those, and another input may be holding them.
             waits = isAsleep || Helpers.areAwaitedIn(outsideArithmetic(stack));
-            report(waits ? why + ", and was asleep or waiting for other threads" : why, stack, !waits, true);
+            if (waits) {
+                report(why + ", and was asleep or waiting for other threads", stack, false, true);
+            }
         }
         if (!isReplaced) {
+            guard.crew.noteStop(guard);
             stop(thread, waits ? new LimitExceeded.OfWait(why) : new LimitExceeded(why), () -> true);
         }
     }

@@ -18,6 +18,7 @@ public final class Crew {
 
     private final List<Guard> members = new CopyOnWriteArrayList<>();
     private final AtomicReference<@Nullable Guard> soloist = new AtomicReference<>();
+    private volatile boolean hasStoppedSoloist;
 
     /// Adds the calling thread.
     public void join() {
@@ -28,6 +29,18 @@ public final class Crew {
 
     boolean includes(Guard guard) {
         return members.contains(guard);
+    }
+
+    /// Hears that a member's call has run out of time, and that the process stays.
+    void noteStop(Guard guard) {
+        if (guard.equals(soloist.get())) {
+            hasStoppedSoloist = true;
+        }
+    }
+
+    /// Such a call was part of an earlier hang. Its tasks and locks may hold up the same inputs as they did then.
+    boolean hasStoppedSoloist() {
+        return hasStoppedSoloist;
     }
 
     /// Waits while another member's call runs alone.

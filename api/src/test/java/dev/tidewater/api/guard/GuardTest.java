@@ -2,6 +2,7 @@ package dev.tidewater.api.guard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -133,18 +135,19 @@ class GuardTest {
         }
     }
 
-    /// It may be polling a task, or have left one behind.
     @Test
-    void aLoopOnTheCallsOwnThreadCostsTheProcessToo() throws Exception {
-        AtomicBoolean isOver = new AtomicBoolean();
-        try {
-            Hang hang = hangOf(() -> spinUntil(isOver), SHORT).get();
+    @KnownBug(id = "feeds-3", failsWith = "the call has ended")
+    void norDoesOneThatPollsWithoutSleeping() throws Exception {
+        norDoesAWaitForAnyOtherThread(task -> {
+            while (!task.isDone()) {
+                Thread.onSpinWait();
+            }
+        });
+    }
 
-            assertThat(hang.isOwnDoing()).isTrue();
-            assertThat(hang.isCrowded()).isFalse();
-        } finally {
-            isOver.set(true);
-        }
+    @Test
+    void aLoopOnTheCallsOwnThreadCostsNoProcess() {
+        assertThatThrownBy(() -> hangOf(GuardTest::halveZero, SHORT).get()).hasRootCauseMessage("the call has ended");
     }
 
     /// Java multiplies large numbers in tasks, which it runs on the calling thread.
@@ -158,7 +161,7 @@ class GuardTest {
             }
         };
         try {
-            assertThat(hangOf(squares, SHORT).get().isOwnDoing()).isTrue();
+            assertThatThrownBy(() -> hangOf(squares, SHORT).get()).hasRootCauseMessage("the call has ended");
         } finally {
             isOver.set(true);
         }
@@ -177,12 +180,58 @@ class GuardTest {
             CompletableFuture<Hang> bystander = hangOf(slow, Limits.GENEROUS, crew);
             hasBegun.get();
 
-            assertThat(hangOf(() -> spinUntil(isOver), SHORT, crew).get().isCrowded())
-                    .isTrue();
+            assertThat(hangOfWaitIn(crew).isCrowded()).isTrue();
             assertThat(bystander.get().isCrowded()).isTrue();
             assertThat(bystander.get().isOwnDoing()).isFalse();
         } finally {
             isOver.set(true);
+        }
+    }
+
+    @Test
+    void aLoopBesideAWaitIsStoppedAndReportsNeither() throws Exception {
+        Crew crew = new Crew();
+        CompletableFuture<Boolean> hasBegun = new CompletableFuture<>();
+        CompletableFuture<Boolean> end = new CompletableFuture<>();
+        Runnable waits = () -> {
+            hasBegun.complete(true);
+            end.join();
+        };
+        CompletableFuture<Hang> beside = hangOf(waits, Limits.GENEROUS, crew);
+        try {
+            hasBegun.get();
+            assertThatThrownBy(() -> hangOf(GuardTest::halveZero, SHORT, crew).get())
+                    .hasRootCauseMessage("the call has ended");
+        } finally {
+            end.complete(true);
+        }
+
+        assertThatThrownBy(beside::get).hasRootCauseMessage("the call has ended");
+        assertThat(hangOfWaitIn(crew).isCrowded()).isFalse();
+    }
+
+    /// The two have hung together before, so a hang that counted would have the waiting input rejected.
+    @Test
+    void aWaitProvesNothingAfterALoopThatRanAloneWasStopped() throws Exception {
+        Crew crew = new Crew();
+        Thread.ofPlatform()
+                .daemon()
+                .start(() -> {
+                    crew.join();
+                    Guard guard = Guard.ofThisThread();
+                    guard.alone(() -> guard.runWithin(SHORT, GuardTest::halveZero));
+                })
+                .join();
+
+        assertThat(hangOfWaitIn(crew).isCrowded()).isTrue();
+    }
+
+    private static Hang hangOfWaitIn(Crew crew) throws Exception {
+        Semaphore end = new Semaphore(0);
+        try {
+            return hangOf(end::acquireUninterruptibly, SHORT, crew).get();
+        } finally {
+            end.release();
         }
     }
 
@@ -257,22 +306,23 @@ class GuardTest {
     @Test
     void aLoopThatSwallowsEveryStopIsAHangOfItsOwnDoing() throws Exception {
         AtomicBoolean isOver = new AtomicBoolean();
-        CompletableFuture<Hang> outlasted = new CompletableFuture<>();
-        Thread.ofPlatform().daemon().start(() -> {
-            // It declines the hang at the time limit, as a worker does whose call has met a cold cell.
-            Guard.ofThisThread().onHang(hang -> !hang.isInPool() && outlasted.complete(hang));
-            Guard.ofThisThread().runWithin(SHORT, () -> {
-                while (!isOver.get()) {
-                    try {
-                        spinUntil(isOver);
-                    } catch (Throwable _) {
-                        // It tries again.
-                    }
-                }
-            });
-            outlasted.completeExceptionally(new AssertionError("the call has ended"));
-        });
-        Hang hang = outlasted.get();
+        Runnable spin = () -> {
+            while (!isOver.get()) {
+                Thread.onSpinWait();
+            }
+        };
+        Hang hang = hangOf(
+                        () -> {
+                            while (!isOver.get()) {
+                                try {
+                                    spin.run();
+                                } catch (Throwable _) {
+                                    // It tries again.
+                                }
+                            }
+                        },
+                        SHORT)
+                .get();
         isOver.set(true);
 
         assertThat(hang.isOwnDoing()).isTrue();

@@ -243,9 +243,6 @@ public final class Suspects {
     }
 
     /// Describes a hang, if it is in this lane's step. It only reads, since another thread calls it.
-    ///
-    /// A loop is left to be stopped where a new process would learn nothing: it may be trying a cold cell again and
-    /// again, or it is the retry of an input that has been blamed already.
     public @Nullable HungCall describe(Hang hang, Writer writer, long nowMs, Rejections rejections) {
         long call = step.call;
         if (!step.guard.isIn(call)) {
@@ -254,18 +251,10 @@ public final class Suspects {
         ByteWriter itsCause = new ByteWriter();
         step.cause.accept(itsCause);
         InputId input = step.isRehearsal || step.isCold ? null : InputId.of(step.timeMs, itsCause.toArray());
-        if (hang.isOwnDoing() && hang.isInPool() && (step.isCold || isProvenToHang(input))) {
-            return null;
-        }
         long keyId = Suspect.keyIdOf(step.keyBytes.toArray());
         HungCall described = new HungCall(
                 writer, nowMs, binOfStep(), step.timeMs, input, keyId, HungCalls.lastOfKey(keyId, rejections), hang);
         return step.guard.isIn(call) ? described : null;
-    }
-
-    private boolean isProvenToHang(@Nullable InputId input) {
-        Failure known = hung.get(input);
-        return known != null && known.blame() == Failure.Blame.LIKELY;
     }
 
     /// Whether an input has failed since the last search for more, in a way that makes another search worth its cost.

@@ -88,7 +88,7 @@ class HungCallsTest {
 
     @Test
     void norDoesALoopOrAWaitInNativeCodeBesideAnotherLongCall() {
-        HungCall loop = hang(1, "a", 0, new Hang("", "poll", "", true, true, true), 6);
+        HungCall loop = hang(1, "a", 0, new Hang("", "poll", "", true, false, true), 6);
         hang(2, "a", 0, new Hang("", "read", "", false, false, true), 5);
         HungCall read = hang(3, "b", 0, "read");
 

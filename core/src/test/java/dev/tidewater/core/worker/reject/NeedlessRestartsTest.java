@@ -39,7 +39,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /// A call that runs too long costs its process only where the record of that helps to decide its input.
 class NeedlessRestartsTest {
     private static final long TIME_MS = 10;
-    private static final Hang LOOP = new Hang("it ran", "pass", "", true, true, false);
     private static final Hang WAIT = new Hang("it slept", "pass", "", false, true, false);
     private static final Hang BYSTANDER = new Hang("it was under way", "pass", "", false, true, true);
 
@@ -49,11 +48,11 @@ class NeedlessRestartsTest {
     private final CompletableFuture<Boolean> end = new CompletableFuture<>();
 
     /// What the next call is reported as, in place of the watchdog's finding.
-    private Hang offered = LOOP;
+    private Hang offered = BYSTANDER;
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void besideOlderNodesALoopIsStoppedAndRejected(int format) throws Exception {
+    @ValueSource(ints = {2, 3, 4})
+    void aLoopIsStoppedAndRejectedInEveryFormat(int format) throws Exception {
         WorkerRig rig = onOwnThread(format, own -> {
             own.assign(1, SELF, Tenure.AT_ONCE);
             send(own, "loops", "good");
@@ -65,8 +64,7 @@ class NeedlessRestartsTest {
     }
 
     @Test
-    void norDoTheyReadOfABystander() throws Exception {
-        offered = BYSTANDER;
+    void olderNodesReadOfNoBystander() throws Exception {
         onOwnThread(Formats.THIRD, rig -> {
             rig.assign(1, SELF, Tenure.AT_ONCE);
             send(rig, "offers");
@@ -92,15 +90,8 @@ class NeedlessRestartsTest {
     }
 
     @Test
-    void aLoopThatMayNotBeRejectedIsTriedAgainWithoutARestart() throws Exception {
-        retryAfterItsOutputWasSent(LOOP);
-
-        assertThat(restarts).isEmpty();
-    }
-
-    @Test
     @KnownBug(id = "loops-1", failsWith = "the restarts for an input that is proven to hang")
-    void soIsAWait() throws Exception {
+    void aWaitThatMayNotBeRejectedIsTriedAgainWithoutARestart() throws Exception {
         retryAfterItsOutputWasSent(WAIT);
 
         assertThat(restarts)
