@@ -15,3 +15,4 @@
   The list drops a segment before Kafka touches its files, and counts for nothing after another release has run ([segments-3](segments-3.md)).
 - **Cost.** On a lone broker, up to four more syncs when a log opens, and two for each segment that is added or removed. That was not timed. A log without a valid list is not checked.
 - **Tests.** `LoneBrokerTest`, and those of `DamagedLogTest` that begin with `aLoneBroker`. The second replace a test that expected `Triage.runAlone` to throw.
+- **Still open.** Without a list, the loss passes unseen. `DamagedLogTest.aLoneBrokerWithoutAListRefusesALogThatLacksASegment` shows that.

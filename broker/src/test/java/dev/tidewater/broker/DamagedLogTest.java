@@ -2,7 +2,9 @@ package dev.tidewater.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -89,6 +91,17 @@ class DamagedLogTest {
         Files.delete(file(LOG, base, ".index"));
         assertThat(LostSegments.find(disk))
                 .containsExactly(new LostSegments.Lost(new LogFiles(dir.resolve(LOG)), base, records));
+    }
+
+    /// Either of its two checks may be the one that keeps it from starting.
+    @Test
+    @KnownBug(id = "segments-2", failsWith = "a lone broker's refusal")
+    void aLoneBrokerWithoutAListRefusesALogThatLacksASegment() throws IOException {
+        Files.writeString(dir.resolve("recovery-point-offset-checkpoint"), "0\n1\nevents 0 20\n");
+        Files.delete(file(LOG, 10, ".log"));
+        boolean refuses = catchThrowable(() -> Triage.runAlone(disk)) != null
+                || !LostSegments.find(disk).isEmpty();
+        assertThat(refuses).as("a lone broker's refusal").isTrue();
     }
 
     @Test

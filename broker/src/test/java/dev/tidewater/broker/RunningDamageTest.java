@@ -58,12 +58,17 @@ class RunningDamageTest {
     }
 
     /// Each record is a minute later than the last, and so begins a segment. The cleaner merges the first four, and is
-    /// stopped.
+    /// stopped. It takes two brokers, since a lone one lists every log.
     @Test
-    void theListOfSegmentsFollowsCompactionAndShowsALoss(@TempDir Path copy) throws Exception {
-        create("keyed", Map.of("cleanup.policy", "compact", "segment.ms", "1000", "min.cleanable.dirty.ratio", "0"));
-        LogFiles log = new LogFiles(folder("keyed"));
-        try (var producer = producer(Map.of())) {
+    void theListOfSegmentsFollowsCompactionAndShowsALoss(@TempDir Path dir, @TempDir Path copy) throws Exception {
+        LogFiles log;
+        try (LocalBrokers two = LocalBrokers.start(dir, 2, Map.of("log.cleaner.backoff.ms", "100"));
+                var producer = new KafkaProducer<>(
+                        Map.of("bootstrap.servers", two.bootstrap()), new StringSerializer(), new StringSerializer())) {
+            log = createOnFirst(
+                    two,
+                    "keyed",
+                    Map.of("cleanup.policy", "compact", "segment.ms", "1000", "min.cleanable.dirty.ratio", "0"));
             for (int i = 0; i < 5; i++) {
                 producer.send(new ProducerRecord<>("keyed", 0, NOW_MS - (10 - i) * 60_000L, "again", "v"))
                         .get();
@@ -71,10 +76,12 @@ class RunningDamageTest {
             await(() -> log.files(".log").size() == 2
                     && log.files(".deleted").equals(List.of(log.dir().resolve(SegmentList.KEPT)))
                     && log.files(".swap").isEmpty());
-            assertThat(SegmentList.read(log.dir())).isEqualTo(Map.of(0L, Files.size(file("keyed", ".log")), 4L, 0L));
-            setPolicy(brokers, "keyed", "delete");
+            long merged = Files.size(log.dir().resolve("%020d.log".formatted(0)));
+            assertThat(SegmentList.read(log.dir())).isEqualTo(Map.of(0L, merged, 4L, 0L));
+            setPolicy(two, "keyed", "delete");
             Path kept = Files.writeString(log.dir().resolve(SegmentList.KEPT), "from the run before");
-            restart();
+            two.kill(0);
+            two.startStopped();
             producer.send(new ProducerRecord<>("keyed", 0, NOW_MS, "last", "v")).get();
             assertThat(Notes.read(kept))
                     .as("Kafka deletes it when it opens the log")
@@ -94,14 +101,8 @@ class RunningDamageTest {
     /// It takes two brokers, since a lone one lists every log.
     @Test
     void aTopicThatBecomesCompactedGetsAList(@TempDir Path dir) throws Exception {
-        try (LocalBrokers two = LocalBrokers.start(dir, 2);
-                Admin admin = Admin.create(Map.of("bootstrap.servers", two.bootstrap()))) {
-            await(() -> admin.describeCluster().nodes().get().size() == 2);
-            admin.createTopics(List.of(new NewTopic("changed", Map.of(0, List.of(0)))))
-                    .all()
-                    .get();
-            LogFiles log = new LogFiles(two.broker(0).dir().resolve("data/changed-0"));
-            await(() -> Files.exists(log.dir().resolve("leader-epoch-checkpoint")));
+        try (LocalBrokers two = LocalBrokers.start(dir, 2)) {
+            LogFiles log = createOnFirst(two, "changed", Map.of());
             assertThat(SegmentList.read(log.dir())).isEmpty();
             setPolicy(two, "changed", "compact");
             await(() -> SegmentList.read(log.dir()).equals(Map.of(0L, 0L)));
@@ -267,6 +268,19 @@ class RunningDamageTest {
                     .all()
                     .get();
         }
+    }
+
+    private static LogFiles createOnFirst(LocalBrokers two, String topic, Map<String, String> settings)
+            throws Exception {
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", two.bootstrap()))) {
+            await(() -> admin.describeCluster().nodes().get().size() == 2);
+            admin.createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(0))).configs(settings)))
+                    .all()
+                    .get();
+        }
+        LogFiles log = new LogFiles(two.broker(0).dir().resolve("data").resolve(topic + "-0"));
+        await(() -> Files.exists(log.dir().resolve("leader-epoch-checkpoint")));
+        return log;
     }
 
     private static KafkaProducer<String, String> producer(Map<String, Object> settings) {
