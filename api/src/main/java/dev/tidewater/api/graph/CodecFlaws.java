@@ -32,14 +32,15 @@ public final class CodecFlaws {
         }
     }
 
-    /// Names the fields that a job of the first [Edition] does not keep in its state, and how an upgrade settles each.
+    /// Names the fields that a job of the first [Edition] may not keep in its state, and how an upgrade settles each.
     public static List<String> resetFieldsIn(Graph graph) {
         return in(graph).stream()
                 .map(flaw -> DROPPED_FROM_STATE.matcher(flaw.text()))
                 .filter(Matcher::matches)
                 .map(flaw ->
-                        ("%s, each read resets %s, as it has since Tidewater 0.1.0 created this job. In an upgrade,"
-                                        + " make a cache transient, and give a field to keep @JsonProperty and a type that is not primitive")
+                        ("%s, each read may reset %s, in the JSON of a job that Tidewater 0.1.0 created. In an upgrade,"
+                                        + " make a field transient if it is a cache or a setter restores it, and give any other"
+                                        + " @JsonProperty and a type that is not primitive")
                                 .formatted(flaw.group(1), flaw.group(2)))
                 .toList();
     }

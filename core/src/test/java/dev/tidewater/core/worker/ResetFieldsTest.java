@@ -46,7 +46,10 @@ class ResetFieldsTest {
         rig.append(10, 1);
         rig.pass(2_000);
 
-        assertThat(rig.problems()).singleElement().asString().contains("state 'mean'", "resets [count]", "transient");
+        assertThat(rig.problems())
+                .singleElement()
+                .asString()
+                .contains("state 'mean'", "may reset [count]", "transient");
         assertThat(rig.values("echoes")).hasSize(1);
     }
 
