@@ -7,6 +7,10 @@ import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.state.RealStore;
+import dev.tidewater.testing.KnownBug;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -163,6 +167,59 @@ class DoubleLossTest {
         send("d", 200);
 
         assertThat(scene.output()).containsExactly("a 1", "b 2", "lost 3", "c 4", "d 5");
+    }
+
+    /// The reserve's answers are fewer than the lost ones, as many, or more.
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aRepairedCheckpointDoesNotAnswerAgainWhatAReserveHasAnswered(int answers) {
+        Runnable repair = answerFromReserve(answers);
+
+        restartAfter(repair);
+        send("d", 90);
+
+        List<String> expected = new ArrayList<>(List.of("a 1", "b 2", "lost 3", "lost 4"));
+        IntStream.range(0, answers).forEach(i -> expected.add("c " + (3 + i)));
+        expected.add("d " + (3 + answers));
+        assertThat(scene.output()).isEqualTo(expected);
+        assertThat(scene.problems()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "solo-1", failsWith = "the answers to the input between two losses")
+    void norDoesItAfterAnotherLoss() {
+        Runnable repair = answerFromReserve(1);
+        long end = scene.source.end();
+        scene.send("key", "lost too");
+        scene.await(() -> scene.output().contains("lost too 4"));
+
+        restartAfter(repair, () -> scene.world.brokers().goBack(scene.source, end));
+        scene.acceptLosses();
+        scene.pass(90);
+
+        assertThat(scene.output())
+                .filteredOn(output -> output.startsWith("c"))
+                .as("the answers to the input between two losses")
+                .containsExactly("c 3");
+    }
+
+    /// Returns what repairs the current checkpoint, which holds two lost inputs.
+    private Runnable answerFromReserve(int answers) {
+        Runnable cut = store.stopSyncing();
+        send("b", 25);
+        long end = scene.source.end();
+        send("lost", 1);
+        send("lost", 60);
+        Runnable repair = store.backUp();
+        restartAfter(cut, () -> scene.world.brokers().goBack(scene.source, end));
+        var _ = scene.leader().acceptLosses();
+        scene.await(() -> !ledger.rewinds().all().isEmpty());
+        for (int i = 0; i < answers; i++) {
+            scene.send("key", "c");
+        }
+        scene.await(() -> scene.output().size() == 4 + answers);
+        assertThat(ledger.groups()).allMatch(group -> !group.status().recalled().isEmpty());
+        return repair;
     }
 
     private void demandThatBinsWait() {

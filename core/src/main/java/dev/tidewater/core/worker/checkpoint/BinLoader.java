@@ -38,8 +38,7 @@ import org.slf4j.LoggerFactory;
 /// to go back to the lane's start keeps trying its checkpoints meanwhile, since they may be repaired.
 ///
 /// A bin does not go back across an accepted loss, but waits for the repair. Its checkpoint may count the output of
-/// lost
-/// input, and with a lower count it would take new output for repeats.
+/// lost input, and with a lower count it would take new output for repeats.
 ///
 /// A bridge's topic may no longer hold what an earlier checkpoint would need. Its bin is made from the ledger's record
 /// of the current one instead.
@@ -116,6 +115,12 @@ public final class BinLoader implements AutoCloseable {
         if (!isFromIt) {
             load(holding);
         }
+    }
+
+    /// Loads the bin as if its current checkpoint were still damaged.
+    public void loadRecalled(Holding holding) {
+        fail(holding, ledger.status(holding.number).current().id(), 2);
+        load(holding);
     }
 
     public void forget(Holding holding) {

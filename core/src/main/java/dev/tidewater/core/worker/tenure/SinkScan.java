@@ -65,7 +65,8 @@ final class SinkScan implements AutoCloseable {
     private enum Count {
         AWAITED,
         EXACT,
-        /// The copy has dropped output that it would have to count, is slow to load, or is to move on first.
+        /// The copy has dropped output that it would have to count, is slow to load, or is to move on first. Or the bin
+        /// is [BinStatus#isForked], and the copy may have another past than the output.
         GIVEN_UP
     }
 
@@ -152,6 +153,11 @@ final class SinkScan implements AutoCloseable {
                         new Cut.Witness(channel, position.ordinal() + 1, position.digest(), position.timeMs()),
                         BinaryOperator.maxBy(Comparator.comparingLong(Cut.Witness::count)));
             }
+        }
+
+        boolean hasPassedCheckpoint() {
+            return timeMs > current.timeMs()
+                    || witnesses.values().stream().anyMatch(witness -> witness.timeMs() > current.timeMs());
         }
 
         Cut cut(List<Long> sinkOffsets) {
@@ -304,7 +310,11 @@ final class SinkScan implements AutoCloseable {
     void count() {
         boolean isOverdue = context.clock().nowMs() >= giveUpMs;
         for (Found bin : unreported) {
-            if (bin.count == Count.AWAITED) {
+            boolean isForked = ledger.status(bin.holding.number).isForked(ledger.rewinds(), lane.index());
+            if (bin.count == Count.AWAITED && isForked && bin.hasPassedCheckpoint()) {
+                bin.count = Count.GIVEN_UP;
+            }
+            if (bin.count == Count.AWAITED && (!isForked || hasReadAll())) {
                 bin.countCheckpointed(context.layout().stage(lane.stage()).kind() == Stage.Kind.EXCHANGE);
             }
             if (bin.count == Count.AWAITED
@@ -376,15 +386,17 @@ final class SinkScan implements AutoCloseable {
 
     /// What was found for some more of the bins, or null. There is nothing until every sink has been read to its fence.
     LedgerRecord.@Nullable Scanned result() {
-        if (problem != null
-                || !sinkEnds.isDone()
-                || !tails.stream().allMatch(TailReader::isDone)
-                || IntStream.range(0, readers.size())
-                        .anyMatch(sink -> readers.get(sink).position() < fences.get(sink))) {
+        if (problem != null || !sinkEnds.isDone() || !hasReadAll()) {
             return null;
         }
         LedgerRecord.Scanned exact = report(Count.EXACT);
         return exact != null ? exact : report(Count.GIVEN_UP);
+    }
+
+    private boolean hasReadAll() {
+        return tails.stream().allMatch(TailReader::isDone)
+                && IntStream.range(0, readers.size())
+                        .allMatch(sink -> readers.get(sink).position() >= fences.get(sink));
     }
 
     private LedgerRecord.@Nullable Scanned report(Count count) {
