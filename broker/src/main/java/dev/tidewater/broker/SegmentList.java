@@ -74,6 +74,12 @@ public final class SegmentList {
 
     /// Kafka calls it in place of [LogSegments#add], under the log's lock.
     public static @Nullable LogSegment add(LogSegments segments, LogSegment segment) throws IOException {
+        LogSegment last = segments.lastSegment().orElse(null);
+        if (last != null
+                && last.baseOffset() < segment.baseOffset()
+                && Files.exists(dir(segment).resolve(FILE))) {
+            last.log().flush(); // Kafka does so only later, and the list is about to promise these bytes.
+        }
         LogSegment replaced = segments.add(segment);
         write(dir(segment), segments, false);
         return replaced;
