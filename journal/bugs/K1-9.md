@@ -8,3 +8,4 @@
 - **Still open.** State, keys and values between stages keep the old JSON. It resets private fields, sorts linked sets and maps, drops comparators, and may change a class of the JDK, such as a calendar's zone. A sink sorts its sets, and a source rounds an untyped fraction to a `double`. `status` names only a state's fields, and not those of a class with a serializer of its own. A codec that the job calls by hand stays too, since its bytes may be a key's. The machine's time zone and locale are the whole process's, where old and new versions run side by side. The order of class loading and the time of bridges were not touched.
 - **Cost.** Input that was bent is now rejected.
 - **Tests.** `FirstEditionTest`, whose `aPrivateCounterIsKept`, `aLinkedSetKeepsItsOrder` and `aSortedSetKeepsItsComparator` are expected to fail.
+  So are `aSinkKeepsTheOrderOfALinkedSet`, `aSinkKeepsTheOrderOfALinkedMap` and `anUntypedFractionKeepsItsDigits` in `FirstEditionEdgesTest`.

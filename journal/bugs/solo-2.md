@@ -7,5 +7,7 @@
   so the coordinator did not start afresh either. Every log's readers and appenders share this code.
 - **Fix.** A fetch shows a hole too if it is empty although the readable end is beyond the landmark, and no partition before it in the request brought a byte. Kafka would have sent a batch, whatever its size.
   The leader's epochs then decide, as they do once a batch follows the hole.
-- **Cost.** None was seen. As before, a hole is taken for compaction and is not reported as a loss. A lone own broker [names it when it starts](segments-2.md).
-- **Test.** `HoleAtEndTest`.
+- **Cost.** None was seen.
+- **Still open.** A hole is taken for compaction, even in a topic that is not compacted, and is not reported as a loss. After a power cut under a `replicated` job, `accept-loss` listed
+  the other partitions' losses, but not that of the sink with the hole. A lone own broker [names it when it starts](segments-2.md).
+- **Tests.** `HoleAtEndTest`, whose `aHoleInASinkIsALoss` is expected to fail.

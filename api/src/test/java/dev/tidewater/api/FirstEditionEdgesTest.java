@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidewater.api.graph.Rules;
+import dev.tidewater.testing.KnownBug;
 import java.math.BigDecimal;
 import java.sql.Timestamp;
 import java.time.Instant;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,6 +53,17 @@ class FirstEditionEdgesTest {
         assertThat(read(rules, Loose.class, json)).isEqualTo(new Loose(0.5, 0.5, Map.of("a", 0.5)));
     }
 
+    @Test
+    @KnownBug(id = "K1-9", failsWith = "the digits of the untyped fraction")
+    void anUntypedFractionKeepsItsDigits() {
+        String digits = "0.5000000000000000000001";
+        Loose loose =
+                read(Rules.FOURTH, Loose.class, "{\"any\":X,\"number\":X,\"map\":{\"a\":X}}".replace("X", digits));
+        assertThat(List.of(loose.any.toString(), loose.number.toString(), String.valueOf(loose.map.get("a"))))
+                .as("the digits of the untyped fraction")
+                .containsExactly(digits, digits, digits);
+    }
+
     record Ordered(LinkedHashSet<String> linked, LinkedHashMap<String, Long> map, TreeSet<Long> tree) {}
 
     @ParameterizedTest
@@ -61,6 +74,28 @@ class FirstEditionEdgesTest {
         Ordered value = new Ordered(new LinkedHashSet<>(List.of("b", "a")), map, new TreeSet<>(List.of(9L, 10L)));
         assertThat(write(rules, Ordered.class, value))
                 .isEqualTo("{\"linked\":[\"a\",\"b\"],\"map\":{\"a\":2,\"b\":1},\"tree\":[10,9]}");
+    }
+
+    record Visits(LinkedHashSet<String> recent) {}
+
+    @Test
+    @KnownBug(id = "K1-9", failsWith = "the order of the linked set in the sink")
+    void aSinkKeepsTheOrderOfALinkedSet() {
+        assertThat(write(Rules.FOURTH, Visits.class, new Visits(new LinkedHashSet<>(List.of("b", "a")))))
+                .as("the order of the linked set in the sink")
+                .isEqualTo("{\"recent\":[\"b\",\"a\"]}");
+    }
+
+    record Ranks(LinkedHashMap<String, Long> best) {}
+
+    @Test
+    @KnownBug(id = "K1-9", failsWith = "the order of the linked map in the sink")
+    void aSinkKeepsTheOrderOfALinkedMap() {
+        LinkedHashMap<String, Long> best = new LinkedHashMap<>(Map.of("b", 1L));
+        best.put("a", 2L);
+        assertThat(write(Rules.FOURTH, Ranks.class, new Ranks(best)))
+                .as("the order of the linked map in the sink")
+                .isEqualTo("{\"best\":{\"b\":1,\"a\":2}}");
     }
 
     record Prices(Set<Map<BigDecimal, Long>> all) {}

@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.core.log.Log.Isolation;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Sighting;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -27,11 +31,7 @@ class HoleAtEndTest {
             assertThat(rig.readTo(before, 2)).containsExactly("first", "second");
             before.close();
 
-            brokers.cluster.kill(0);
-            Path folder = folder(brokers.cluster.broker(0).dir(), partition);
-            Files.write(folder.resolve("%020d.log".formatted(0)), new byte[0]);
-            Files.createFile(folder.resolve("%020d.log".formatted(2)));
-            brokers.cluster.startStopped();
+            cutPowerAfterRoll(brokers, partition, 2);
 
             KafkaLog fresh = rig.open();
             assertThat(rig.join(fresh.endOffset(partition))).isEqualTo(2);
@@ -42,6 +42,49 @@ class HoleAtEndTest {
             rig.write(rig.tryWrite(writing, partition, "third") ? writing : fresh, partition, "last");
             assertThat(rig.readTo(after, rig.join(fresh.endOffset(partition)))).endsWith("last");
         }
+    }
+
+    /// The leader asks this of each sink, and `accept-loss` lists what it finds. Nothing compacts this one.
+    @Test
+    @KnownBug(id = "solo-2", failsWith = "whether the output in the hole counts as lost")
+    void aHoleInASinkIsALoss() throws IOException {
+        try (Brokers brokers = new Brokers(1, Map.of(), Map.of());
+                Rig rig = new Rig(brokers)) {
+            Partition sink = rig.partition();
+            KafkaLog writing = rig.open();
+            rig.write(writing, sink, "first");
+            rig.write(writing, sink, "second");
+            LogReader before = writing.read(sink, 0, Isolation.COMMITTED);
+            assertThat(rig.readTo(before, 2)).containsExactly("first", "second");
+            before.close();
+            Sighting last = new Sighting(sink, requireNonNull(before.landmark()));
+            assertThat(isLost(rig, writing, last)).isFalse();
+
+            cutPowerAfterRoll(brokers, sink, 2);
+
+            KafkaLog fresh = rig.open();
+            assertThat(rig.join(fresh.endOffset(sink))).isEqualTo(2);
+            boolean isLostAtEnd = isLost(rig, fresh, last);
+            rig.write(fresh, sink, "third");
+            assertThat(rig.readAll(fresh, sink, 0)).containsExactly("third");
+            assertThat(List.of(isLostAtEnd, isLost(rig, fresh, last)))
+                    .as("whether the output in the hole counts as lost, before and after more has followed")
+                    .containsExactly(true, true);
+        }
+    }
+
+    private static boolean isLost(Rig rig, KafkaLog log, Sighting seen) {
+        CompletableFuture<Boolean> answer = log.landmarks().isLost(seen);
+        rig.await(answer::isDone);
+        return answer.join();
+    }
+
+    private static void cutPowerAfterRoll(Brokers brokers, Partition partition, long end) throws IOException {
+        brokers.cluster.kill(0);
+        Path folder = folder(brokers.cluster.broker(0).dir(), partition);
+        Files.write(folder.resolve("%020d.log".formatted(0)), new byte[0]);
+        Files.createFile(folder.resolve("%020d.log".formatted(end)));
+        brokers.cluster.startStopped();
     }
 
     private static Path folder(Path disk, Partition partition) throws IOException {
