@@ -8,3 +8,27 @@
 - **Cause.** Probably that the destinations replay the moving bins on threads which end up 80% busy, so events and closings queue.
 - **What was tried.** No fix for 0.4.0, apart from the pace of handoffs.
 - **Test.** Two in `LatencyInMovesTest` are expected to fail. Their job has far fewer and slower calls than the fleet's.
+
+## P2-timers with the pace
+
+`bench P2-timers --scale 0.85 --seconds 10 --extra-warm-up 10` ran on 0.3.0 (83441dd) and 0.4.0 (a76f2a3f) in turn, on a machine of 32 cores that ran nothing else, though its host was busy.
+Every output was right. Latencies are p99 in ms.
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Seconds that the processors waited for the host's | 396, 155, 7 | 222, 76, 396 |
+| Of 1,152 bins, those without a warm standby before the drain | 1,082, 1,152, 0 | 1,152, 1,145, 1,152 |
+| Scores, steady | 406, 1,020, 18.3 | 3,785, 807, 1,745 |
+| Scores, in the move alone | 672, 218, 228 | 3,113, 4,358, 2,392 |
+| Scores, with the time after it | 2,015, 430, 172 | 7,700, 6,193, 10,158 |
+| Scores, the worst second | 2,195, 481, 236 | 8,290, 40,632, 13,566 |
+| Vehicles' windows, steady | 4,145, 5,308, 639 | 11,665, 5,538, 10,289 |
+| Vehicles' windows, in the move alone | 4,981, 3,981, 3,424 | 9,175, 13,632, 4,686 |
+| The drain, in s | 27.6, 18.4, 5.3 | 30.0, 37.0, 22.2 |
+| Handoffs that fell back | 0, 0, 0 | 0, 77, 0 |
+| CPU time of a run, in s | 3,044, 2,347, 1,607 | 3,104, 3,041, 2,105 |
+
+These runs do not give the pace's cost. Five were overloaded before the drain and had hardly a warm standby, and the pace applies only to handoffs to standbys.
+The one quiet run, of 0.3.0, broke the promise at 12.5x. 0.4.0 had no quiet run, and broke it in one, at 5.4x. Its other ratios, 0.82x and 1.37x, are to a steady p99 of seconds.
+
+0.4.0 was slower with the move in every run. How much of that is the host's, and how much its other fixes', is unknown. The 77 handoffs that fell back were not traced.
