@@ -1,6 +1,8 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.graph.Edition;
 import dev.tidewater.api.graph.ProvenMerge;
+import dev.tidewater.api.graph.Rules;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -42,7 +44,11 @@ public record Aggregate<V, A>(
 
     /// Makes a total of each value, and merges that into the window's. The merge may change and return either total.
     public static <V, A> Aggregate<V, A> merging(Codec<A> codec, Function<V, A> totalOf, BinaryOperator<A> merge) {
-        return new Aggregate<>(codec, totalOf, (total, value) -> merge.apply(total, totalOf.apply(value)), merge);
+        // A total may be the value itself, which goes on to other windows and readers, and the merge may change it.
+        // A first edition's codec would not copy it exactly.
+        boolean copies = Rules.ofCaller() >= Rules.FOURTH && Edition.ofCaller() != Edition.FIRST;
+        Function<V, A> apart = copies ? totalOf.andThen(Copies.by(codec)) : totalOf;
+        return new Aggregate<>(codec, totalOf, (total, value) -> merge.apply(total, apart.apply(value)), merge);
     }
 
     /// Changes no result, and workers no longer send totals for a job's own merge. It still reads those that

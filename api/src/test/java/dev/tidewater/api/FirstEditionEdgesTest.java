@@ -30,6 +30,21 @@ class FirstEditionEdgesTest {
         assertThat(price.isDouble()).isTrue();
     }
 
+    record Visited(Set<String> places) {}
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, Rules.FOURTH})
+    void aMergeGetsAFreshTotalInTheOrderThatItWasMade(int rules) {
+        Aggregate<List<String>, Visited> last = FirstEdition.under(
+                rules,
+                () -> Aggregate.merging(
+                        Codecs.json(Visited.class),
+                        places -> new Visited(new LinkedHashSet<>(places)),
+                        (_, fresh) -> fresh));
+        List<String> places = List.of("milan", "bern", "zurich", "aosta");
+        assertThat(last.add().apply(new Visited(Set.of()), places).places()).containsExactlyElementsOf(places);
+    }
+
     record Sale(JsonNode price) {
         Sale {
             if (!price.isDouble()) {

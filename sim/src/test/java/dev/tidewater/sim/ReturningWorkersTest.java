@@ -101,6 +101,24 @@ class ReturningWorkersTest {
         }
     }
 
+    @Test
+    void aRebalanceForLaterDoesNotTakeTheRefillsPlace() {
+        try (Scene scene = new Scene(Setup.standard(2, 1), LANES)) {
+            scene.pass(15);
+            Node returning = scene.cluster.workers().getFirst();
+            returning.kill();
+            scene.pass(10);
+            returning.start();
+            scene.pass(5);
+            assertThat(scene.leader().status().workers()).anyMatch(worker -> worker.bins() == 0);
+            var _ = scene.leader().rebalance(Start.at(scene.world.scheduler().wallMs() + 8 * 3_600_000));
+
+            scene.pass(60);
+
+            assertThat(scene.leader().status().workers()).hasSize(2).allMatch(worker -> worker.bins() > 0);
+        }
+    }
+
     private static List<String> outputOfAllLanes(Scene scene) {
         return IntStream.range(0, LANES)
                 .mapToObj(lane -> scene.world.brokers().partition(new Partition("out", lane)))

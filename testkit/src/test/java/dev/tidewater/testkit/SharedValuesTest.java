@@ -40,15 +40,18 @@ class SharedValuesTest {
     }
 
     @Test
-    void aMergeGetsAFreshTotalAsItWasMadeAndNotAsItWouldBeStored() {
-        Codec<String> initial = Codecs.mapped(TEXT, text -> text, text -> text.substring(0, 1));
-        Aggregate<String, String> lengths =
-                Aggregate.merging(initial, word -> word, (_, fresh) -> Integer.toString(fresh.length()));
-        JobTester tester = tester(
-                in -> in.window("w", Windows.tumbling(ofMillis(10)), lengths).map(Windowed::value));
-        List.of("a", "five").forEach(word -> tester.send("in", "k", word));
+    void orATotalThatIsAConstant() {
+        Map<String, List<String>> table =
+                Map.of("a", new ArrayList<>(List.of("x")), "b", new ArrayList<>(List.of("y")));
+        Aggregate<String, List<String>> all = Aggregate.merging(WORDS, table::get, (total, words) -> {
+            words.addAll(total);
+            return words;
+        });
+        JobTester tester =
+                tester(in -> in.window("w", Windows.tumbling(ofMillis(10)), all).map(Windowed::value));
+        List.of("a", "b", "b").forEach(word -> tester.send("in", "k", word));
         tester.advanceTo(20);
-        assertThat(seen(tester, "out")).containsExactly("4@10");
+        assertThat(seen(tester, "out")).containsExactly("[y, y, x]@10");
     }
 
     @Test

@@ -225,12 +225,13 @@ public final class AutoPlanner {
                         .noneMatch(step -> step.to().equals(member.slot()));
     }
 
+    /// Leaves out those whose time has not come.
     private Stream<Plan> plansSinceArrival(Member member) {
         long arrivedMs = clock.wallMs() - (clock.nowMs() - member.firstHeardMs());
         return ledger.state().plans().stream()
-                .filter(StoredPlan::isApplied)
+                .filter(stored -> stored.isApplied() && stored.startAtMs() <= clock.wallMs())
                 .map(StoredPlan::plan)
-                .filter(plan -> plan.createdMs() >= arrivedMs);
+                .filter(plan -> plan.createdMs() >= arrivedMs && plan.plannedMs() <= clock.wallMs());
     }
 
     private void steer() {
