@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,6 +78,56 @@ class FirstEditionEdgesTest {
         assertThat(List.of(loose.any.toString(), loose.number.toString(), String.valueOf(loose.map.get("a"))))
                 .as("the digits of the untyped fraction")
                 .containsExactly(digits, digits, digits);
+    }
+
+    record Position(Map<String, Object> gps) {
+        Position {
+            if (!(gps.get("lat") instanceof Double)) {
+                throw new IllegalArgumentException("no latitude");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, Rules.FOURTH})
+    void aConstructorSeesALongUntypedFractionAsADouble(int rules) {
+        for (String lat : List.of("9.300000000000001", "8.000000000000001", "152.520006599999988")) {
+            assertThat(read(rules, Position.class, "{\"gps\":{\"lat\":" + lat + "}}").gps)
+                    .containsEntry("lat", Double.valueOf(lat));
+        }
+    }
+
+    record Words(Iterable<String> words) {}
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, Rules.FOURTH})
+    @SuppressWarnings("StreamToIterable")
+    void aSinkWritesAnIterableThatCanBeReadOnlyOnce(int rules) {
+        Stream<String> words = Stream.of("A", "B");
+        assertThat(write(rules, Words.class, new Words(words::iterator))).isEqualTo("{\"words\":[\"A\",\"B\"]}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = Rules.FOURTH)
+    void aSinkRefusesABrokenKeyAndDeepNesting(int rules) {
+        Loose broken = new Loose(1, 1, Map.of(String.valueOf(Character.MIN_HIGH_SURROGATE), 1));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> write(rules, Loose.class, broken))
+                .withMessageContaining("surrogate");
+        Object lists = 1;
+        for (int i = 0; i < Nesting.LIMIT; i++) {
+            lists = List.of(lists);
+        }
+        Loose deep = new Loose(lists, 1, Map.of());
+        assertThatIllegalArgumentException().isThrownBy(() -> write(rules, Loose.class, deep));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = Rules.FOURTH)
+    void anUntypedNumberDoesNotBecomeInfinite(int rules) {
+        for (String json : List.of("{\"any\":1e999}", "{\"number\":1e999}", "{\"map\":{\"a\":1e999}}")) {
+            assertThatIllegalArgumentException().isThrownBy(() -> read(rules, Loose.class, json));
+        }
     }
 
     record Ordered(LinkedHashSet<String> linked, LinkedHashMap<String, Long> map, TreeSet<Long> tree) {}

@@ -1,0 +1,61 @@
+package dev.tidewater.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import dev.tidewater.api.graph.Rules;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/// A field's deserializer may read its part of a document through the parser's codec.
+class CustomDeserializerTest {
+    private static final String ORDER = "{\"buyer\":{\"name\":\"Ann\"},\"count\":2}";
+
+    static final class Name extends JsonDeserializer<String> {
+        @Override
+        public String deserialize(JsonParser json, DeserializationContext context) throws IOException {
+            JsonNode node = json.getCodec().readTree(json);
+            return node.path("name").asText();
+        }
+    }
+
+    record Order(@JsonDeserialize(using = Name.class) String buyer, int count) {}
+
+    @Test
+    void itReadsATree() {
+        for (Codec<Order> codec : List.of(Codecs.json(Order.class), firstEdition(Rules.FOURTH))) {
+            assertThat(read(codec, ORDER)).isEqualTo(new Order("Ann", 2));
+        }
+    }
+
+    @Test
+    void textAfterTheDocumentIsRejected() {
+        for (Codec<Order> codec : List.of(Codecs.json(Order.class), firstEdition(Rules.FOURTH))) {
+            for (String rest : List.of(ORDER, " 1", " x", "}")) {
+                assertThatIllegalArgumentException().isThrownBy(() -> read(codec, ORDER + rest));
+            }
+        }
+    }
+
+    @Test
+    void earlierRulesReplayTheirRejects() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> read(firstEdition(3), ORDER))
+                .withMessageContaining("Trailing token");
+    }
+
+    private static Codec<Order> firstEdition(int rules) {
+        return FirstEdition.under(rules, () -> Codecs.json(Order.class));
+    }
+
+    private static Order read(Codec<Order> codec, String json) {
+        return Codecs.decode(codec.forUse(Use.SOURCE), json.getBytes(UTF_8));
+    }
+}
