@@ -2,7 +2,9 @@ package dev.tidewater.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
@@ -201,6 +203,39 @@ class DoubleLossTest {
                 .filteredOn(output -> output.startsWith("c"))
                 .as("the answers to the input between two losses")
                 .containsExactly("c 3");
+    }
+
+    @Test
+    void aTimedMoveStopsNoBinThatHasAnsweredFromAReserve() {
+        var _ = answerFromReserve(1);
+
+        demandThatATimedMoveStopsNoBin();
+    }
+
+    /// The destination loads the repaired checkpoint, and keeps that copy when the owner publishes from the reserve.
+    @Test
+    @KnownBug(id = "keel-1", failsWith = "so the job is not deterministic")
+    void norDoesItAfterTheCheckpointIsRepaired() {
+        answerFromReserve(1).run();
+
+        demandThatATimedMoveStopsNoBin();
+    }
+
+    /// The key's bin is on w1, which takes its next checkpoint before the handoff.
+    private void demandThatATimedMoveStopsNoBin() {
+        long namedMs = scene.world.scheduler().wallMs() + 8_000;
+        var _ = scene.leader().move(0, BinSet.range(0, 4), "w2", namedMs, Start.NOW);
+        List<String> expected = new ArrayList<>(List.of("a 1", "b 2", "lost 3", "lost 4", "c 3"));
+        List<String> problems = new ArrayList<>();
+        for (int i = 0; i < 30; i++) {
+            send("d", 1);
+            expected.add("d " + (4 + i));
+            problems.addAll(scene.problems());
+        }
+
+        assertThat(scene.leader().status().handoffs()).isPositive();
+        assertThat(scene.output()).isEqualTo(expected);
+        assertThat(problems).noneMatch(problem -> problem.contains("a replay gave other output"));
     }
 
     /// Returns what repairs the current checkpoint, which holds two lost inputs.
