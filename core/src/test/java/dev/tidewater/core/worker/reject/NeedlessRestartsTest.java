@@ -89,6 +89,26 @@ class NeedlessRestartsTest {
         });
     }
 
+    /// Each try holds the writer's thread, and with it the other bins of that thread.
+    @Test
+    @KnownBug(id = "wake-4", failsWith = "the further tries of a wait that cannot be decided yet")
+    void aWaitThatIsStoppedBelowFormatFourDoesNotHoldItsThreadAgain() throws Exception {
+        onOwnThread(Formats.THIRD, rig -> {
+            rig.assign(1, SELF, Tenure.AT_ONCE);
+            send(rig, "waits");
+            assertThat(calls).contains("waits");
+            calls.clear();
+
+            // A further try returns at once, which spares the test the wait for its limit.
+            end.complete(true);
+            rig.pass(60_000);
+            assertThat(restarts).isEmpty();
+            assertThat(calls)
+                    .as("the further tries of a wait that cannot be decided yet")
+                    .isEmpty();
+        });
+    }
+
     @Test
     @KnownBug(id = "loops-1", failsWith = "the restarts for an input that is proven to hang")
     void aWaitThatMayNotBeRejectedIsTriedAgainWithoutARestart() throws Exception {
