@@ -2,7 +2,9 @@ package dev.tidewater.sim;
 
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import dev.tidewater.testing.KnownBug;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,5 +22,12 @@ class RewindingTest {
     @ValueSource(longs = 436_113) // Checkpoints of different times go back to one offset of an exchange.
     void aLogThatGoesBackHaltsItsLanesUntilTheLossIsAccepted(long seed) {
         assertThatNoException().isThrownBy(new Rewinding(seed, null)::run);
+    }
+
+    /// The loss takes a frontier record, but not the event that it had let through.
+    @Test
+    @KnownBug(id = "seeds-7", failsWith = "for bins 0 of lane 0/1 to report their output")
+    void aWaitingSourceGoesOnAfterLosingTheFrontierOfItsLastOutput() {
+        assertThatNoException().isThrownBy(new Rewinding(4_000_788, null)::run);
     }
 }
