@@ -16,6 +16,7 @@ import dev.tidewater.core.plan.Step;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.state.StateHabits;
+import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -116,6 +117,30 @@ class ReturningWorkersTest {
             scene.pass(60);
 
             assertThat(scene.leader().status().workers()).hasSize(2).allMatch(worker -> worker.bins() > 0);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "stern-1", failsWith = "the workers without bins")
+    void norDoesOneThatIsCancelledBeforeItsStart() {
+        try (Scene scene = new Scene(Setup.standard(2, 1), LANES)) {
+            scene.pass(15);
+            Node returning = scene.cluster.workers().getFirst();
+            returning.kill();
+            scene.pass(10);
+            returning.start();
+            scene.pass(5);
+            var plan = scene.leader().rebalance(Start.at(scene.world.scheduler().wallMs() + 4_000));
+            scene.pass(1);
+            var _ = scene.leader().cancel(plan.resultNow().id());
+
+            scene.pass(60);
+
+            assertThat(scene.leader().status().workers())
+                    .hasSize(2)
+                    .filteredOn(worker -> worker.bins() == 0)
+                    .as("the workers without bins")
+                    .isEmpty();
         }
     }
 
