@@ -41,4 +41,4 @@ The CPU time includes all other fixes, and the longer drain.
 
 The drain takes three times as long. Scores kept 2x in two runs of three with each release, and missed it in the run that the host disturbed most.
 In 0.4.0, windows' outputs missed it in every run, at 2.8 to 7.2 times. No control run shows how slow they are on three workers without a move.
-The bug stays open for them, and for the cases that were not run.
+The bug stays open for them, and for the other cases. The runs of P2-timers are in [K2-39](K2-39.md), those of M3 in [K2-41](K2-41.md), and those of M4 in [K2-43](K2-43.md).
