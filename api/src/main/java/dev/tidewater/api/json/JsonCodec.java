@@ -2,7 +2,6 @@ package dev.tidewater.api.json;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
@@ -15,6 +14,7 @@ import dev.tidewater.api.fields.Fields;
 import dev.tidewater.api.graph.Edition;
 import dev.tidewater.api.graph.Rules;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +45,7 @@ public final class JsonCodec<T> implements Codec<T> {
     private final ObjectReader reader;
     private final ObjectWriter writer;
     private final @Nullable ObjectReader readCheck;
+    private final @Nullable ObjectWriter writeCheck;
 
     /// What writing would lose. No job's definition checks a codec with no known use, such as one inside another.
     private final List<String> losses;
@@ -86,9 +87,10 @@ public final class JsonCodec<T> implements Codec<T> {
         ObjectMapper exact = isFirst ? Mappers.FOURTH_OF_FIRST_EDITION : Mappers.FOURTH;
         ObjectMapper mapper = isFourth ? exact : original;
         hasFirstWords = isFirst && !isFourth;
-        reader = mapper.readerFor(valueClass).with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+        reader = mapper.readerFor(valueClass);
         writer = mapper.writerFor(valueClass);
         readCheck = isFirst && isFourth ? Mappers.CHECK_OF_FIRST_EDITION.readerFor(valueClass) : null;
+        writeCheck = isFirst && isFourth ? Mappers.CHECK_OF_FIRST_EDITION.writerFor(valueClass) : null;
     }
 
     /// Sources and sinks may, if their class suits a new job. Bytes that may be a key's or stored must stay.
@@ -121,7 +123,11 @@ public final class JsonCodec<T> implements Codec<T> {
             throw new IllegalArgumentException(String.join("; ", losses));
         }
         try {
-            out.putBytes(writer.writeValueAsBytes(value));
+            byte[] bytes = writer.writeValueAsBytes(value);
+            if (writeCheck != null) {
+                writeCheck.writeValue(OutputStream.nullOutputStream(), value);
+            }
+            out.putBytes(bytes);
         } catch (IOException e) {
             if (hasFirstWords) {
                 throw new UncheckedIOException(e);

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteConstraints;
-import com.fasterxml.jackson.core.Version;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonSerializer;
@@ -16,22 +15,19 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.cfg.CoercionAction;
 import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.deser.std.NumberDeserializers.NumberDeserializer;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import dev.tidewater.api.Nesting;
 import java.io.IOException;
 import java.util.Locale;
-import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /// Jackson's settings under each of the [dev.tidewater.api.graph.Rules].
 final class Mappers {
     /// Jobs replay their input with this, so what it accepts and gives must never change.
-    static final ObjectMapper FIRST =
-            first(new JsonFactory(), () -> Mappers.FIRST).build();
+    static final ObjectMapper FIRST = first(() -> Mappers.FIRST).build();
 
     /// That of the second and third rules, which must not change either.
     static final ObjectMapper SECOND = strict(_ -> true)
@@ -42,37 +38,28 @@ final class Mappers {
     static final ObjectMapper FOURTH = fourth(_ -> true).build();
 
     /// For the sources and sinks of a job that began with [#FIRST], whose answers may rest on any value or order that
-    /// it gave. This gives the same, but drops no entry of a map, and refuses to write what it would bend.
-    static final ObjectMapper FOURTH_OF_FIRST_EDITION = first(
-                    JsonFactory.builder().streamWriteConstraints(writtenDepth()).build(),
-                    () -> Mappers.FOURTH_OF_FIRST_EDITION)
-            .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+    /// it gave. This gives the same, but drops no entry of a map.
+    static final ObjectMapper FOURTH_OF_FIRST_EDITION = first(() -> Mappers.FOURTH_OF_FIRST_EDITION)
             .addModule(WholeMaps.module())
-            .addModule(WholeTimestamps.module())
-            .addModule(WholeNames.module())
             .build();
 
-    /// Refuses the input that [#FOURTH_OF_FIRST_EDITION] would bend. The job's constructors see the sets, nodes and
-    /// numbers that they know.
+    /// Refuses what [#FOURTH_OF_FIRST_EDITION] would bend. The job's constructors see the sets and nodes that they
+    /// know.
     static final ObjectMapper CHECK_OF_FIRST_EDITION = fourth(FirstSets::hashesByIdentity)
             .disable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .enable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-            .addModule(new SimpleModule(
-                    "doubles", Version.unknownVersion(), Map.of(Number.class, NumberDeserializer.instance)))
             .build();
 
     private Mappers() {}
 
-    private static JsonMapper.Builder first(JsonFactory factory, Supplier<ObjectMapper> built) {
-        return common(factory)
+    private static JsonMapper.Builder first(Supplier<ObjectMapper> built) {
+        return common(new JsonFactory())
                 .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
                 .addModule(new FirstSets(built));
     }
 
-    /// Only the reader of a whole document looks for trailing text, since a field's deserializer may call the mapper.
     private static JsonMapper.Builder fourth(Predicate<Class<?>> linkedKeys) {
         return strict(linkedKeys)
-                .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
                 .addModule(new Times(true))
                 .addModule(new ExactInput(true))
                 .addModule(WholeMaps.module())
@@ -85,7 +72,9 @@ final class Mappers {
                         .streamReadConstraints(StreamReadConstraints.builder()
                                 .maxNestingDepth(Nesting.LIMIT)
                                 .build())
-                        .streamWriteConstraints(writtenDepth())
+                        .streamWriteConstraints(StreamWriteConstraints.builder()
+                                .maxNestingDepth(Nesting.LIMIT)
+                                .build())
                         .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                         .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
                         .build())
@@ -95,19 +84,11 @@ final class Mappers {
                 .withCoercionConfigDefaults(all -> all.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
                 .addModule(new Jdk8Module())
                 .addModule(new FixedOrder(linkedKeys))
-                .addModule(WholeNames.module());
-    }
-
-    private static StreamWriteConstraints writtenDepth() {
-        return StreamWriteConstraints.builder().maxNestingDepth(Nesting.LIMIT).build();
+                .addModule(new SimpleModule("names").addKeySerializer(String.class, new WholeNames()));
     }
 
     /// Jackson writes half of a surrogate pair in a map's key, but does not read it back.
     private static final class WholeNames extends JsonSerializer<String> {
-        static SimpleModule module() {
-            return new SimpleModule("names").addKeySerializer(String.class, new WholeNames());
-        }
-
         @Override
         public void serialize(String name, JsonGenerator json, SerializerProvider provider) throws IOException {
             if (name.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
