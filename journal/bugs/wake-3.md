@@ -1,8 +1,9 @@
-# wake-3: a field's own deserializer had every record rejected
+# wake-3: a field's own deserializer has every record rejected
+
+**Open.**
 
 - **Found by** the outside test of the fix to [elder-4](elder-4.md).
-- **How it showed.** With a deserializer that calls `getCodec().readTree`, records were rejected for a `Trailing token`, in 0.3.0 too.
-- **Cause.** The mapper looked for text after each value that it read, and so took the rest of the record for such text.
-- **Fix.** From rules 4, only the reader of the whole document looks for it. Earlier input replays as it did.
-- **Cost.** A deserializer that has the mapper parse a string of its own gets no check for trailing text there. Where a 0.1.0 job [keeps the old JSON](K1-9.md), as in its state, such a deserializer must still call `context.readTree`.
-- **Test.** `CustomDeserializerTest`, whose `itReadsATree` failed before the fix.
+- **How it shows.** With a deserializer that calls `getCodec().readTree`, records are rejected for a `Trailing token`, in 0.3.0 too. `context.readTree` works.
+- **Cause.** The mapper looks for text after each value that it reads, and so takes the rest of the record for such text.
+- **Tried, and undone.** In cdc92842 only the reader of the whole document looked for it. That bent input silently ([bow-1](bow-1.md)), which is worse than a reject.
+- **Test.** `CustomDeserializerTest.itReadsATree` is expected to fail.

@@ -1,0 +1,3 @@
+# bow-2
+
+See [bow-1](bow-1.md), which the same commit caused.
