@@ -239,3 +239,7 @@ Three seeds of 50000000 to 50099999 failed at 5b5f5c6. None lost, doubled or alt
 |---|---|---|
 | 50003681 | `AgreedTimeHolds`: of two moves of one bin at named times, the later was committed first | Fixed in f643256 |
 | 50052216, 50070130 | `FirstStageWaitsForNobody`: a worker withheld an output while all others were paused | **Open.** Both runs have rejected inputs, so the probe's own input may be awaiting a decision. That was not traced |
+
+## 100,000 seeds, for 0.4.0
+
+Eight seeds of 4000000 to 4099999 failed at 8fb0a0f0, each with the stall of [seeds-7](bugs/seeds-7.md). None lost, doubled or altered an output.

@@ -1,6 +1,6 @@
 # seeds-7: A source whose lanes wait can stand still after an accepted loss
 
-- **Found by** the simulator: seed 4000788, at 8fb0a0f0. It is open.
+- **Found by** the simulator: seed 4000788, at 8fb0a0f0. It is open. Seven more of 100,000 seeds ended with the same problem, and were not traced. Five of the eight were replayed at a76f2a3f, and fail there too.
 - **How it shows.** One input partition goes back, and the loss is accepted. `status` then keeps saying "in has waited 46 s for bins 0 of lane 0/1 to report their output". No way out is known.
 - **Cause.** Three things wait for each other. The times are the seed's, in milliseconds.
   1. `Resumption.survivedMs` takes the last surviving stamp, 9532, as the time before which a replay gives all output again. But a waiting lane's time moves only with frontier records, and those that survived take it to 9494.
