@@ -9,7 +9,7 @@ The release has the production code of 8fb0a0f0. f3b75a5a differs from that only
 | Those that depend on chance: brokers-1, 5, 6 and 8, history-1, guards-2 | 8fb0a0f0 | Three runs each, and none showed. |
 | 21 scripts of the faults found in 0.1.0 | ec982e6d | 17 passed. Two ask for features. Two cannot set up their fault, since a short producer expiry is refused and brokers wait for an absent one. |
 | 100,000 simulator seeds | 8fb0a0f0 | Eight [stalled](bugs/seeds-7.md), and the rest passed. |
-| Jobs of 0.1.0, 0.2.0 and 0.3.0, upgraded stopped and rolling under faults, with windows open, a bridge and misplaced records | f3b75a5a | Six runs of six passed an outside checker of counts, order, windows and joins. It takes events' times from the outputs. |
+| Jobs of 0.1.0, 0.2.0 and 0.3.0, upgraded stopped and rolling under faults, with windows open, a bridge and misplaced records | f3b75a5a | Six runs of six passed an outside checker of counts, order, windows and joins. It takes events' times from the outputs. `verify` failed all six, with six findings each. Those that were read are misplaced records from before the upgrade, as the changelog foretells, and they may hide later ones. Without misplaced records it passed for 0.1.0, the only release so run. |
 | The demo, from a fresh clone and from the release archive | 22ac04fb | Both passed. |
 
 **jobs-18's script** lost its broker halfway: the reader's requests timed out for six minutes. Its logs were not kept, so the cause is unknown. A second run, made to keep them, passed.
