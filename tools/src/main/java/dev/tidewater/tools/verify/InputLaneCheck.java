@@ -47,6 +47,10 @@ final class InputLaneCheck {
     private final FerryFence fence = new FerryFence();
 
     private long timeMs;
+
+    /// The offset of the record that takes the lane to a final savepoint's time. The job owes no copy from there on.
+    private long stopOffset = Long.MAX_VALUE;
+
     private long inputs;
     private boolean holdsCopies;
     private boolean hasLateCopy;
@@ -95,7 +99,7 @@ final class InputLaneCheck {
                 Notes.Out notes = scope.notes().write(scope.spool(), lane)) {
             InputLaneCheck check = new InputLaneCheck(scope, lane, outputs, notes);
             long end = check.read();
-            notes.end(new Notes.End(end, check.timeMs));
+            notes.end(new Notes.End(Math.min(end, check.stopOffset), check.timeMs));
             scope.verdict().inputs(check.inputs);
             outputs.finish(check.timeMs, true);
             return Optional.of(new ForwardCheck(scope, lane, end, check.holdsCopies, check.bridged));
@@ -192,6 +196,9 @@ final class InputLaneCheck {
                                         Homes.bin(scope.layout().stage(lane.stage()), lane.index(), key))),
                 signalOf(record, control, origin));
         timeMs = reference.timeMs();
+        if (timeMs >= scope.stoppedMs().get()) {
+            stopOffset = Math.min(stopOffset, record.offset());
+        }
         if (origin != null && reference.lateMs() > 0 && !hasLateCopy) {
             hasLateCopy = true;
             scope.verdict()
@@ -213,7 +220,7 @@ final class InputLaneCheck {
             scope.newestVersion().accumulateAndGet(version.number(), Math::max);
         }
         boolean rejectedHere = lastReject != null && Arrays.equals(lastReject.key(), key);
-        if (keyed && !rejectedHere && homeOf(record) != lane.index()) {
+        if (keyed && !rejectedHere && record.offset() < stopOffset && homeOf(record) != lane.index()) {
             expectForward(record);
         }
     }

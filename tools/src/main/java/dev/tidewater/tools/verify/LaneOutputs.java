@@ -36,7 +36,9 @@ final class LaneOutputs implements AutoCloseable {
     }
 
     void expect(String topic, long timeMs, byte @Nullable [] key, byte @Nullable [] value) {
-        requireNonNull(sinks.get(topic)).expect(Homes.bin(stage, lane.index(), key), key, value, timeMs);
+        if (timeMs < scope.stoppedMs().get()) {
+            requireNonNull(sinks.get(topic)).expect(Homes.bin(stage, lane.index(), key), key, value, timeMs);
+        }
     }
 
     void keepUp() {
@@ -57,7 +59,11 @@ final class LaneOutputs implements AutoCloseable {
         }
         for (SinkCheck sink : sinks.values()) {
             long end = ends.of(sink.partition());
-            sink.finish(end, found -> found.timeMs() >= undecidedFromMs && (found.offset() >= end || !endsAreOrdered))
+            sink.finish(
+                            end,
+                            found -> found.timeMs() >= undecidedFromMs
+                                    && found.timeMs() < scope.stoppedMs().get()
+                                    && (found.offset() >= end || !endsAreOrdered))
                     .forEach(scope.verdict()::add);
             scope.verdict().outputs(sink.partition().topic(), sink.matched());
         }

@@ -26,13 +26,14 @@ import org.jspecify.annotations.Nullable;
 /// that is in Kafka can show it. It needs no coordinator.
 ///
 /// @param findings one for each loss that has not been accepted, even if nobody has noticed it yet
-record LossCheck(List<Finding> findings, List<Logbook.Accepted> accepted) {
+/// @param stoppedMs see [Scope#stoppedMs]
+record LossCheck(List<Finding> findings, List<Logbook.Accepted> accepted, long stoppedMs) {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
     static LossCheck run(Cluster cluster) throws IOException {
         List<Finding> changes = changedTopics(cluster);
         if (!changes.isEmpty()) {
-            return new LossCheck(changes, List.of());
+            return new LossCheck(changes, List.of(), Long.MAX_VALUE);
         }
         Logbook logbook;
         try (CheckpointStore store = cluster.openStore()) {
@@ -52,7 +53,11 @@ record LossCheck(List<Finding> findings, List<Logbook.Accepted> accepted) {
                 }
             });
         }
-        return new LossCheck(logbook.open().stream().map(LossCheck::finding).toList(), logbook.accepted());
+        Logbook.Stopped stop = logbook.stopped();
+        return new LossCheck(
+                logbook.open().stream().map(LossCheck::finding).toList(),
+                logbook.accepted(),
+                stop == null ? Long.MAX_VALUE : stop.timeMs());
     }
 
     /// Why no run over the logs gives the job's right output, if that is so.

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 
@@ -21,6 +22,7 @@ import java.util.function.Function;
 /// @param starts for the source lanes that do not start empty
 /// @param saved the savepoint that the check starts from, if any
 /// @param accepted the losses after which the job went back to a restore point
+/// @param stoppedMs the time of the final savepoint at which the job has stopped, or [Long#MAX_VALUE]
 /// @param rollbacks those of the lanes that have been asked about
 /// @param ends not yet known while the check follows a running job
 /// @param newestVersion the highest number that the first pass has met in a source
@@ -35,6 +37,7 @@ record Scope(
         Map<LaneId, LaneStart> starts,
         AtomicReference<Optional<SavedStart>> saved,
         List<Logbook.Accepted> accepted,
+        AtomicLong stoppedMs,
         Map<LaneId, Rollbacks> rollbacks,
         CompletableFuture<Ends> ends,
         AtomicInteger newestVersion,

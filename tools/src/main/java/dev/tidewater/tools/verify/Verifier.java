@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -68,6 +69,7 @@ public final class Verifier {
                 new HashMap<>(),
                 new AtomicReference<>(Optional.empty()),
                 new ArrayList<>(),
+                new AtomicLong(Long.MAX_VALUE),
                 new ConcurrentHashMap<>(),
                 new CompletableFuture<>(),
                 new AtomicInteger(),
@@ -98,6 +100,12 @@ public final class Verifier {
     /// Has it compare the output that stands with a run over the input that these losses have left.
     Verifier after(List<Logbook.Accepted> accepted) {
         scope.accepted().addAll(accepted);
+        return this;
+    }
+
+    /// Has it expect all output from before a final savepoint's time, and none from then on.
+    Verifier stoppingAt(long timeMs) {
+        scope.stoppedMs().set(timeMs);
         return this;
     }
 

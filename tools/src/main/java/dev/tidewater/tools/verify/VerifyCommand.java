@@ -2,7 +2,6 @@ package dev.tidewater.tools.verify;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Restoration;
@@ -23,7 +22,6 @@ import dev.tidewater.tools.Unchecked;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -113,7 +111,7 @@ public final class VerifyCommand implements Callable<Integer> {
                     return decline("the job has gone back, perhaps to before that savepoint, so leave --from out");
                 }
             }
-            verdict = compare(cluster, before.accepted(), savepoint);
+            verdict = compare(cluster, before, savepoint);
         } catch (SavepointException e) {
             return decline(
                     e.getMessage()
@@ -124,6 +122,9 @@ public final class VerifyCommand implements Callable<Integer> {
         LossCheck after = LossCheck.run(cluster);
         if (!after.findings().isEmpty()) {
             return report(cluster, after);
+        }
+        if (after.stoppedMs() != before.stoppedMs()) {
+            return decline("the job stopped at a final savepoint during the check, so run it again");
         }
         return after.accepted().size() == before.accepted().size()
                 ? report(cluster, verdict)
@@ -160,7 +161,7 @@ public final class VerifyCommand implements Callable<Integer> {
         return verdict.passed() ? 0 : 1;
     }
 
-    private Verdict compare(Cluster cluster, List<Logbook.Accepted> accepted, @Nullable Savepoint savepoint)
+    private Verdict compare(Cluster cluster, LossCheck past, @Nullable Savepoint savepoint)
             throws InterruptedException {
         try (StockKafka kafka = new StockKafka(cluster.kafka().clientProperties());
                 Spool spool = run == null
@@ -168,7 +169,8 @@ public final class VerifyCommand implements Callable<Integer> {
                         : new KafkaSpool(kafka, cluster.layout(), Values.name(run))) {
             Verifier verifier = new Verifier(
                             cluster.layout(), cluster.versions()::graph, new KafkaLogs(kafka), spool, shard, patience)
-                    .after(accepted)
+                    .after(past.accepted())
+                    .stoppingAt(past.stoppedMs())
                     .startingFrom(() -> Unchecked.get(cluster::openStore));
             if (savepoint != null) {
                 verifier = verifier.startingAt(savepoint);

@@ -8,6 +8,8 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.OutputPosition;
@@ -38,6 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class VerifierTest {
     private static final Duration BRIEF = Duration.ofMillis(500);
+    private static final long STOP_MS = FinishedRun.START_MS + 7_011;
     private static final Duration LONG = Duration.ofMinutes(1);
 
     private final FinishedRun run;
@@ -85,6 +88,42 @@ class VerifierTest {
                         old.value(),
                         FinishedRun.header(new OutputPosition(
                                 at.stage(), at.bin(), generation, ordinal, at.timeMs(), at.digest()))));
+    }
+
+    /// Leaves the output from before `sentToMs`, and no copy that came much later. The producers go on.
+    private Verdict checkStopped(long sentToMs) throws InterruptedException {
+        for (LaneId lane : run.layout.lanes()) {
+            Stage stage = run.layout.stage(lane.stage());
+            stage.sinks(lane.index())
+                    .forEach(sink -> run.logs.entries(sink).removeIf(each -> each.timeMs() >= sentToMs));
+            run.logs
+                    .entries(stage.partition(lane.index()))
+                    .removeIf(each -> each.headers().containsKey(Origin.HEADER) && each.timeMs() > sentToMs + 20);
+        }
+        try (Spool spool = new FileSpool(scratch)) {
+            return new Verifier(run.layout, run.logs, spool, Shard.ALL, BRIEF)
+                    .stoppingAt(STOP_MS)
+                    .check();
+        }
+    }
+
+    @Test
+    void aJobOwesNoOutputOrCopyAfterItsFinalSavepoint() throws InterruptedException {
+        assertThat(checkStopped(STOP_MS).findings()).isEmpty();
+    }
+
+    @Test
+    void aStoppedJobOwesAllEarlierOutput() throws InterruptedException {
+        assertThat(checkStopped(STOP_MS - 1).findings())
+                .extracting(Finding::kind)
+                .containsOnly(Kind.LOST);
+    }
+
+    @Test
+    void outputFromAfterAFinalSavepointIsSurplus() throws InterruptedException {
+        assertThat(checkStopped(STOP_MS + 2).findings())
+                .extracting(Finding::kind)
+                .containsOnly(Kind.SURPLUS);
     }
 
     @Test
