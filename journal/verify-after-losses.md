@@ -18,7 +18,7 @@ The bins' counts are checked too, since consumers go by them. One that covers an
 
 Three checks of ownership are weaker for the time before a rollback. A tenure that it ended has no upper bound, since the next cut is that of the replay.
 A generation may be unknown if the lane's ledger has lost records. And a handoff may lack its record in a lane whose derived records were made again.
-The last is wider than needed: it could be confined to the time since the restore point.
+That excuse once covered all earlier handoffs. It now covers only those that were agreed for, or ended at, the lane's time at the restore point or later. `verify` takes that time from the lane's own records.
 
 After `--keep-state` there is no reference, and both 0 and 1 would be false answers, so the exit code is 3. Its JSON has no `findings`, which a script could take for a pass.
 `set-time-back` gets the same answer, although a reference could be built for it from the rollbacks' ceilings.

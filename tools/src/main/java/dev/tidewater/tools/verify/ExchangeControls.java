@@ -18,6 +18,7 @@ final class ExchangeControls {
     private final Partition partition;
     private final Marks marks;
     private final Rollbacks rollbacks;
+    private final PointTimes points;
     private final List<Placed> found = new ArrayList<>();
     private ExchangeTime time = ExchangeTime.START;
     private long position;
@@ -27,6 +28,7 @@ final class ExchangeControls {
         this.scope = scope;
         this.partition = scope.layout().stage(lane.stage()).partition(lane.index());
         this.rollbacks = scope.rollbacksOf(lane);
+        this.points = new PointTimes(rollbacks);
         this.marks = new Marks(scope.layout(), lane);
     }
 
@@ -65,12 +67,17 @@ final class ExchangeControls {
             return;
         }
         time = time.after(control);
+        points.onRecord(record.offset(), time.timeMs());
         if (control instanceof Control.Upgrade upgrade) {
             version = Math.max(version, upgrade.version().number());
         }
         if (control instanceof Control.Handoff || control instanceof Control.Upgrade) {
             found.add(new Placed(control, time.timeMs()));
         }
+    }
+
+    PointTimes points() {
+        return points;
     }
 
     List<Placed> found() {

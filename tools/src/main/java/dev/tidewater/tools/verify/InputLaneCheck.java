@@ -36,6 +36,7 @@ final class InputLaneCheck {
     private final Partition partition;
     private final Marks marks;
     private final Rollbacks rollbacks;
+    private final PointTimes points;
     private final FormerRecords formerRecords;
     private final LaneOutputs outputs;
     private final Notes.Out notes;
@@ -67,6 +68,8 @@ final class InputLaneCheck {
         partition = stage.partition(lane.index());
         marks = new Marks(scope.layout(), lane);
         rollbacks = scope.rollbacksOf(lane);
+        this.points = new PointTimes(rollbacks);
+        outputs.tenures().excuseSince(points);
         isBridged = scope.layout().hasSourceTime(stage);
         sourceTimeFrom = scope.layout().sourceTimeFrom(lane);
         bridged = new BridgedTimes(stage);
@@ -169,6 +172,7 @@ final class InputLaneCheck {
                 ? SourceTime.of(control, origin, record.timestamp())
                 : stampMs(record, stamps);
         timeMs = reference.waits() ? timeMs : Math.max(timeMs, stampMs);
+        points.onRecord(record.offset(), timeMs);
         if (control instanceof Control.Handoff handoff) {
             outputs.tenures().onHandoff(handoff, timeMs + 1);
         }

@@ -122,7 +122,9 @@ final class LaterStagesCheck {
     }
 
     private void takeControls(LaneId lane, TenureCheck tenures) {
-        for (ExchangeControls.Placed placed : requireNonNull(controls.get(lane)).found()) {
+        ExchangeControls read = requireNonNull(controls.get(lane));
+        tenures.excuseSince(read.points());
+        for (ExchangeControls.Placed placed : read.found()) {
             if (placed.control() instanceof Control.Handoff handoff) {
                 tenures.onHandoff(handoff, placed.frontierMs());
             } else if (placed.control() instanceof Control.Upgrade(JobVersion version)) {

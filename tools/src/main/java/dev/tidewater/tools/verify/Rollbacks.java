@@ -1,6 +1,8 @@
 package dev.tidewater.tools.verify;
 
 import dev.tidewater.core.ledger.Rewinds;
+import dev.tidewater.core.ledger.Rollback;
+import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.wire.Control;
@@ -37,10 +39,14 @@ record Rollbacks(Rewinds rewinds, List<Logbook.Accepted> accepted) {
                 .count();
     }
 
-    /// Whether one of those has had the lane's derived records made again.
-    boolean remakeLaneSince(int generation) {
+    /// The offset from which those have had the lane's derived records made again, or [Long#MAX_VALUE].
+    long remadeFrom(int generation) {
         return rewinds.rollbacks().stream()
-                .anyMatch(rollback -> generation <= rollback.generation() && rollback.passed() != null);
+                .filter(rollback -> generation <= rollback.generation())
+                .map(Rollback::passed)
+                .filter(Objects::nonNull)
+                .mapToLong(Offsets::from)
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     /// Whether `accept-loss` has said that a sink's record may be abandoned. Later output can get the same offset.

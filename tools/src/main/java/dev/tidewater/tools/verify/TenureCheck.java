@@ -1,5 +1,7 @@
 package dev.tidewater.tools.verify;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.ledger.History.Ending;
 import dev.tidewater.core.ledger.History.Span;
@@ -60,6 +62,7 @@ final class TenureCheck {
     private final boolean hasLostLedger;
     private final List<Writes> sinks;
     private final Map<Integer, List<Agreement>> agreements = new HashMap<>();
+    private PointTimes points = new PointTimes(Rollbacks.NONE);
 
     TenureCheck(Layout layout, LaneId lane, Rollbacks rollbacks) {
         this.stage = layout.stage(lane.stage());
@@ -73,6 +76,11 @@ final class TenureCheck {
 
     Writes writes(int sink) {
         return sinks.get(sink);
+    }
+
+    /// Excuses the handoffs that the lane has gone back over.
+    void excuseSince(PointTimes lanePoints) {
+        points = lanePoints;
     }
 
     /// Notes a handoff record, and the first time of which nothing is due where it lies.
@@ -94,7 +102,8 @@ final class TenureCheck {
                     : agreements.getOrDefault(span.generation(), List.of()).stream()
                             .anyMatch(agreed ->
                                     agreed.handoff().bins().contains(bin) && agreed.timeMs() == span.agreedMs());
-            if (!inLane && rollbacks.remakeLaneSince(span.generation())) {
+            long endMs = Math.max(span.agreedMs(), requireNonNull(span.toMs()));
+            if (!inLane && points.wentBackOver(endMs, span.generation())) {
                 continue; // Its record may be lost, or the frontier that gave it its time.
             }
             if (span.agreedMs() != 0 && !inLane) {

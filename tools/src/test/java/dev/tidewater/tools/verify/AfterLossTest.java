@@ -48,7 +48,7 @@ class AfterLossTest {
     private static final Partition IN = new Partition("in", 0);
     private static final Partition OUT = new Partition("out", 0);
     private static final BinSet BIN = BinSet.of(0);
-    private static final int LATER = 10_002;
+    private static final int LATER = 10_003;
 
     private final BridgedRun run = new BridgedRun(Formats.NEWEST);
 
@@ -56,23 +56,24 @@ class AfterLossTest {
     Path scratch;
 
     @BeforeEach
-    void goBack() {
+    void loseInput() {
         run.logs.appender(IN, timeOf('a')).append(text('a'), text('a'));
         run.logs.appender(IN, timeOf('d')).append(text('d'), text('d'));
         copy('a', 0, 0);
         copy('b', 1, 0);
         copy('c', 2, 0);
         copy('d', 1, 1);
+    }
+
+    private void goBack() {
         LaneLedger ledger = new Ledgers(run.layout, run.logs).history(HOME).ledger();
         List<Offsets> doubted = List.of(new Offsets(0, 0), new Offsets(1, 3));
         var footing = ledger.footing().rolledBack(1, new Offsets(1, 1), doubted, timeOf('z'), null, List.of(), null);
-        int channels = run.layout.stage(0).channels().size();
-        Cut start = new Cut(0, Collections.nCopies(channels, 0L), Collections.nCopies(channels, 0));
         record(new LedgerRecord.Evicted(1, 1, "a loss"));
         record(new LedgerRecord.Fenced(1, List.of(0L, 3L)));
         record(new LedgerRecord.Resumed(1, footing, List.of(0L, 3L), List.of(), null));
         record(new LedgerRecord.Assign(1, BIN, new Tenure(LATER, new Writer(2, "worker-0", 0), 0), null));
-        record(new LedgerRecord.Scanned(LATER, BIN, List.of(start), true));
+        record(new LedgerRecord.Scanned(LATER, BIN, List.of(cutAt(0)), true));
     }
 
     @ParameterizedTest
@@ -115,6 +116,20 @@ class AfterLossTest {
         assertThat(findings("a0 b1 c2 d1+ e2+", 3, 3)).containsExactly(Kind.SURPLUS);
     }
 
+    /// The lane holds no handoff record. It went back to just after a, so only a later one can have been lost.
+    @ParameterizedTest
+    @CsvSource({"-1, true", "1, false"})
+    void onlyAHandoffSinceTheRestorePointMayLackItsRecord(long afterPointMs, boolean isFalse)
+            throws InterruptedException {
+        long agreedMs = timeOf('a') + afterPointMs;
+        record(new LedgerRecord.Assign(1, BIN, new Tenure(2, new Writer(3, "worker-1", 0), 0), null));
+        record(new LedgerRecord.Released(1, BIN, agreedMs, List.of(cutAt(agreedMs))));
+        record(new LedgerRecord.Evicted(1, 3, "a loss"));
+        record(new LedgerRecord.Fenced(3, List.of(0L, 3L)));
+
+        assertThat(findings("a0+ d1+", 1, 2)).isEqualTo(isFalse ? List.of(Kind.FALSE_HANDOFF) : List.of());
+    }
+
     @Test
     void onlyGoingBackLeavesAReference() {
         Logbook.Accepted wentBack = accepted(1L, 3);
@@ -125,6 +140,7 @@ class AfterLossTest {
     }
 
     private List<Kind> findings(String sink, long listedTo, long count) throws InterruptedException {
+        goBack();
         for (String record : sink.split(" ", -1)) {
             char name = record.charAt(0);
             byte[] bytes = text(name).toArray();
@@ -155,6 +171,11 @@ class AfterLossTest {
                 .write(origin, new Signer(run.layout.spec()), HOME, text(name), text(name));
         Header[] headers = RollbackHeader.with(rollback, new Header(Origin.HEADER, new Slice().set(origin)));
         run.logs.appender(run.layout.stage(0).partition(0), timeOf('z')).append(text(name), text(name), headers);
+    }
+
+    private Cut cutAt(long timeMs) {
+        int channels = run.layout.stage(0).channels().size();
+        return new Cut(timeMs, Collections.nCopies(channels, 0L), Collections.nCopies(channels, 0));
     }
 
     private void record(LedgerRecord record) {
