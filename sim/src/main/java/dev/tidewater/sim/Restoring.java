@@ -253,6 +253,7 @@ public final class Restoring {
                 List.of(),
                 List.of(),
                 List.of(),
+                List.of(),
                 Restoration.Inheritance.NONE);
         World restored =
                 world.restored(new Layout(next, drawSpec(lanes, bridged).restoredBy(start)), savepoint, succession);

@@ -221,6 +221,7 @@ final class ClockScene implements AutoCloseable {
                 List.of(),
                 List.of(),
                 List.of(),
+                List.of(),
                 Restoration.Inheritance.NONE);
         Layout next = new Layout(layout.graph(), new JobSpec(LANES, 6, 1, 2, "another", Map.of()).restoredBy(start));
         world = world.restored(

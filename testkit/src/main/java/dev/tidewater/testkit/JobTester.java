@@ -79,7 +79,7 @@ public final class JobTester {
     /// @throws IllegalArgumentException with the command's reasons, if the version does not fit
     public void upgrade(Supplier<? extends Job> job, Map<String, String> params, String... dropState) {
         GraphChange change = new GraphChange(graph(), define(job, params), Set.copyOf(List.of(dropState)));
-        change.refusal(() -> versions.stream().map(GraphShape::of).toList()).ifPresent(reason -> {
+        change.refusal(() -> GraphShape.timedBy(List.of(), versions)).ifPresent(reason -> {
             throw new IllegalArgumentException(reason);
         });
         checkReplay();

@@ -80,14 +80,14 @@ public record GraphChange(Graph old, Graph declared, Set<String> dropped) {
 
     /// Why it cannot be made, and what to do instead. It is empty if it can.
     ///
-    /// @param earlier see [GraphShape#obstaclesTo(GraphShape, Supplier)]
-    public Optional<String> refusal(Supplier<List<GraphShape>> earlier) {
+    /// @param timed see [GraphShape#obstaclesTo(GraphShape, Supplier)]
+    public Optional<String> refusal(Supplier<Set<String>> timed) {
         GraphShape before = GraphShape.of(old);
         GraphShape after = GraphShape.of(declared);
         if (!before.droppable().containsAll(dropped)) {
             return Optional.of("--drop-state takes only these for this job: " + String.join(", ", before.droppable()));
         }
-        return refusalForState(before.obstaclesToRestoring(after, earlier, dropped))
+        return refusalForState(before.obstaclesToRestoring(after, timed, dropped))
                 .or(() -> refusalWhileRunning(before.obstaclesWhileRunning(after)))
                 .or(() -> refusalWhileRunning(Stream.of(
                                 changedFeeders(),

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -139,15 +140,14 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
 
     /// Says why `next` cannot take over this version's state, in a sentence for each reason. It can if there is none.
     public List<String> obstaclesTo(GraphShape next) {
-        return obstaclesTo(next, List::of);
+        return obstaclesTo(next, Set::of);
     }
 
     /// The same for a version that follows others, whose timers may still be set.
     ///
-    /// @param earlier asked only if `next` takes timer tags that this version does not use
-    public List<String> obstaclesTo(GraphShape next, Supplier<List<GraphShape>> earlier) {
-        return Stream.concat(
-                        obstaclesToRestoring(next, earlier, Set.of()).stream(), obstaclesWhileRunning(next).stream())
+    /// @param timed see [#timedBy]; asked only if `next` takes timer tags that this version does not use
+    public List<String> obstaclesTo(GraphShape next, Supplier<Set<String>> timed) {
+        return Stream.concat(obstaclesToRestoring(next, timed, Set.of()).stream(), obstaclesWhileRunning(next).stream())
                 .distinct()
                 .toList();
     }
@@ -167,7 +167,7 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
     /// anywhere in the graph, and it holds nothing of sinks or of records between stages.
     ///
     /// @param dropped the operators, and as `OPERATOR/STATE` the states, that are left out
-    public List<String> obstaclesToRestoring(GraphShape next, Supplier<List<GraphShape>> earlier, Set<String> dropped) {
+    public List<String> obstaclesToRestoring(GraphShape next, Supplier<Set<String>> timed, Set<String> dropped) {
         List<String> obstacles = new ArrayList<>();
 
         for (Stage old : stages) {
@@ -186,7 +186,7 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
                         .filter(candidate -> candidate.name.equals(operator.name))
                         .findFirst()
                         .ifPresentOrElse(
-                                found -> compareOperators(operator.without(dropped), found, earlier, obstacles),
+                                found -> compareOperators(operator.without(dropped), found, timed, obstacles),
                                 () -> obstacles.add(isGone(operator, old)));
             }
         }
@@ -236,8 +236,8 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
     }
 
     private static void compareOperators(
-            Operator old, Operator next, Supplier<List<GraphShape>> earlier, List<String> obstacles) {
-        if (next.timers == Timers.ENGINE && mayHoldAnyTag(old, earlier)) {
+            Operator old, Operator next, Supplier<Set<String>> timed, List<String> obstacles) {
+        if (next.timers == Timers.ENGINE && mayHoldAnyTag(old, timed)) {
             obstacles.add(
                     ("the timers of operator '%s' may have any tag, and a time to live or a built-in operator would take"
                                     + " some for its own: put that in a new operator, or remove the values with the function's timers")
@@ -271,16 +271,28 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
         });
     }
 
-    /// Timers stay set when their function loses its `onTimer`.
-    private static boolean mayHoldAnyTag(Operator operator, Supplier<List<GraphShape>> earlier) {
+    /// The operators of the last version that may hold timers which the job's own functions have set. Those stay set
+    /// when a function loses its `onTimer`, until the operator is dropped.
+    ///
+    /// @param inherited the same for the state that the first version began with
+    public static Set<String> timedBy(List<String> inherited, List<Graph> versions) {
+        Set<String> timed = new TreeSet<>(inherited);
+        Numbering before = versions.getFirst().numbering();
+        for (Graph version : versions) {
+            timed.removeAll(version.numbering().droppedSince(before));
+            version.operators().stream()
+                    .filter(operator -> Timers.of(operator.function()) == Timers.FUNCTION)
+                    .forEach(operator -> timed.add(operator.name()));
+            before = version.numbering();
+        }
+        return timed;
+    }
+
+    private static boolean mayHoldAnyTag(Operator operator, Supplier<Set<String>> timed) {
         return switch (operator.timers) {
             case FUNCTION -> true;
             case ENGINE -> false;
-            case NOBODY ->
-                earlier.get().stream()
-                        .flatMap(shape -> shape.stages.stream())
-                        .flatMap(stage -> stage.operators.stream())
-                        .anyMatch(before -> before.node == operator.node && before.timers == Timers.FUNCTION);
+            case NOBODY -> timed.get().contains(operator.name);
         };
     }
 

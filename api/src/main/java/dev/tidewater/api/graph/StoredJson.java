@@ -26,7 +26,7 @@ public final class StoredJson {
 
     /// The same for a restore; see [GraphShape#obstaclesToRestoring].
     public static List<String> obstaclesToRestoring(Graph old, Graph next, Set<String> dropped) {
-        return shapeOf(old).obstaclesToRestoring(shapeOf(next), List::of, dropped);
+        return shapeOf(old).obstaclesToRestoring(shapeOf(next), Set::of, dropped);
     }
 
     private static GraphShape shapeOf(Graph graph) {

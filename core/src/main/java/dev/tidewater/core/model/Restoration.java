@@ -3,6 +3,7 @@ package dev.tidewater.core.model;
 import dev.tidewater.api.graph.Revivals;
 import java.util.List;
 import java.util.Map;
+
 /// Where a job begins that was started from a savepoint.
 ///
 /// @param url where the savepoint was then
@@ -12,7 +13,7 @@ import java.util.Map;
 /// @param dropped the operators, and as `OPERATOR/STATE` the states, that were left out
 /// @param reloaded the topics of the keyed tables that it reads from their start again
 /// @param formerLives the versions of earlier jobs whose times to live may still keep values stored
-
+/// @param timed the operators that may hold timers which functions of earlier jobs have set
 public record Restoration(
         String url,
         String savepoint,
@@ -22,6 +23,7 @@ public record Restoration(
         List<String> dropped,
         List<String> reloaded,
         List<Revivals.Ended> formerLives,
+        List<String> timed,
         Inheritance inheritance) {
     /// The savepoint's state, divided among the job's bins.
     ///
@@ -54,6 +56,7 @@ public record Restoration(
 
     /// The same, once the state has been divided and the topics have been taken over.
     public Restoration with(FirstState divided, Inheritance inherited) {
-        return new Restoration(url, savepoint, timeMs, divided, incarnation, dropped, reloaded, formerLives, inherited);
+        return new Restoration(
+                url, savepoint, timeMs, divided, incarnation, dropped, reloaded, formerLives, timed, inherited);
     }
 }

@@ -171,6 +171,7 @@ public final class JobRestore implements AutoCloseable {
                 request.droppedState().stream().sorted().toList(),
                 reloaded,
                 former == null ? List.of() : former.livesAt(saved.timeMs()),
+                former == null ? List.of() : former.timedAt(saved.timeMs(), request.droppedState()),
                 Restoration.Inheritance.NONE);
         Layout layout = new Layout(
                 graph,

@@ -101,6 +101,13 @@ public final class SavedCode {
         return checkAt(timeMs).livesAt(timeMs);
     }
 
+    /// The operators whose own timers a restore takes over.
+    List<String> timedAt(long timeMs, Set<String> dropped) {
+        return checkAt(timeMs).timed().stream()
+                .filter(name -> !dropped.contains(name))
+                .toList();
+    }
+
     private UpgradeCheck checkAt(long timeMs) {
         return new UpgradeCheck(versions, new UpgradesView(upgrades, 0, timeMs));
     }

@@ -44,7 +44,7 @@ final class UpgradeCheck {
         Consent consent =
                 after != null && after.number() == versions.getLast().number() ? after.consent() : Consent.NONE;
         GraphChange change = new GraphChange(store.graph(versions.getLast()), next, Set.copyOf(consent.dropped()));
-        change.refusal(() -> versions.stream().map(this::shapeOf).toList())
+        change.refusal(this::timed)
                 .or(() ->
                         GraphChange.refusalForState(store.obstaclesInStoredJson(old -> StoredJson.obstaclesToRestoring(
                                 old, next, change.next().numbering().droppedSince(old.numbering())))))
@@ -58,11 +58,8 @@ final class UpgradeCheck {
 
     /// Refuses code that cannot start from a savepoint which was taken under the newest version at `timeMs`.
     void runForRestore(String fingerprint, Graph next, long timeMs, Consent consent, Set<String> dropped) {
-        List<String> obstacles = shapeOf(versions.getLast())
-                .obstaclesToRestoring(
-                        GraphShape.of(next),
-                        () -> versions.stream().map(this::shapeOf).toList(),
-                        dropped);
+        List<String> obstacles = GraphShape.of(store.graph(versions.getLast()))
+                .obstaclesToRestoring(GraphShape.of(next), this::timed, dropped);
         if (obstacles.isEmpty()) {
             obstacles = store.obstaclesInStoredJson(old -> StoredJson.obstaclesToRestoring(old, next, dropped));
         }
@@ -83,8 +80,10 @@ final class UpgradeCheck {
         }
     }
 
-    private GraphShape shapeOf(JobVersion version) {
-        return GraphShape.of(store.graph(version));
+    /// See [GraphShape#timedBy].
+    Set<String> timed() {
+        return GraphShape.timedBy(
+                store.formerlyTimed(), versions.stream().map(store::graph).toList());
     }
 
     /// No parameter reaches the codecs of a job that is built in.

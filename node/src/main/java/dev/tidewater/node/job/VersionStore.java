@@ -111,6 +111,12 @@ public final class VersionStore {
         return start == null ? List.of() : start.formerLives();
     }
 
+    /// See [Restoration#timed].
+    List<String> formerlyTimed() {
+        Restoration start = job.spec().restoration();
+        return start == null ? List.of() : start.timed();
+    }
+
     Recipe recipe(String id) {
         if (id.equals(JobVersion.FIRST_ID)) {
             return new Recipe(FORMAT, job.fingerprint(), null, job.params(), null, null);

@@ -63,6 +63,11 @@ class JobRestoreTest {
                 public record Tags(KEY_TYPE<String> all) {}
 
                 static final ValueState<Long> COUNT = new ValueState<>("count", Codecs.longs());
+                static final ValueState<Long> SEEN = new ValueState<>("seen", Codecs.longs());
+
+                record Mute(List<State> states) implements KeyedFunction<Tags, String, String> {
+                    public void onEvent(String value, Context<Tags, String> context) {}
+                }
 
                 public String name() {
                     return "NAME";
@@ -88,9 +93,16 @@ class JobRestoreTest {
                         }
                     }
                     var kind = Partitioning.valueOf(params.text("partitioning", "ANY"));
-                    flow.source("NAME-in", Codecs.strings(), Codecs.strings(), kind)
-                            .keyBy("tags", _ -> new Tags(null), Codecs.json(Tags.class), Codecs.strings())
-                            .process(params.text("operator", "visits"), function, COUNT.expiresAfter(life))
+                    var keyed = flow.source("NAME-in", Codecs.strings(), Codecs.strings(), kind)
+                            .keyBy("tags", _ -> new Tags(null), Codecs.json(Tags.class), Codecs.strings());
+                    switch (params.text("alarms", "")) {
+                        case "ringing" -> keyed.process("alarms", function);
+                        case "mute" -> keyed.process("alarms", new Mute(List.of(COUNT)));
+                        case "expiring" ->
+                            keyed.process("alarms", new Mute(List.of(COUNT, SEEN)), SEEN.expiresAfter(life));
+                        default -> {}
+                    }
+                    keyed.process(params.text("operator", "visits"), function, COUNT.expiresAfter(life))
                             .sink("NAME-out", Codecs.strings());
                 }
 
@@ -274,6 +286,31 @@ class JobRestoreTest {
         assertThat(lengthenAfter.apply(Duration.ofDays(1)).change().inWords()).isEmpty();
     }
 
+    @Test
+    void timersOfAFormerOnTimerKeepTheirTagsThroughAnyNumberOfRestores() throws IOException {
+        Config config = config("muted", "List").with(Map.of("param.alarms", "ringing"));
+        Config mute = config.with(Map.of("param.alarms", "mute"));
+        JobRecord second = restore(load(config, "muted-table", "a=1"), mute, Map.of());
+        assertThatThrownBy(() -> addTimeToLive(second, mute)).hasMessageContaining("may have any tag");
+
+        String last = save(mute, second, "muted-second", 0L, 0);
+        Config next = mute.with(Map.of("store", dir.resolve("muted-3").toString()));
+        assertThatThrownBy(() -> restore(last, next, Map.of("param.alarms", "expiring")))
+                .hasMessageContaining("may have any tag");
+        JobRecord third = restore(last, next, Map.of());
+        assertThatThrownBy(() -> addTimeToLive(third, mute)).hasMessageContaining("may have any tag");
+
+        Map<String, String> store = Map.of("store", dir.resolve("muted-4").toString());
+        JobRecord emptied = restore(save(next, third, "muted-third", 0L, 0), mute, store, "alarms");
+        assertThat(addTimeToLive(emptied, mute).change().inWords()).isEmpty();
+    }
+
+    private static VersionStore.Draft addTimeToLive(JobRecord job, Config config) {
+        JobCode code = JobCode.load(config);
+        return new VersionStore(job, code, code.graph(job.params()), job.store(), dir)
+                .draft(new UpgradesView(List.of(), 0, 0), null, Map.of("alarms", "expiring"), Consent.NONE, TIME_MS);
+    }
+
     /// Makes it the savepoint of other code, for which a new job would be refused.
     private static void blameOn(Config config, String url) throws IOException {
         CheckpointStore store = CheckpointStore.attach(url);
@@ -306,7 +343,14 @@ class JobRestoreTest {
                 config,
                 job,
                 writer,
-                new SavedJob(job.name(), TIME_MS, ledgerEnd != null, JobVersion.FIRST, List.of(), stages, ledgerEnd));
+                new SavedJob(
+                        job.name(),
+                        Math.max(TIME_MS, job.spec().startMs() + 2),
+                        ledgerEnd != null,
+                        JobVersion.FIRST,
+                        List.of(),
+                        stages,
+                        ledgerEnd));
         return url;
     }
 
