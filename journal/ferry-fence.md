@@ -28,12 +28,20 @@ By reading, it would also copy other jobs' records that the job has declared to 
 - **Old progress must not count.** Copies behind the fence are acknowledged but have no effect, so a successor that began after them would lose them. A ferry fences only after it has read the raised format, so progress before that ledger record is true. After it, progress must say `fenced`.
 - **A ferry of this release begins again at the rise.** It writes the old forms until then, and may have been deposed and fenced without knowing it.
 - **The limit waits for every fence.** The leader takes the bridged topics' ends only once all progress says `fenced`. Any old copy that counts was appended before that, so all records which that ferry had passed lie before those ends.
-- **`migrate` fences too,** just after it amends the job record, since days may pass before a new ferry starts. Fencing before the amendment could have made a second attempt trust copies that had no effect.
+- **`migrate` fences too,** since days may pass before a new ferry starts. See below.
 
 ## Cost and limits
 
 A job that began with format 5 has no fence, and pays one comparison for each record. A fenced lane looks up each copy's header once more. Neither was timed.
 A fenced lane counts as sorting even under arrival time, and no detour applies a copy of the old form.
 
-`migrate` still asks that all workers have been stopped. One that is only paused, and wakes between the command's last check and the fence, copies by the old rules.
-If the command is killed in between, that gap lasts until the job starts.
+## A paused worker during `migrate`
+
+`migrate` first fenced just after it had amended the job record. A worker that was only paused, and woke between the last check and that fence, copied by the old rules beyond the recorded ends.
+The gap was wider than we had thought. Nothing fenced that worker in the sinks until the job started, so it could also send rejects that the cutover did not count, and outputs that the replay had not compared.
+
+Fencing the ferries first is not enough by itself: the old bridge could then publish a checkpoint over copies that had no effect, and a second attempt would begin after them.
+So `OldNodes` evicts each owner in the ledgers, fences it in the sinks and exchanges, and only then fences the ferries. All checks then run again, and only their second answers are recorded.
+A lane's old copies end at its first fence, whichever attempt wrote that. `PausedWorkerTest` writes at both moments.
+
+The price is a second replay. If only that one fails, neither release runs the job until its code is mended, and nothing is lost.

@@ -16,6 +16,8 @@ import dev.tidewater.core.model.Migration.Cutover;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.Signer;
 import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.UserError;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.IntStream;
 
 /// Reads from a stopped job's logs where its bridges have come to.
@@ -48,10 +51,33 @@ record BridgeCutovers(Topics topics, Layout layout, Map<LaneId, LaneLedger> ledg
                                     .mapToObj(stage::partition)
                                     .map(each -> cutoverOf(log, stage, each, mayRepeatRejects))
                                     .toList());
+                } else if (layout.hasSourceTime(stage)) {
+                    ends.put(
+                            stage.topic(),
+                            IntStream.range(0, stage.lanes())
+                                    .mapToObj(lane -> endOfOldCopies(log, new LaneId(stage.index(), lane)))
+                                    .toList());
                 }
             }
         }
         return new Migration(Long.MAX_VALUE, ends, cutovers);
+    }
+
+    /// The offset of the lane's first fence, or else its end. No checkpoint lies beyond such a fence.
+    private long endOfOldCopies(BlockingLog log, LaneId lane) {
+        Partition home = layout.stage(lane.stage()).partition(lane.index());
+        Signer signer = new Signer(layout.spec());
+        long from = requireNonNull(ledgers.get(lane)).groups().stream()
+                .mapToLong(group -> group.status().current().offset())
+                .max()
+                .orElseThrow();
+        LongAccumulator first = new LongAccumulator(Math::min, log.end(home));
+        log.read(home, from, first.get(), record -> {
+            if (Control.isIn(record) && Control.read(record.value(), signer, lane) instanceof Control.FencingFrontier) {
+                first.accumulate(record.offset());
+            }
+        });
+        return first.get();
     }
 
     /// Each lane's bin read one of the first partitions, and a ferry its share of those that were added.

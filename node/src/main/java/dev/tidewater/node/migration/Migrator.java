@@ -3,9 +3,6 @@ package dev.tidewater.node.migration;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LaneLedger;
-import dev.tidewater.core.ledger.LedgerCodec;
-import dev.tidewater.core.ledger.LedgerRecord;
-import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.migration.SentOutput.Comparison;
 import dev.tidewater.core.model.Formats;
@@ -15,8 +12,6 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Migration;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
-import dev.tidewater.core.wire.Control;
-import dev.tidewater.core.wire.Signer;
 import dev.tidewater.core.worker.TrialReplay;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.KafkaLog;
@@ -40,13 +35,11 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/// One run of `tidewater migrate`. All checks come before the first write, and the amendment of the job's record comes
-/// last, so a run that was cut short is simply given again.
+/// One run of `tidewater migrate`. All checks come before the first write, and again behind the fences. The amendment
+/// of the job's record comes last, so a run that was cut short is simply given again.
 public final class Migrator {
     /// A leader's pulse shows within this time.
     private static final Duration QUIET = Duration.ofSeconds(2);
-
-    private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     /// No logical time is further ahead of a broker's clock.
     private static final long MOST_AHEAD_MS = 5 * Log.SKEW_MS;
@@ -111,26 +104,46 @@ public final class Migrator {
         List<List<Long>> ends = endsOfOutput();
         Waits.sleep(QUIET);
         demandStopped(ends);
-        Map<LaneId, LaneLedger> ledgers = new LinkedHashMap<>();
-        layout.lanes().forEach(lane -> ledgers.put(lane, new StoredLedgers(log, layout).of(lane)));
-        Migration migration =
-                new BridgeCutovers(topics, layout, ledgers, job.store(config)).read(request.mayRepeatRejects());
-        Layout migrated = new Layout(layout.graph(), job.spec().after(migration));
-        checkCode();
-        CodeCheck.demandSuccession(code.graphsFrom(oldestVersionIn(ledgers)));
-        checkReplay(ledgers, migrated);
+        Migration planned = check();
         demandStopped(ends);
         if (request.isDryRun()) {
             progress.accept("The job '%s' can be migrated. Nothing has changed.".formatted(job.name()));
             return job;
         }
-        SourceLimits.raise(topics, migrated);
-        shutOutEarlierReleases();
+        SourceLimits.raise(topics, new Layout(layout.graph(), job.spec().after(planned)));
+        progress.accept("Shutting out the nodes of earlier releases");
+        try (KafkaLog fencing = KafkaLog.open(job.bind(config.kafka(), layout))) {
+            new OldNodes(fencing, layout).shutOut();
+        }
+        Migration migration = checkAgain();
         long presentMs = System.currentTimeMillis() + log.clockOffsetMs();
         JobRecord amended = job.amend(topics, code.prepare(migration.at(presentMs + MOST_AHEAD_MS)));
-        fenceOldFerries();
         progress.accept("The job '%s' has been migrated. Start it with this release.".formatted(job.name()));
         return amended;
+    }
+
+    private Migration check() {
+        Map<LaneId, LaneLedger> ledgers = new LinkedHashMap<>();
+        layout.lanes().forEach(lane -> ledgers.put(lane, new StoredLedgers(log, layout).of(lane)));
+        Migration migration =
+                new BridgeCutovers(topics, layout, ledgers, job.store(config)).read(request.mayRepeatRejects());
+        checkCode();
+        CodeCheck.demandSuccession(code.graphsFrom(oldestVersionIn(ledgers)));
+        checkReplay(ledgers, new Layout(layout.graph(), job.spec().after(migration)));
+        return migration;
+    }
+
+    /// A node that was only paused may have written between the first checks and its fences.
+    private Migration checkAgain() {
+        progress.accept("Checking again, now that none of them can write");
+        try {
+            return check();
+        } catch (UserError e) {
+            throw new UserError(
+                    "A check has failed after the earlier releases were shut out, so they can no longer run the job."
+                            + " No data is lost, and `migrate` can be given again. " + e.getMessage(),
+                    e);
+        }
     }
 
     /// Of all topics that only the job's nodes write to.
@@ -198,30 +211,5 @@ public final class Migrator {
                                             ? "add --accept-changes, and the outputs that were sent stay as they are"
                                             : "start the earlier release, and stop the job's input until it has taken its checkpoints"));
         }
-    }
-
-    /// Their nodes stop at this record. They would not see the amendment, and could not read the state that follows it.
-    private void shutOutEarlierReleases() {
-        List<Appender> ledgers =
-                layout.lanes().stream().map(layout::ledger).map(log::appender).toList();
-        ledgers.forEach(ledger -> LedgerCodec.append(ledger, new LedgerRecord.FormatRaised(Formats.FIFTH)));
-        await("the appends to the ledgers", ledgers);
-    }
-
-    /// A worker that was only paused may copy before it reads its ledger, and before this release starts.
-    private void fenceOldFerries() {
-        Signer signer = new Signer(job.spec());
-        for (LaneId lane : layout.lanes()) {
-            Stage stage = layout.stage(lane.stage());
-            if (layout.hasSourceTime(stage)) {
-                Appender home = log.appender(stage.partition(lane.index()));
-                new Control.FencingFrontier(0).appendTo(home, signer, lane);
-                await("the append to " + stage.topic(), List.of(home));
-            }
-        }
-    }
-
-    private void await(String what, List<Appender> appenders) {
-        log.await(what, TIMEOUT, () -> appenders.stream().allMatch(each -> each.acknowledged() == each.appended()));
     }
 }

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 class BridgeLimitsTest {
     private static final Partition IN = new Partition("in", 0);
-    private static final String SOURCE = """
+    static final String SOURCE = """
             import dev.tidewater.api.*;
 
             public class Tagged implements Job {
