@@ -8,3 +8,6 @@
 - **Test.** `FirstReleaseTest.aRunFromTheStartGetsPastAnOldUpgradeThatDroppedAPrivateField` is expected to fail.
 
 **Ended in 0.5.0.** `verify --from` starts from a savepoint that was taken after the migration. `SavedStartTest` has this very upgrade, and fails it without the savepoint.
+
+**A worker had the same fault,** found later by reading. A bin with a damaged checkpoint fell back to an older one, or to the job's start, and computed that past with today's codecs. Outputs of 0.1.0 have no digests, so nothing would have noticed a difference.
+Such a bin now waits for a repair (`MigratedFallbackTest`).

@@ -92,6 +92,11 @@ public record JobSpec(
         }
     }
 
+    /// Whether it was migrated from the first format, whose codecs have computed its past.
+    public boolean hadOtherCodecs() {
+        return format == Formats.FIRST && migration != null;
+    }
+
     /// Its migration, or else one that changes nothing.
     public Migration migrationOrNone() {
         return requireNonNullElse(migration, Migration.NONE);

@@ -106,7 +106,9 @@ class PausedWorkerTest {
         Migration migration = migrate(config, _ -> {});
 
         assertThat(migration.end(home)).as("the copy before the first fence").isEqualTo(1);
-        assertThat(migration.cutover(IN).copyFrom()).as("the checkpoint behind it").isZero();
+        assertThat(migration.cutover(IN).copyFrom())
+                .as("the checkpoint behind it")
+                .isZero();
         Appender rejects = paused.appender(bridge.sinks(0).get(Stage.REJECTS));
         rejects.append(new Slice(), Slice.of(new byte[1]));
         settle(paused, rejects);
@@ -114,7 +116,8 @@ class PausedWorkerTest {
     }
 
     private static void settle(KafkaLog log, Appender appender) {
-        log.await("the appends", PATIENCE, () -> log.failure() != null || appender.acknowledged() == appender.appended());
+        log.await(
+                "the appends", PATIENCE, () -> log.failure() != null || appender.acknowledged() == appender.appended());
     }
 
     private static Migration migrate(Config config, Consumer<String> progress) {

@@ -6,7 +6,6 @@ import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.PointId;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.logbook.Seal;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.state.CheckpointId;
@@ -29,8 +28,7 @@ final class JobStart {
 
     /// @param presents the lanes' footings, which may be newer than their ledgers'
     static Optional<RestorePoint> asPoint(Layout layout, List<Lane> lanes, Collection<Footing> presents) {
-        if ((layout.spec().format() == Formats.FIRST && layout.spec().migration() != null)
-                || !presents.stream().allMatch(JobStart::followsFromInput)) {
+        if (layout.spec().hadOtherCodecs() || !presents.stream().allMatch(JobStart::followsFromInput)) {
             return Optional.empty();
         }
         List<Seal.End> starts = lanes.stream()

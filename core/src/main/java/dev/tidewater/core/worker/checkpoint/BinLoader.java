@@ -7,6 +7,7 @@ import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.state.BinState;
@@ -251,12 +252,12 @@ public final class BinLoader implements AutoCloseable {
                 .filter(candidate -> ledger.rejections().suffice(holding.number, candidate))
                 .filter(candidate -> failed == null || failed.counts.getOrDefault(candidate.id(), 0) < 2)
                 .filter(candidate -> gainsFrom(holding, candidate))
-                .filter(candidate -> candidate.equals(first) || !skipsLostInput(candidate, status, failed))
+                .filter(candidate -> candidate.equals(first) || canStandIn(candidate, status, failed))
                 .findFirst();
         if (usable.isEmpty()
                 && (!startsEmpty()
                         || hasForgottenRejections(holding)
-                        || skipsLostInput(ledger.origin(), status, failed))) {
+                        || !canStandIn(ledger.origin(), status, failed))) {
             return null;
         }
         return new Source(
@@ -282,6 +283,19 @@ public final class BinLoader implements AutoCloseable {
                 .map(Map.Entry::getKey)
                 .filter(holding -> holding.isAssigned() && holding.copy() == null && hasForgottenRejections(holding))
                 .mapToInt(holding -> holding.number));
+    }
+
+    private boolean canStandIn(Checkpoint standIn, BinStatus status, @Nullable Failures failed) {
+        return !skipsLostInput(standIn, status, failed)
+                && (standIn.equals(status.current()) || !predatesCodecs(standIn));
+    }
+
+    /// Today's codecs may compute another past from there. `migrate` has tried only the checkpoint that was current.
+    private boolean predatesCodecs(Checkpoint checkpoint) {
+        JobSpec spec = context.layout().spec();
+        return spec.hadOtherCodecs()
+                && Math.max(checkpoint.takenMs(), checkpoint.timeMs())
+                        <= spec.migrationOrNone().atMs();
     }
 
     /// Whether a stand-in for the damaged current checkpoint may lack lost input which that has. The leader has judged
