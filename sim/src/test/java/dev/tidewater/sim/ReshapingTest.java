@@ -1,5 +1,6 @@
 package dev.tidewater.sim;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.coordinator.cluster.RefusedException;
@@ -9,9 +10,12 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.workload.Shapes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,6 +85,32 @@ class ReshapingTest {
     }
 
     @Test
+    void whatWasAddedGetsTheInputFromBeforeTheAcceptance() {
+        Runnable restore = scene.backUpKafka();
+        Layout before = scene.cluster.recorded();
+        IntStream.rangeClosed(1, Shapes.LAST).forEach(this::reshape);
+        scene.cluster.nodes().forEach(Node::kill);
+        restore.run();
+        scene.cluster.loseExtensionsSince(before);
+        scene.cluster.nodes().forEach(Node::start);
+        for (int second = 0; second < 30; second++) {
+            scene.send("k", "b");
+            partitionOf("added.in").produce(new Stored.Payload(new byte[] {'k'}, new byte[] {'b'}, Map.of()));
+            scene.pass(1);
+        }
+        scene.acceptLosses();
+
+        assertThat(List.of("added.out", "added-later.out", "added-own.out", "added-merged.out"))
+                .allSatisfy(sink -> assertThat(partitionOf(sink).records()).isNotEmpty());
+        assertThat(partitionOf("job.rejects").records())
+                .map(reject -> new String(reject.payload().headers().get("tidewater.reason"), UTF_8))
+                .as("the reasons, which the job's own code gives")
+                .allMatch(reason -> reason.contains("an unlucky hash"));
+        assertThat(scene.output()).as("the sink that was removed").containsExactly("a 1");
+        assertThat(scene.problems()).isEmpty();
+    }
+
+    @Test
     void stagesThatAreAddedAfterALossFeedEachOther() {
         long end = scene.source.end();
         send("lost");
@@ -88,11 +118,7 @@ class ReshapingTest {
         reshape(2);
         IntStream.range(0, 20).forEach(_ -> send("b"));
 
-        assertThat(scene.world
-                        .brokers()
-                        .partition(new Partition("added-later.out", 0))
-                        .records())
-                .isNotEmpty();
+        assertThat(partitionOf("added-later.out").records()).isNotEmpty();
         assertThat(scene.problems()).isEmpty();
     }
 
@@ -111,6 +137,10 @@ class ReshapingTest {
                     .allSatisfy(
                             each -> assertThat(((Directions) each).upgrades()).hasSize(1));
         }
+    }
+
+    private SimPartition partitionOf(String topic) {
+        return scene.world.brokers().partition(new Partition(topic, 0));
     }
 
     private void send(String value) {

@@ -45,22 +45,6 @@ public record Checkpoint(
         return order == null ? timeMs : Math.max(timeMs, order.stampMs());
     }
 
-    Checkpoint withVersions(List<JobVersion> known) {
-        return new Checkpoint(
-                id,
-                offset,
-                timeMs,
-                sinkOffsets,
-                known,
-                landmark,
-                rejects,
-                takenMs,
-                order,
-                term,
-                distrustsStamps,
-                forwardsFrom);
-    }
-
     /// The same, with its bins' later output to be looked for from other offsets on.
     public Checkpoint scannedFrom(List<Long> newSinkOffsets) {
         return new Checkpoint(

@@ -3,10 +3,7 @@ package dev.tidewater.core.ledger;
 import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.state.CheckpointId;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -124,9 +121,11 @@ public record Footing(
             long doubtedThroughMs,
             Rollback.@Nullable Ceiling ceiling,
             List<Rollback.Unsent> unsent,
-            @Nullable Kept kept) {
+            @Nullable Kept kept,
+            Rollback.@Nullable Announcement announced) {
         int last = generation + FORGOTTEN_GENERATIONS;
-        Rollback rollback = new Rollback(number, last, passed, doubted, doubtedThroughMs, ceiling, unsent, kept);
+        Rollback rollback =
+                new Rollback(number, last, passed, doubted, doubtedThroughMs, ceiling, unsent, kept, announced);
         return new Footing(last, starts, writers, rewinds.plus(rollback), bridged, rejections.withoutKeyIds());
     }
 
@@ -135,29 +134,11 @@ public record Footing(
         return new Footing(generation, starts, writers, rewinds, bridged.backTo(earlier), rejections);
     }
 
-    /// A version's record may be among the lost ones. Bins that had not met it would get a later time for it than the
-    /// others, though a lane has one time for each version. One that follows a version which no checkpoint names is
-    /// left to its record, since a bin that knew it would ignore the one before.
-    Checkpoint knowingAllVersions(Checkpoint checkpoint, List<JobVersion> lost) {
-        List<JobVersion> known = new ArrayList<>(checkpoint.versions());
-        Stream.concat(checkpoints().flatMap(other -> other.versions().stream()), lost.stream())
-                .sorted(Comparator.comparingInt(JobVersion::number))
-                .forEachOrdered(version -> {
-                    if (version.number() == JobVersion.newestOf(known).number() + 1) {
-                        known.removeIf(earlier -> earlier.fromMs() >= version.fromMs());
-                        known.add(version);
-                    }
-                });
-        return checkpoint.withVersions(List.copyOf(known));
-    }
-
     /// The same after one of the partitions that the lane reads has gone back to an offset, while its state has not.
-    ///
-    /// @param lost the versions whose records went with it
-    public Footing rewound(int partition, long offset, List<JobVersion> lost) {
+    public Footing rewound(int partition, long offset) {
         return new Footing(
                 generation,
-                withCheckpoints(each -> knowingAllVersions(each, lost)).starts,
+                starts,
                 writers,
                 rewinds.plus(new Rewinds.Rewind(partition, offset, generation, Long.MAX_VALUE, null, null, 0)),
                 bridged.noFurtherThan(partition, offset),

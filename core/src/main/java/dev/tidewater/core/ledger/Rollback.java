@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.JobVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /// @param ceiling null unless the lane's time was set back
 /// @param unsent for each lane of the exchanges that this lane sends to
 /// @param kept null unless the operator kept the job's state
+/// @param announced null unless the lane may have lost the records of versions
 public record Rollback(
         int number,
         int generation,
@@ -31,7 +33,12 @@ public record Rollback(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Unsent> unsent,
 
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Kept kept) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Kept kept,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Announcement announced) {
+
+    /// The lane is read as if these versions' records lay just before an offset.
+    public record Announcement(long offset, List<JobVersion> versions) {}
+
     /// The offsets that an exchange's lane passes over.
     public record Unsent(Partition exchange, Offsets passed) {}
 
@@ -58,6 +65,7 @@ public record Rollback(
                 doubtedThroughMs,
                 ceiling == null ? null : new Ceiling(ceiling.timeMs(), Math.min(ceiling.beforeOffset(), offset)),
                 unsent,
-                kept);
+                kept,
+                announced);
     }
 }

@@ -309,7 +309,7 @@ public final class Worker implements AutoCloseable {
         directed = Set.copyOf(directions.lanes());
         for (LaneId id : directions.lanes()) {
             LaneWorker lane = known.computeIfAbsent(id, this::open);
-            lane.combiner.allow(requireNonNullElse(directions.combinable(), List.of()));
+            lane.heedExchanges(requireNonNullElse(directions.combinable(), List.of()));
             lane.heedUpgrades(directions.upgrades());
             if (!lanes.contains(lane)) {
                 lanes.add(lane);

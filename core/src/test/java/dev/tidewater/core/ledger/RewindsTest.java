@@ -55,6 +55,7 @@ class RewindsTest {
                 0,
                 null,
                 List.of(),
+                null,
                 null);
     }
 

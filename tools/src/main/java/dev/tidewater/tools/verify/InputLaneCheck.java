@@ -5,6 +5,7 @@ import dev.tidewater.core.bin.FormerRecords;
 import dev.tidewater.core.bridge.Copies;
 import dev.tidewater.core.bridge.FerryFence;
 import dev.tidewater.core.bridge.Leftovers;
+import dev.tidewater.core.ledger.Announcements;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Formats;
@@ -37,6 +38,7 @@ final class InputLaneCheck {
     private final Marks marks;
     private final Rollbacks rollbacks;
     private final PointTimes points;
+    private final Announcements announcements;
     private final FormerRecords formerRecords;
     private final LaneOutputs outputs;
     private final Notes.Out notes;
@@ -70,6 +72,7 @@ final class InputLaneCheck {
         rollbacks = scope.rollbacksOf(lane);
         this.points = new PointTimes(rollbacks);
         outputs.tenures().excuseSince(points);
+        announcements = new Announcements(rollbacks.rewinds());
         isBridged = scope.layout().hasSourceTime(stage);
         sourceTimeFrom = scope.layout().sourceTimeFrom(lane);
         bridged = new BridgedTimes(stage);
@@ -161,6 +164,9 @@ final class InputLaneCheck {
     }
 
     private void onRecord(ConsumerRecord<byte[], byte[]> record, LaneStamps stamps) {
+        for (JobVersion lost; (lost = announcements.pollBefore(record.offset())) != null; ) {
+            upgrade(lost);
+        }
         Control control = marks.control(record);
         Origin origin = marks.origin(record);
         if (rollbacks.passOver(record, control, origin)
@@ -219,14 +225,18 @@ final class InputLaneCheck {
             checkBridged(origin, record);
         }
         if (control instanceof Control.Upgrade(JobVersion version)) {
-            bridged.onVersion(scope.graphOf(version));
-            reference.upgrade(version.number(), version.fromMs(), scope.graphOf(version));
-            scope.newestVersion().accumulateAndGet(version.number(), Math::max);
+            upgrade(version);
         }
         boolean rejectedHere = lastReject != null && Arrays.equals(lastReject.key(), key);
         if (keyed && !rejectedHere && record.offset() < stopOffset && homeOf(record) != lane.index()) {
             expectForward(record);
         }
+    }
+
+    private void upgrade(JobVersion version) {
+        bridged.onVersion(scope.graphOf(version));
+        reference.upgrade(version.number(), version.fromMs(), scope.graphOf(version));
+        scope.newestVersion().accumulateAndGet(version.number(), Math::max);
     }
 
     private void checkBridged(Origin origin, ConsumerRecord<byte[], byte[]> copy) {

@@ -10,6 +10,7 @@ import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneLogs;
 import java.util.ArrayList;
 import java.util.List;
@@ -157,7 +158,9 @@ final class Acceptance {
             throw new CompletionException("first upgrade every node, since older ones could not go on", null);
         }
         long presentMs = context.clock().wallMs();
-        return remains.workOut(left -> new Resumption(number(), recovery, damage(losses), left, lookout, presentMs));
+        List<JobVersion> upgrades = context.ledger().state().upgrades();
+        return remains.workOut(
+                left -> new Resumption(number(), recovery, damage(losses), left, lookout, upgrades, presentMs));
     }
 
     /// Returns whether all writers of the halted lanes have been evicted and fenced.

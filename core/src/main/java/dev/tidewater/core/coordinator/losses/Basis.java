@@ -24,6 +24,10 @@ sealed interface Basis permits PointBasis, KeptBasis {
     @Nullable
     Offsets passed(LaneId lane);
 
+    /// An offset of a lane that has lost records. None before it has come since, and no output that the point vouches
+    /// for follows from a later one that is left.
+    long intactTo(Partition lane);
+
     /// Null unless state is kept.
     default @Nullable Kept kept(LaneId lane) {
         return null;

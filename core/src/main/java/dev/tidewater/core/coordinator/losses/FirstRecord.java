@@ -10,12 +10,9 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.JobSpec;
-import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.RollbackHeader;
-import dev.tidewater.core.wire.Signer;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -65,8 +62,6 @@ final class FirstRecord {
     /// The copy of a record that another lane of the source has had since a time.
     record CopySince(int lane, long timeMs) implements Kind {}
 
-    record Upgrade(JobSpec spec, LaneId lane) implements Kind {}
-
     record Question(Partition partition, Offsets among, Kind kind) {}
 
     final CompletableFuture<Found> found = new CompletableFuture<>();
@@ -111,8 +106,6 @@ final class FirstRecord {
         return switch (question.kind()) {
             case Any _ -> true;
             case Original _ -> record.header(ORIGIN_HEADER) == null && !Control.isIn(record);
-            case Upgrade(JobSpec spec, LaneId lane) ->
-                Control.isIn(record) && Control.read(record.value(), new Signer(spec), lane) instanceof Control.Upgrade;
             case CopySince(int lane, long timeMs) ->
                 origin != null && origin.lane().index() == lane && origin.timeMs() >= timeMs;
             case CopyFrom(int partition, long offset, int rollback) ->

@@ -205,7 +205,7 @@ final class KeptBasis implements Basis {
         Footing footing = (back == null ? present : present.backTo(back.point().footing(lane))).with(keptStarts(lane));
         for (Partition input : lost.readBy(lane).toList()) {
             footing = footing.withCheckpoints(old -> logs.isOwnInput(input) ? lost.fit(old, input) : old)
-                    .rewound(input.index(), lost.newFrom(input), lost.lostVersions(lane, newest));
+                    .rewound(input.index(), lost.newFrom(input));
         }
         if (forwardsAgain(logs.stage())) {
             Checkpoint forwarder = footing.of(Stage.HOUSEKEEPING_BIN).forwardingFrom(firstForward(lane));
@@ -268,6 +268,11 @@ final class KeptBasis implements Basis {
 
     private long survivedTo(LaneId lane) {
         return isDamaged(lane) ? lost.survivedTo(inputOf(lane)) : remains.end(inputOf(lane));
+    }
+
+    @Override
+    public long intactTo(Partition lane) {
+        return Math.min(lost.survivedTo(lane), lost.lastSealed(lane));
     }
 
     @Override

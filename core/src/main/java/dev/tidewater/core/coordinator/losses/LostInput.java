@@ -1,17 +1,13 @@
 package dev.tidewater.core.coordinator.losses;
 
 import dev.tidewater.core.ledger.Checkpoint;
-import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.RestorePoint;
-import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.LaneLogs;
 import dev.tidewater.core.model.Stage;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -164,34 +160,6 @@ record LostInput(
     /// How far a lane reached at the last seal that it still holds. No seal is taken after a loss that the leader sees.
     long lastSealed(Partition lane) {
         return damage.survivedTo(lane, points, remains);
-    }
-
-    /// The versions that only other lanes' checkpoints know, if this one may have lost their records. Otherwise its new
-    /// input would run under earlier rules than those lanes have reached. They begin after all that it has had.
-    List<JobVersion> lostVersions(LaneId lane, Map<LaneId, Footing> newest) {
-        Stage stage = damage.layout().stage(lane.stage());
-        if (!damage.layout().mayHaveStrays(stage)) {
-            return List.of();
-        }
-        Partition input = stage.partition(lane.index());
-        long to = newFrom(input);
-        List<Checkpoint> own =
-                Objects.requireNonNull(newest.get(lane)).checkpoints().toList();
-        Checkpoint furthest = Collections.max(own, Comparator.comparingLong(Checkpoint::offset));
-        long latestMs = own.stream().mapToLong(Checkpoint::latestMs).reduce(remains.lastStampMs(input, to), Math::max);
-        List<JobVersion> unknown = newest.values().stream()
-                .flatMap(Footing::checkpoints)
-                .flatMap(other -> other.versions().stream())
-                .filter(version -> version.number()
-                        > JobVersion.newestOf(furthest.versions()).number())
-                .map(version -> version.notBefore(latestMs + 1))
-                .distinct()
-                .toList();
-        FirstRecord.Kind upgrade = new FirstRecord.Upgrade(damage.layout().spec(), lane);
-        return unknown.isEmpty()
-                        || remains.first(input, furthest.offset(), upgrade).offset() < to
-                ? List.of()
-                : unknown;
     }
 
     long newFrom(Partition input) {

@@ -149,6 +149,15 @@ record PointBasis(RestorePoint point, Damage damage, Remains remains) implements
         };
     }
 
+    /// A seal asks a source twice, and its end there is the earlier answer.
+    @Override
+    public long intactTo(Partition lane) {
+        return point.landmarks().stream()
+                .filter(seen -> seen.partition().equals(lane))
+                .mapToLong(seen -> seen.landmark().offset() + 1)
+                .reduce(keepOffset(lane), Math::max);
+    }
+
     /// A checkpoint's sink offsets cannot tell, since output that it covers may have been on its way.
     @Override
     public boolean remakesAll(LaneId lane, Partition sink) {

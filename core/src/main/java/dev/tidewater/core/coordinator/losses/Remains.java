@@ -125,11 +125,7 @@ final class Remains {
 
     /// The timestamp of the partition's last batch, or 0.
     long lastStampMs(Partition partition) {
-        return lastStampMs(partition, end(partition));
-    }
-
-    /// The same before an offset.
-    long lastStampMs(Partition partition, long end) {
+        long end = end(partition);
         return end == 0
                 ? 0
                 : batchAt(partition, end - 1)

@@ -14,6 +14,7 @@ import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.Channel;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ final class Resumption {
     private final List<RestorePoint> points;
     private final Basis basis;
     private final Map<LaneId, Footing> presents = new LinkedHashMap<>();
+    private final LostVersions versions;
     private final boolean rejectsAnew;
     private final long presentMs;
     private final List<Outcome.Sent> abandoned = new ArrayList<>();
@@ -55,8 +57,16 @@ final class Resumption {
     private final Outcome outcome;
 
     /// @param number the acceptance's
+    /// @param upgrades those that the cluster's ledger has
     /// @throws java.util.concurrent.CompletionException if the job cannot go on in that way
-    Resumption(int number, Recovery recovery, Damage damage, Remains remains, Lookout lookout, long presentMs) {
+    Resumption(
+            int number,
+            Recovery recovery,
+            Damage damage,
+            Remains remains,
+            Lookout lookout,
+            List<JobVersion> upgrades,
+            long presentMs) {
         this.number = number;
         this.damage = damage;
         this.remains = remains;
@@ -64,6 +74,8 @@ final class Resumption {
         this.points = lookout.points().newestFirst();
         this.presentMs = presentMs;
         lookout.lanes().forEach(lane -> presents.put(lane.id(), presentFooting(lane)));
+        this.versions = new LostVersions(
+                Stream.concat(upgrades.stream(), logbook.upgrades().stream()), presents.values(), presentMs);
         // A replay has to decide again on rejections that ledgers have forgotten, and can do so only after the seal.
         List<RestorePoint> usable = lookout.points().candidatesAfter(damage.losses()).stream()
                 .filter(each -> lookout.points().hasFirstSeal(each) || !lacksRejectionsSince(each))
@@ -127,11 +139,22 @@ final class Resumption {
                                 throughMs,
                                 ceiling(lane),
                                 unsent(stage),
-                                basis.kept(lane.id())),
+                                basis.kept(lane.id()),
+                                announcement(lane.id(), footing, present)),
                 doubted.stream().map(Offsets::to).toList(),
                 holdsCounts()
                         ? sinks.stream().map(sink -> remains.firstFrom(sink, 0)).toList()
                         : null);
+    }
+
+    private Rollback.@Nullable Announcement announcement(LaneId lane, Footing start, Footing present) {
+        Stage stage = damage.layout().stage(lane.stage());
+        Partition input = stage.partition(lane.index());
+        if (stage.kind() == Stage.Kind.BRIDGE || !(damage.hasGoneBack(input) || damage.followsUnknown())) {
+            return null;
+        }
+        List<JobVersion> lacked = versions.lackedBy(start, present, stage.kind() == Stage.Kind.EXCHANGE);
+        return lacked.isEmpty() ? null : new Rollback.Announcement(basis.intactTo(input), lacked);
     }
 
     /// With no point to go back to, an exchange passes over nothing, and may reuse the offsets that it had passed over.

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bridge.LaneReaders;
+import dev.tidewater.core.ledger.Announcements;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.LogGapException;
@@ -63,6 +64,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
     private final Stage stage;
     private final BinRunner runner;
     private final Upgrades upgrades;
+    private final Announcements announcements;
     private final Listener listener;
     private final CursorMembers members;
     private final Allowance allowance;
@@ -123,6 +125,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
         this.stage = context.layout().stage(lane.stage());
         this.runner = runner;
         this.upgrades = new Upgrades(context, runner, start.versions());
+        this.announcements = new Announcements(runner.rewinds());
         this.listener = listener;
         this.stamps = context.layout().goesByStamps(stage)
                 ? new Stamps(context, lane, runner.rewinds(), allowance, start.distrustsStamps())
@@ -299,6 +302,9 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     /// Takes the record as far as the budget and warm cells allow, and returns whether it is done. It can be resumed.
     private boolean apply(LogReader records, LogRecord record, long presentMs) {
+        for (JobVersion lost; (lost = announcements.pollBefore(position)) != null; ) {
+            addVersion(lost.notBefore(untouchedMs()), order);
+        }
         Control control = null;
         if (Control.isIn(record)) {
             control = Control.read(record.value(), context.signer(), lane);
@@ -690,6 +696,11 @@ public final class Cursor implements BinCursor, AutoCloseable {
     /// The versions that a checkpoint taken here has to record.
     public List<JobVersion> versions() {
         return upgrades.from(timeMs());
+    }
+
+    /// See [Upgrades#onKnownToExchanges].
+    public void onKnownToExchanges(int version) {
+        upgrades.onKnownToExchanges(version);
     }
 
     /// Why it cannot go on for now, or null.

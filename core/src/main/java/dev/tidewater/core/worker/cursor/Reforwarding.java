@@ -6,6 +6,7 @@ import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bridge.LaneReaders;
+import dev.tidewater.core.ledger.Announcements;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
@@ -27,6 +28,7 @@ final class Reforwarding implements AutoCloseable {
     private final Checkpoint start;
     private final Allowance allowance;
     private final Upgrades upgrades;
+    private final Announcements announcements;
     /// The cursor's. The lane may no longer hold their records.
     private final Upgrades later;
 
@@ -43,6 +45,7 @@ final class Reforwarding implements AutoCloseable {
         this.start = start;
         this.allowance = new Allowance(context.clock());
         this.upgrades = new Upgrades(context, runner, from.versions());
+        this.announcements = new Announcements(runner.rewinds());
         this.stamps = new Stamps(context, lane, runner.rewinds(), allowance, from.distrustsStamps());
         this.records = LaneReaders.open(context.log(), context.layout(), context.signer(), lane, from.offset(), null);
         this.largestMs = from.latestMs();
@@ -67,6 +70,9 @@ final class Reforwarding implements AutoCloseable {
     }
 
     private boolean forward(Bin bin, LogRecord record) {
+        for (JobVersion lost; (lost = announcements.pollBefore(record.offset())) != null; ) {
+            upgrades.add(lost.notBefore(largestMs + 1));
+        }
         Control control = Control.isIn(record) ? Control.read(record.value(), context.signer(), lane) : null;
         largestMs = Math.max(
                 largestMs, control instanceof Control.Frontier(long passedMs) ? passedMs - 1 : record.timestampMs());

@@ -18,6 +18,7 @@ final class Upgrades {
     private @Nullable JobVersion missing;
 
     private boolean isWaiting;
+    private int knownToExchanges = JobVersion.FIRST;
 
     Upgrades(WriterContext context, BinRunner runner, List<JobVersion> known) {
         this.context = context;
@@ -66,11 +67,15 @@ final class Upgrades {
         }
     }
 
-    /// The version in force at a time, unless it is the first, and those after it.
+    /// Notes that every exchange has a version. The leader then needs this lane's time for no earlier one.
+    void onKnownToExchanges(int number) {
+        knownToExchanges = Math.max(knownToExchanges, number);
+    }
+
+    /// The version in force at a time, unless it is the first, those after it, and those that an exchange may lack.
     List<JobVersion> from(long timeMs) {
-        int begun = (int)
-                versions.stream().filter(version -> version.fromMs() <= timeMs).count();
-        return List.copyOf(versions.subList(Math.max(begun - 1, 0), versions.size()));
+        int oldest = Math.min(at(timeMs).number(), knownToExchanges + 1);
+        return versions.stream().filter(version -> version.number() >= oldest).toList();
     }
 
     /// The version in force at a time that is no earlier than the cursor's start.

@@ -18,6 +18,7 @@ import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.VersionSpan;
 import dev.tidewater.core.savepoint.Exporter;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.table.TableCache;
@@ -66,7 +67,7 @@ public final class LaneWorker implements AutoCloseable {
     public final Cursors cursors;
     public final BinRunner runner;
     public final EvictionCheck confirmation;
-    public final Combiner combiner;
+    private final Combiner combiner;
     private final WriterContext context;
     private final LedgerReader ledgerReader;
     private final LaneLedger ledger;
@@ -259,6 +260,13 @@ public final class LaneWorker implements AutoCloseable {
         if (bridge != null && upgrades != null) {
             bridge.setUpgrades(upgrades);
         }
+    }
+
+    /// See [dev.tidewater.core.message.CoordinatorMessage.Directions#combinable]
+    public void heedExchanges(List<VersionSpan> spans) {
+        combiner.allow(spans);
+        int newest = spans.stream().mapToInt(VersionSpan::number).reduce(JobVersion.FIRST, Math::max);
+        cursors.all().forEach(cursor -> cursor.onKnownToExchanges(newest));
     }
 
     /// How far behind the partitions are that it merges, if it is a bridge.

@@ -1,0 +1,34 @@
+# Upgrades that Kafka loses
+
+A version begins in a lane at its time, or where its record lands if that is later. When Kafka lost the record, the leader appended another after `accept-loss`.
+That one lay behind all input which had come since the loss, so the earlier version handled that input ([amendment-2](bugs/amendment-2.md)).
+A test with five upgrades answered `b, c, d, e` under the first version, where versions 3 to 6 were right.
+
+The time was never lost, since the logbook lists every version. What was missing is a way to give it to a lane.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Let a repeated record begin its version in the past | No. A cursor has applied the input before it by then. |
+| Write the ordered time into the checkpoints that the lane goes back to | Wrong for a lane that had heard late, before the seal. The point vouches for output that the earlier version made after the ordered time, so the replay would differ and stop. |
+| The same, after the leader has searched the lane for the record | Right, but the search reads all input since the point. `--keep-state` did this, for some sources and only for versions that a checkpoint knew. |
+| **The rollback stands in for the records, at an offset** | Chosen. |
+
+A lane that has gone back is read as if the records lay just after the seal. A real record before that wins, as the first record of a version always does, so nothing changes that the point vouches for.
+Nobody has to search. Rollbacks stay in the ledger, so the time also outlasts a second loss, and `verify` finds it there.
+It replaces the search and the rewriting of checkpoints under `--keep-state`. The cost on an event's path is a look at an empty queue for each record that does not simply follow its batch. That was not timed.
+
+The time is the lane's own if one of its checkpoints knows it. Otherwise it is the ordered time, or just after the checkpoints that lack the version.
+An exchange still gets a version from the leader once its senders have begun it, unless some of its kept bins have it already.
+
+## Several versions
+
+The test of an exchange that alone loses four upgrades found a second fault, in which its bins stopped. A sender's replay passed all four between two reports,
+and a cursor forgot each version as soon as the next had begun. The leader then gave the exchange all four at the time of the last. A cursor now keeps a version until every exchange has it.
+Keeping all versions for ever would be simpler, but each costs about 100 bytes in every checkpoint's record.
+
+## The scene's rejects
+
+`experiments/successions/run RELEASE loss` told the records of a job from its successor's by their logical time. A restored lane rejects its first keyless records at the lane's time, which is just before the savepoint's,
+so the script judged those by the former job's counts. It now goes by the offsets at which each job ended.
