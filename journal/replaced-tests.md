@@ -176,4 +176,20 @@ A model that wrote none of [that work](slow-workers.md) read these diffs.
 | `StarvedWorkersTest` forces an eviction | Sound, but narrower | Its own assertion showed that nobody was evicted any more. It still demands even shares, but after the eviction of only one worker. |
 | `StandbysTest` and `SpareTimeTest` | As strict, under a new rule | They demand that no standby is dropped, and the same tolerance around the new share. The case of a full disk is unchanged. |
 | `ArchitectureTest` lets placement use cluster and context | Looser, but sound | Neither uses placement, so there is no cycle. |
-| `Verdict` excuses releases in a demotion | New, and not yet checked by another reader | See [the runs](all-faults.md#with-demotions). |
+| `Verdict` excuses releases in a demotion | Too wide | See below. |
+
+### The checks that were still weaker
+
+Another reader, who had written none of these changes, went through them.
+
+| Check | What was wrong | Now |
+|---|---|---|
+| `Verdict` in a demotion | A demotion lasts a minute or more, and excused every release by that worker, to anyone. `run.py` had no excuse. | The leader logs each handover. A line excuses one release of each bin that it names, between the two workers that it names, with a cut at most 500 ms after the line. A cut has no lower bound, since a slow worker's time lags. Both scripts use this rule. |
+| `CombinerTest`'s report of a wrong merge | Nothing. The old test forged a `ProvenMerge` by a cast, which no longer compiles. A sender now calls no merge but the engine's, so there is nothing to report. | The other half of the claim, that a wrong merge is not used, has its case back. `MeasuresTest` holds the engine's merges against `BigInteger`. |
+| `ArchitectureTest` | All of `placement` and `losses` could use two more parts each, for the sake of three classes. | Demotion is a part of its own, and the row of `placement` is as it was. That of `losses` adds three classes by name. |
+| `SecuredClusterTest` | It allowed any number of labels. | It allows two again. A stage's number and its topic count as one, and must have exactly those names. |
+| `ReshapingTest.theJobsRecordGoesBackWithIt` | Unlike its neighbours, it accepted a job that was left with problems. The added upgrade is needed, since the other shape has no sink to read. | It demands that there are none. |
+| `StateKeeper` gives up a bridge's lane | The change is sound: it needs a loss in both the lane and the bridged topic, and no invariant excuses a record for it. But the name of a partition matched anywhere in a refusal, and as a prefix too. | Only the names after `--give-up` count. |
+
+`all-faults.py --aim demoted` (seed 96001) and `run.py` (96002) pass. Neither needed the excuse: all five slow workers were evicted or killed before they released anything.
+So we replaced a step of the first record by a handover. It passed at 500 ms, and failed at 501 ms, with another sender, with another receiver and with other bins.

@@ -15,14 +15,14 @@ final class Check {
 
     /// `calm` has the spans without faults: `fromMs`, `toMs`, and whether bins were `moving`.
     record Run(List<Row> sent, List<Row> live, List<Row> log, List<JsonNode> owners, List<JsonNode> moves,
-            List<JsonNode> calm, List<JsonNode> versions) {
+            List<JsonNode> handovers, List<JsonNode> calm, List<JsonNode> versions) {
         static Run read(Path folder) throws IOException {
             var log = new ArrayList<Row>();
             if (Files.exists(folder.resolve("deleted"))) log.addAll(Row.read(folder.resolve("deleted")));
             log.addAll(Row.read(folder.resolve("log")));
             return new Run(Row.read(folder.resolve("sent")), Row.read(folder.resolve("live")),
                     log, json(folder.resolve("owners")), json(folder.resolve("moves")),
-                    json(folder.resolve("calm")), json(folder.resolve("versions")));
+                    Check.handovers(folder), json(folder.resolve("calm")), json(folder.resolve("versions")));
         }
     }
 
@@ -43,6 +43,9 @@ final class Check {
 
     /// Going back raises every bin's generation by about twice this, and a run's moves raise it by far less.
     static final long GENERATIONS_SKIPPED = 5_000;
+
+    /// A demoted worker that takes longer than this to release its bins is evicted.
+    static final long HANDOVER_MS = 500;
 
     final Map<Claim, List<String>> broken = new TreeMap<>();
     final Map<String, Long> counts = new TreeMap<>();
@@ -85,7 +88,7 @@ final class Check {
         tenures(run.owners);
         positions(output);
         moves(run.moves, _ -> false);
-        if (run.moves.stream().anyMatch(step -> number(step, "plan") == 1)) releases(run.moves, _ -> 0, _ -> false);
+        if (run.moves.stream().anyMatch(step -> number(step, "plan") == 1)) releases(run.moves, run.handovers, _ -> 0, _ -> false);
         else notes.add("Some plans are no longer listed, so releases are not matched with steps.");
         latency(run.live, run.calm);
     }
@@ -288,7 +291,10 @@ final class Check {
     ///
     /// A bin's steps end in the order of its releases. A cut may lie before its step's start, if logical time lags.
     /// `doubtMs` says how far a wrong clock can have moved a step's end. A `planless` tenure need have no step.
-    void releases(List<JsonNode> steps, LongUnaryOperator doubtMs, Predicate<JsonNode> planless) {
+    /// Nor need one that a demotion ended, but each of the `handovers` accounts for only one release of each of its bins.
+    void releases(List<JsonNode> steps, List<JsonNode> handovers, LongUnaryOperator doubtMs, Predicate<JsonNode> planless) {
+        var handed = new HashMap<Bin, List<JsonNode>>();
+        handovers.forEach(each -> bins(each).forEach(bin -> handed.computeIfAbsent(bin, _ -> new ArrayList<>()).add(each)));
         var ended = new HashMap<Bin, List<JsonNode>>();
         steps.stream().sorted(Comparator.comparingLong(step -> number(step, "endedMs")))
                 .forEach(step -> bins(step).forEach(bin -> ended.computeIfAbsent(bin, _ -> new ArrayList<>()).add(step)));
@@ -301,15 +307,26 @@ final class Check {
                     && (number(step, "cutMs") == toMs(tenure) || fellBack(step) && number(step, "cutMs") > toMs(tenure));
             Predicate<JsonNode> diverted = step -> step.get("detail").asText().endsWith(" was evicted")
                     && step.get("from").equals(tenure.get("worker")) && number(tenure, "fromMs") <= number(step, "endedMs");
+            Predicate<JsonNode> demoted = each -> each.get("from").equals(tenure.get("worker"))
+                    && each.get("to").equals(next.getValue().get("worker"))
+                    && toMs(tenure) <= number(each, "atMs") + HANDOVER_MS + doubtMs.applyAsLong(toMs(tenure));
             // A release whose own step may be lost must not use up that of a later one.
             var fits = planless.test(tenure) ? completed.and(step -> number(step, "cutMs") == toMs(tenure)) : completed.or(diverted);
             if (unused.stream().filter(fits).findFirst().orElse(null) instanceof JsonNode step) {
                 long endedMs = number(step, "endedMs");
                 unused.removeIf(other -> other == step || number(other, "endedMs") < endedMs - doubtMs.applyAsLong(endedMs));
                 count(diverted.test(step) ? "bins of rolled-back steps that a takeover diverted" : "releases of completed steps");
-            } else if (planless.test(tenure)) count("releases in a demotion, or whose plan was lost with its ledger");
+            } else if (handed.getOrDefault(bin, List.of()).stream().filter(demoted).findFirst().orElse(null) instanceof JsonNode handover) {
+                handed.get(bin).remove(handover);
+                count("releases in a demotion");
+            } else if (planless.test(tenure)) count("releases whose plan was lost with its ledger");
             else fail(Claim.MOVES_END, "no step released " + tenure);
         }));
+    }
+
+    /// There are none if the coordinators' logs were not at hand.
+    static List<JsonNode> handovers(Path folder) throws IOException {
+        return Files.exists(folder.resolve("handovers")) ? json(folder.resolve("handovers")) : new ArrayList<>();
     }
 
     private static Stream<Bin> bins(JsonNode step) {

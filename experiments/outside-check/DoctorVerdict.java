@@ -84,15 +84,16 @@ class DoctorVerdict {
                 run.damage().add(new Verdict.Damage(lostMs, lostMs, List.of(Verdict.CLUSTER_LEDGER)));
             });
         }
-        for (String when : List.of("before its worker's", "after its worker's", "in another worker's")) {
-            expect(Check.Claim.MOVES_END, "releases with no step, " + when + " demotion", run -> {
-                var step = removeStep(run);
-                long atMs = when.startsWith("after") ? Check.number(step, "cutMs") - Times.AHEAD_MS - 1
-                        : when.startsWith("before") ? Check.number(step, "endedMs") + 30_000 : Check.number(step, "cutMs");
-                for (boolean begins : List.of(true, false)) {
-                    run.demotions().add(step.objectNode().put("begins", begins).put("atMs", atMs)
-                            .set("worker", step.get(when.startsWith("in") ? "to" : "from")));
-                }
+        var misfits = Map.<String, Consumer<ObjectNode>>of(
+                "too early", handover -> handover.put("atMs", Check.number(handover, "atMs") - Check.HANDOVER_MS - 1),
+                "from another worker", handover -> handover.put("from", "nobody"),
+                "to another worker", handover -> handover.put("to", "nobody"),
+                "of other bins", handover -> handover.put("bins", "9999"));
+        for (String what : misfits.keySet()) {
+            expect(Check.Claim.MOVES_END, "releases with no step, and a handover " + what, run -> {
+                var handover = removeStep(run);
+                misfits.get(what).accept(handover.put("atMs", Check.number(handover, "cutMs")));
+                run.handovers().add(handover);
             });
         }
         expect(Check.Claim.MOVES_END, "steps that end in reverse order", run -> run.moves().stream()

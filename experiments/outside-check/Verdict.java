@@ -24,13 +24,13 @@ final class Verdict {
 
     record Record(List<Row> sent, List<Row> live, List<Row> log, List<JsonNode> owners, List<JsonNode> moves,
             List<JsonNode> losses, List<JsonNode> counts, List<Damage> damage, List<JsonNode> clocks,
-            List<JsonNode> demotions, JsonNode job) {
+            List<JsonNode> handovers, JsonNode job) {
         static Record read(Path folder) throws IOException {
             return new Record(Row.read(folder.resolve("sent")), Row.read(folder.resolve("live")),
                     Row.read(folder.resolve("log")), Check.json(folder.resolve("owners")),
                     Check.json(folder.resolve("moves")), Check.json(folder.resolve("losses")), Check.json(folder.resolve("counts")),
                     new ArrayList<>(Check.json(folder.resolve("damage")).stream().map(Damage::of).toList()),
-                    Check.json(folder.resolve("clocks")), Check.json(folder.resolve("demotions")),
+                    Check.json(folder.resolve("clocks")), Check.handovers(folder),
                     Check.json(folder.resolve("job")).getFirst());
         }
     }
@@ -77,7 +77,7 @@ final class Verdict {
         check.tenures(run.owners);
         output.forEach(this::sender);
         check.moves(run.moves, this::forgotten);
-        check.releases(run.moves, this::doubtMs, tenure -> planless(tenure) || demoted(tenure));
+        check.releases(run.moves, run.handovers, this::doubtMs, this::planless);
     }
 
     /// The input that only the consumer still has. Its retention must have passed by the end of the run.
@@ -245,26 +245,12 @@ final class Verdict {
     /// Whether the tenure ended within the part of the cluster's ledger that the script took. Logical time may lag, so
     /// that part begins at the bin's last output before it.
     private boolean planless(JsonNode tenure) {
-        return run.damage.stream().filter(damage -> damage.logs.contains(CLUSTER_LEDGER)).anyMatch(damage -> endedWithin(damage, tenure)
-                && Check.number(tenure, "generation") < heard(damage, Check.Bin.of(tenure)).generation() + Check.GENERATIONS_SKIPPED);
-    }
-
-    /// Whether a tenure ended while its worker was demoted. The script may read of a demotion up to a second late.
-    private boolean demoted(JsonNode tenure) {
-        long endMs = Long.MAX_VALUE / 2;
-        for (JsonNode line : run.demotions.reversed()) {
-            if (!line.get("worker").equals(tenure.get("worker"))) continue;
-            long atMs = Check.number(line, "atMs");
-            if (!line.get("begins").asBoolean()) endMs = atMs;
-            else if (endedWithin(new Damage(atMs - 1000, endMs, List.of()), tenure)) return true;
-        }
-        return false;
-    }
-
-    private boolean endedWithin(Damage span, JsonNode tenure) {
-        var last = heard(span, Check.Bin.of(tenure));
-        long toMs = Check.number(tenure, "toMs");
-        return last.generation() <= Check.number(tenure, "generation") && last.timeMs() <= toMs && toMs <= span.toMs + Times.AHEAD_MS;
+        long generation = Check.number(tenure, "generation"), toMs = Check.number(tenure, "toMs");
+        return run.damage.stream().filter(damage -> damage.logs.contains(CLUSTER_LEDGER)).anyMatch(damage -> {
+            var last = heard(damage, Check.Bin.of(tenure));
+            return last.generation() <= generation && generation < last.generation() + Check.GENERATIONS_SKIPPED
+                    && last.timeMs() <= toMs && toMs <= damage.toMs + Times.AHEAD_MS;
+        });
     }
 
     /// The bin's latest output that the consumer had when the script copied the logs.

@@ -5,14 +5,14 @@ It does so with each partitioning in turn, and Verdict.java holds what stock cli
 It exits with 0 if all were kept, 1 if one was broken, and 2 if the run could not be made. The record is kept unless
 it exits with 0. It needs root, for a network namespace of its own, and nft, gcc, and a JDK 25 in JAVA_HOME.
 """
-import argparse, contextlib, itertools, json, random, re, shutil, subprocess, sys, tempfile, threading, time, traceback
+import argparse, contextlib, itertools, json, random, shutil, subprocess, sys, tempfile, threading, time, traceback
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP, SIGTERM, signal
 
 sys.dont_write_bytecode = True
-import aimed
+import aimed, handovers
 from nodes import BROKERS, COORDINATORS, HERE, NODES, WORKERS, Cluster, addresses, isolate, wait_for
 
 # The partitions that may go back, of which a loss takes one or two. With "all", the brokers' whole disks do.
@@ -117,17 +117,6 @@ class Run:
         while not self.over.wait(20):
             steps = self.cluster.api("moves") or []
             self.plans |= {plan: [step for step in steps if step["plan"] == plan] for plan in {step["plan"] for step in steps}}
-
-    def remember_demotions(self):
-        """A demoted worker releases its bins without a step. The logs' own times may be wrong."""
-        with contextlib.ExitStack() as files:
-            logs = [files.enter_context(open(self.cluster.folder / "logs" / f"{name}.log")) for name in COORDINATORS]
-            while self.cluster.processes["clients"].poll() is None:
-                for line in itertools.chain(*logs):
-                    if found := re.search(r"Demoting (worker-\d)|(worker-\d) may own bins again", line):
-                        self.note("demotions", {"worker": found[1] or found[2], "begins": bool(found[1]), "atMs": now_ms()})
-                        self.say(line[found.start():].strip())
-                time.sleep(0.05)
 
     def crash_nodes(self, number):
         """A crash whose node is busy keeps its turn, and the next one takes its place."""
@@ -308,12 +297,11 @@ class Run:
         self.note("job", {"partitioning": self.partitioning, "retentionSeconds": args.retention})
         self.note("damage")
         self.note("clocks")
-        self.note("demotions")
         self.note("answered", 0)
         with open(self.folder / "clients.log", "w") as log:
             clients = java("LastingClients", addresses(BROKERS, 0), self.folder, args.rate, args.seed, stdout=log, stderr=log)
         cluster.processes["clients"] = clients
-        threading.Thread(target=self.remember_demotions, daemon=True).start()
+        threading.Thread(target=handovers.record, args=(cluster.folder / "logs", self.folder, lambda: clients.poll() is None), daemon=True).start()
         if not wait_for(self.answered_ms, PATIENCE):
             raise RuntimeError("the clients got no output")
         self.say("faults begin, with partitioning", self.partitioning)

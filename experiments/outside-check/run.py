@@ -10,6 +10,9 @@ from collections import Counter
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
+sys.dont_write_bytecode = True
+import handovers
+
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("release", type=Path, help="an unpacked release")
 parser.add_argument("folder", type=Path, help="a new folder for the record")
@@ -504,6 +507,7 @@ began_ms = now_ms()
 if not args.config:
     args.set += [f"input-retention={args.retention}s"] if args.retention else []
     up(args.old or args.release)
+    threading.Thread(target=handovers.record, args=(cluster / "logs", args.folder, lambda: True), daemon=True).start()
 try:
     lines = (args.config or cluster / "tidewater.conf").read_text().splitlines()
     settings = dict(line.split(" = ", 1) for line in lines if " = " in line)

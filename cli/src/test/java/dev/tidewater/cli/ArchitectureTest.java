@@ -68,12 +68,13 @@ class ArchitectureTest {
             frontier   | view runtime membership
             load       | view runtime membership
             lanes      | view runtime cluster membership
-            placement  | runtime cluster retention membership load lanes context
+            placement  | runtime retention membership load lanes
             moves      | cluster membership load lanes
             planning   | view runtime cluster membership load lanes moves
             savepoints | view cluster lanes
             context    | runtime cluster retention membership frontier lanes
-            losses     | view runtime cluster retention membership frontier lanes context
+            demotion   | runtime cluster membership load lanes context
+            losses     | runtime cluster retention membership lanes context view.OutputCount frontier.ExchangeBoard frontier.AggregatorLosses
             """)
     void aPartOfTheCoordinatorUsesOnly(String part, String others) {
         checkPart("core.coordinator", part, others);
@@ -107,6 +108,7 @@ class ArchitectureTest {
         }
     }
 
+    /// Each of `others` is a part, or a single class of one.
     private static void checkPart(String whole, String part, String others) {
         String[] allowed = Stream.of((part + " " + others).split(" "))
                 .map(each -> packageOf(whole + "." + each))
@@ -116,7 +118,8 @@ class ArchitectureTest {
                 .resideInAPackage(packageOf(whole + "." + part))
                 .should()
                 .dependOnClassesThat(
-                        resideInAnyPackage(packageOf(whole)).and(DescribedPredicate.not(resideInAnyPackage(allowed))))
+                        resideInAnyPackage(packageOf(whole)).and(DescribedPredicate.not(resideInAnyPackage(allowed)))
+                        .and(DescribedPredicate.not(nameMatching(".*\\." + whole + "\\.(" + others.replace(' ', '|') + ")"))))
                 .check(CLASSES);
     }
 

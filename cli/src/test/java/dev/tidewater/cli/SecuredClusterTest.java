@@ -47,8 +47,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 class SecuredClusterTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final Pattern CALL = Pattern.compile("`(GET|POST) (/api/\\S+|/metrics)`");
+    /// A series has at most two labels, where a stage and its topic count as one.
     private static final String METRIC_LINE =
-            "# HELP \\w+ .+|# TYPE \\w+ (gauge|counter)|\\w+(\\{\\w+=\"[^\"]+\"(,\\w+=\"[^\"]+\")*})? \\d+(\\.\\d+(E-?\\d+)?)?";
+            "# HELP \\w+ .+|# TYPE \\w+ (gauge|counter)|\\w+(\\{\\w+=\"[^\"]+\"(,\\w+=\"[^\"]+\"|,stage=\"\\d+\",topic=\"[^\"]+\")?})? \\d+(\\.\\d+(E-?\\d+)?)?";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path dir;

@@ -52,8 +52,9 @@ final class StateKeeper implements Invariant {
     }
 
     Recovery word() {
+        List<String> asked = List.of(refusal.replaceFirst("(?s).* --give-up |.*", "").split(","));
         for (SimPartition partition : backup.keySet()) {
-            boolean isAsked = refusal.contains("--give-up") && refusal.contains(partition.toString());
+            boolean isAsked = asked.contains(partition.toString());
             if (isAsked && partition.name().topic().contains(".bridge.")) {
                 if (!(hasBridgedTopicLost() && gone.containsKey(partition))) {
                     throw broken("%s can have lost no early copy, but: %s".formatted(partition, refusal));

@@ -82,6 +82,7 @@ class ReshapingTest {
         send("b");
 
         assertThat(scene.output()).as("with the problems %s", scene.problems()).containsExactly("a 1", "b 2");
+        assertThat(scene.problems()).isEmpty();
     }
 
     @Test

@@ -31,7 +31,7 @@ import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.membership.StartupGate;
 import dev.tidewater.core.coordinator.moves.Mover;
-import dev.tidewater.core.coordinator.placement.Demotions;
+import dev.tidewater.core.coordinator.demotion.Demotions;
 import dev.tidewater.core.coordinator.placement.Followers;
 import dev.tidewater.core.coordinator.placement.Placer;
 import dev.tidewater.core.coordinator.planning.AutoPlanner;

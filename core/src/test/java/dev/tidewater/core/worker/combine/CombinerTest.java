@@ -97,6 +97,12 @@ class CombinerTest {
     }
 
     @Test
+    void aWrongMergeInABuiltInAggregateIsNotUsed() {
+        assertThat(sent(close(rigOf(Aggregate.<String>count().withMerge(Math::max)))))
+                .containsExactly("1/0", "1/1", "1/2", "1/3", "1/4");
+    }
+
+    @Test
     void aSuccessorSendsTheSameTotalAgain() {
         WorkerRig successor = succeed(close(rigOf(SUM)), new Closing(key -> key, SUM));
 

@@ -1,4 +1,4 @@
-package dev.tidewater.core.coordinator.placement;
+package dev.tidewater.core.coordinator.demotion;
 
 import static java.util.Objects.requireNonNull;
 
@@ -172,6 +172,7 @@ public final class Demotions {
             for (Member standby : List.copyOf(lane.holders())) {
                 BinSet bins = rest.intersect(standby.warm(id));
                 if (!bins.isEmpty() && finding.successors().contains(standby) && roster.isResponsive(standby)) {
+                    LOG.info("Handing bins {} of stage {} from {} to {}", bins, id.stage(), owner.worker(), standby.worker());
                     lane.place(bins, standby);
                     rest = rest.minus(bins);
                 }

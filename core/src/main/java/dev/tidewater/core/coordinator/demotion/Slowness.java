@@ -1,4 +1,4 @@
-package dev.tidewater.core.coordinator.placement;
+package dev.tidewater.core.coordinator.demotion;
 
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.load.Delays;
