@@ -190,6 +190,7 @@ Another reader, who had written none of these changes, went through them.
 | `SecuredClusterTest` | It allowed any number of labels. | It allows two again. A stage's number and its topic count as one, and must have exactly those names. |
 | `ReshapingTest.theJobsRecordGoesBackWithIt` | Unlike its neighbours, it accepted a job that was left with problems. The added upgrade is needed, since the other shape has no sink to read. | It demands that there are none. |
 | `StateKeeper` gives up a bridge's lane | The change is sound: it needs a loss in both the lane and the bridged topic, and no invariant excuses a record for it. But the name of a partition matched anywhere in a refusal, and as a prefix too. | Only the names after `--give-up` count. |
+| `bridges/size-limit.sh` replaces the script of connectors-4 | It makes another claim. The old script demands that a record of 5 MB counts, which it still does not. So this is a stated limit, and no fix. | It is stricter in all else: the exact limit, one reject that leads to each whole original, a replay and `verify`. |
 
 `all-faults.py --aim demoted` (seed 96001) and `run.py` (96002) pass. Neither needed the excuse: all five slow workers were evicted or killed before they released anything.
 So we replaced a step of the first record by a handover. It passed at 500 ms, and failed at 501 ms, with another sender, with another receiver and with other bins.

@@ -291,7 +291,7 @@ final class Check {
     ///
     /// A bin's steps end in the order of its releases. A cut may lie before its step's start, if logical time lags.
     /// `doubtMs` says how far a wrong clock can have moved a step's end. A `planless` tenure need have no step.
-    /// Nor need one that a demotion ended, but each of the `handovers` accounts for only one release of each of its bins.
+    /// Nor need one that a demotion ended, but each of the `handovers` accounts for only one release of a bin.
     void releases(List<JsonNode> steps, List<JsonNode> handovers, LongUnaryOperator doubtMs, Predicate<JsonNode> planless) {
         var handed = new HashMap<Bin, List<JsonNode>>();
         handovers.forEach(each -> bins(each).forEach(bin -> handed.computeIfAbsent(bin, _ -> new ArrayList<>()).add(each)));

@@ -117,9 +117,10 @@ class ArchitectureTest {
                 .that()
                 .resideInAPackage(packageOf(whole + "." + part))
                 .should()
-                .dependOnClassesThat(
-                        resideInAnyPackage(packageOf(whole)).and(DescribedPredicate.not(resideInAnyPackage(allowed)))
-                        .and(DescribedPredicate.not(nameMatching(".*\\." + whole + "\\.(" + others.replace(' ', '|') + ")"))))
+                .dependOnClassesThat(resideInAnyPackage(packageOf(whole))
+                        .and(DescribedPredicate.not(resideInAnyPackage(allowed)))
+                        .and(DescribedPredicate.not(
+                                nameMatching(".*\\." + whole + "\\.(" + others.replace(' ', '|') + ")"))))
                 .check(CLASSES);
     }
 

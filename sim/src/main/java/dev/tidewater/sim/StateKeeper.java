@@ -52,7 +52,8 @@ final class StateKeeper implements Invariant {
     }
 
     Recovery word() {
-        List<String> asked = List.of(refusal.replaceFirst("(?s).* --give-up |.*", "").split(","));
+        List<String> asked =
+                List.of(refusal.replaceFirst("(?s).* --give-up |.*", "").split(","));
         for (SimPartition partition : backup.keySet()) {
             boolean isAsked = asked.contains(partition.toString());
             if (isAsked && partition.name().topic().contains(".bridge.")) {

@@ -172,7 +172,12 @@ public final class Demotions {
             for (Member standby : List.copyOf(lane.holders())) {
                 BinSet bins = rest.intersect(standby.warm(id));
                 if (!bins.isEmpty() && finding.successors().contains(standby) && roster.isResponsive(standby)) {
-                    LOG.info("Handing bins {} of stage {} from {} to {}", bins, id.stage(), owner.worker(), standby.worker());
+                    LOG.info(
+                            "Handing bins {} of stage {} from {} to {}",
+                            bins,
+                            id.stage(),
+                            owner.worker(),
+                            standby.worker());
                     lane.place(bins, standby);
                     rest = rest.minus(bins);
                 }
