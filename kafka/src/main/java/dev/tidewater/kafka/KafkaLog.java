@@ -246,6 +246,12 @@ public final class KafkaLog implements Log, AutoCloseable {
         return network.throttles.unexplainedNs(sinceNs, time.exactNs()) / MS;
     }
 
+    /// While any answer is overdue, [Routes] asks the brokers in turn who leads.
+    @Override
+    public boolean hasHeardAllBrokers(long withinMs) {
+        return routes.confirmedSince(time.exactNs() - withinMs * MS);
+    }
+
     @Override
     public List<String> silentFollowers() {
         return offsets.silentFollowers();

@@ -73,6 +73,14 @@ class DeposedLeaderTest {
         assertThat(join(end)).isEqualTo(11);
     }
 
+    @Test
+    void aLogKnowsWhetherAllBrokersStillAnswerIt() throws IOException {
+        var _ = log.endOffset(new Partition("unknown", 0));
+        log.await("all brokers' answers", Rig.TIMEOUT, () -> log.hasHeardAllBrokers(3_000));
+        brokers.get(2).close();
+        log.await("one's silence", Rig.TIMEOUT, () -> !log.hasHeardAllBrokers(3_000));
+    }
+
     /// A stall gets a worker evicted, which is no help if the follower is lost to everybody.
     @Test
     void aSilentFollowerIsAStallOnceKafkaHasHadTimeToDropIt() throws IOException {

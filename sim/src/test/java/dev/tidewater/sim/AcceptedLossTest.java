@@ -295,6 +295,7 @@ class AcceptedLossTest {
                     true,
                     0,
                     0,
+                    false,
                     List.of(),
                     List.of(),
                     List.of(),

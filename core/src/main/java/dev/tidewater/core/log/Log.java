@@ -82,6 +82,12 @@ public interface Log {
     /// quota explains does not count.
     long stalledMs();
 
+    /// Whether every live broker has answered some request that was sent within so long. A stall is then Kafka's own,
+    /// as when appends wait for a slow replica.
+    default boolean hasHeardAllBrokers(long withinMs) {
+        return false;
+    }
+
     /// The addresses of the followers for which the proof of an end has waited some seconds.
     default List<String> silentFollowers() {
         return List.of();

@@ -25,6 +25,7 @@ public sealed interface WorkerMessage {
     /// @param leaving the process wants to stop, as soon as its bins have been moved away
     /// @param logStalledMs see [dev.tidewater.core.log.Log#stalledMs]
     /// @param logThrottledMs see [dev.tidewater.core.log.Log#throttledMs]
+    /// @param hearsAllBrokers while its log is stalled, see [dev.tidewater.core.log.Log#hasHeardAllBrokers]
     /// @param followed its bins that other writers own, for each lane that has some
     /// @param format the newest of the [dev.tidewater.core.model.Formats] that it reads
     /// @param coordinatorsFormat see [Link#coordinatorsFormat]
@@ -39,6 +40,7 @@ public sealed interface WorkerMessage {
             boolean leaving,
             long logStalledMs,
             long logThrottledMs,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hearsAllBrokers,
             List<Followed> followed,
             List<Problem> problems,
             @Nullable List<SuspectFile> suspects,
@@ -59,7 +61,7 @@ public sealed interface WorkerMessage {
     ///
     /// @param offset the furthest that the writer has read
     /// @param readMs the time there
-    /// @param ownedMs its own bins have applied all events and timers before it.
+    /// @param ownedMs its own bins have applied all events before it, and the timers that they have not put off.
     ///     Null if it has none, or if they are behind for a reason that says nothing about this writer.
     /// @param followedMs the same for the bins that it follows and reports as warm
     @JsonInclude(JsonInclude.Include.NON_NULL)

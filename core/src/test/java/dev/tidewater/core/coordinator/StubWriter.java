@@ -51,6 +51,7 @@ public final class StubWriter {
 
     long logStalledMs;
     long logThrottledMs;
+    boolean hearsAllBrokers;
     /// If it is set, the writer reports this disk, and that every bin of its lanes has a mebibyte.
     public long diskBytes;
     public long lagMs;
@@ -108,6 +109,7 @@ public final class StubWriter {
                 leaving,
                 logStalledMs,
                 logThrottledMs,
+                hearsAllBrokers,
                 followed,
                 problems,
                 List.of(),

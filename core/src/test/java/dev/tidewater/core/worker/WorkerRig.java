@@ -167,6 +167,7 @@ public final class WorkerRig {
     public static final class Leader implements Link {
         final Queue<CoordinatorMessage> messages = new ArrayDeque<>();
         public final List<WorkerMessage.Heartbeat> heartbeats = new ArrayList<>();
+        final List<WorkerMessage.Reached> headway = new ArrayList<>();
         final List<WorkerMessage.Load> loads = new ArrayList<>();
         final List<WorkerMessage.KeyState> keyStates = new ArrayList<>();
         final List<WorkerMessage.Frontier> frontiers = new ArrayList<>();
@@ -186,6 +187,8 @@ public final class WorkerRig {
                 keyStates.add(state);
             } else if (message instanceof WorkerMessage.Load load) {
                 loads.add(load);
+            } else if (message instanceof WorkerMessage.Headway report) {
+                headway.addAll(report.lanes());
             }
         }
 
@@ -207,6 +210,7 @@ public final class WorkerRig {
             throw new UnsupportedOperationException("the simulator covers savepoints");
         }
 
+        public Runnable onCycle = () -> {};
         public int checkpoints;
         public CheckpointId newest = CheckpointId.ORIGIN;
         public double stretch = 1;
@@ -265,6 +269,7 @@ public final class WorkerRig {
 
         @Override
         public boolean doWork() {
+            onCycle.run();
             return false;
         }
 

@@ -106,6 +106,7 @@ class LinkTest {
                 false,
                 0,
                 0,
+                false,
                 List.of(),
                 List.of(),
                 List.of(),

@@ -263,6 +263,7 @@ final class Cases {
 
     /// By the move alone, for each sink. One that has no output in that time misses it, as unproven.
     private static void keepsPromiseFour(Case c) {
+        c.atMost("evictions", 0);
         c.atMost("during_p99_ratio", 2);
         Output.Route.FLEET.others().forEach(output -> c.atMost(output.name() + "_during_p99_ratio", 2));
     }

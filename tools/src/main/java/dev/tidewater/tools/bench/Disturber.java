@@ -151,8 +151,13 @@ final class Disturber {
     }
 
     private void drain() {
+        WorkerView before = victim(operator.status());
+        if (before.bins() == 0) {
+            throw new IllegalStateException("%s has lost its bins before the drain. Demoted: %s. Evicted: %s."
+                    .formatted(victim, before.demoted(), before.evicted()));
+        }
         operator.drain(victim);
-        await("the drain", status -> victim(status).bins() == 0);
+        await("the drain", status -> status.running() && victim(status).bins() == 0);
     }
 
     private void pause() {

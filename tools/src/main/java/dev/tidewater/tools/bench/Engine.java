@@ -25,6 +25,11 @@ interface Engine extends AutoCloseable {
     /// Does what the case calls for, and returns when that is done, with any figures of its own.
     Map<String, Double> disturb(Disturbance disturbance) throws InterruptedException;
 
+    /// Figures of the whole run so far.
+    default Map<String, Double> incidents() {
+        return Map.of();
+    }
+
     /// Ends what [#disturb] left going on.
     void heal();
 

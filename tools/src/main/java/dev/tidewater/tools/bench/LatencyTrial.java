@@ -74,6 +74,7 @@ final class LatencyTrial {
         } else {
             compare(latencies, phases.get(0), phases.get(1), phases.get(2));
         }
+        figures.putAll(engine.incidents());
         Map<String, List<Latencies.Point>> series = new TreeMap<>();
         latencies.names().forEach(name -> series.put(name, latencies.points(name)));
         Rig.progress("checking every output");

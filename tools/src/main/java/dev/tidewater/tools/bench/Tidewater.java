@@ -1,5 +1,6 @@
 package dev.tidewater.tools.bench;
 
+import java.util.stream.Collectors;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.state.StoreUse;
 import dev.tidewater.node.Cluster;
@@ -190,6 +191,22 @@ final class Tidewater implements Engine {
     }
 
     @Override
+    public Map<String, Double> incidents() {
+        return Map.of("evictions", (double) ledgers.layout().lanes().stream()
+                .flatMap(lane -> ledgers.history(lane).ledger().evicted().stream())
+                .distinct()
+                .count());
+    }
+
+    private String lastEvictions(Latencies.Phase phase) {
+        return operator.status().workers().stream()
+                .flatMap(worker -> Stream.ofNullable(worker.evicted())
+                        .map(last -> "%s was last evicted at %.1f s: %s%n"
+                                .formatted(worker.name(), last.timeMs() / 1e3 - phase.from(), last.reason())))
+                .collect(Collectors.joining());
+    }
+
+    @Override
     public void heal() {
         disturber.heal();
     }
@@ -198,7 +215,7 @@ final class Tidewater implements Engine {
     public String explain(Latencies.Phase phase) {
         return accounts == null
                 ? ""
-                : accounts.table(phase) + accounts.lags(phase) + new PlanLog(operator.moves()).table(phase);
+                : accounts.table(phase) + accounts.lags(phase) + new PlanLog(operator.moves()).table(phase) + lastEvictions(phase);
     }
 
     @Override

@@ -91,7 +91,7 @@ public final class FailureDetector {
                     && isCovered.test(member)
                     && mayHurry(member, nowMs)) {
                 doomSilent(member, nowMs, ", and it has standbys");
-            } else if (member.heartbeat().logStalledMs() > Math.max(stallLimitMs, STALLED_MS * member.patience(nowMs))
+            } else if (member.heartbeat().logStalledMs() > Math.max(stallLimitMs, ownStallLimitMs(member, nowMs))
                     && hasLogServedLately()
                     && othersReachLog(member)) {
                 roster.doom(member, "it cannot reach the log, and other workers can");
@@ -103,6 +103,13 @@ public final class FailureDetector {
                     .filter(member -> silenceMs(member, nowMs) > limitMs)
                     .forEach(member -> doomSilent(member, nowMs, ""));
         }
+    }
+
+    /// A writer that all brokers answer waits for Kafka, as its successor would. It is still evicted in the end, since a
+    /// network can pass small requests and lose large ones.
+    private long ownStallLimitMs(Member member, long nowMs) {
+        return Math.max(
+                STALLED_MS * member.patience(nowMs), member.heartbeat().hearsAllBrokers() ? stalls.longestLimitMs() : 0);
     }
 
     /// A process that is starting is often short of processor time, and gets twice as long while its link is open.

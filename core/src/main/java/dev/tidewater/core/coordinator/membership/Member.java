@@ -71,6 +71,7 @@ public final class Member {
                 false,
                 0,
                 0,
+                false,
                 List.of(),
                 List.of(),
                 List.of(),

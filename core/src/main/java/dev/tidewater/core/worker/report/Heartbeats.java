@@ -14,6 +14,11 @@ import java.util.Objects;
 /// Tells the coordinators that a writer is alive, how far it has followed, and what troubles it. A heartbeat goes out
 /// at each interval, and at once when the bins that it is ready to take have changed.
 public final class Heartbeats {
+    /// A broker's answer to an older request does not show that it can still be reached.
+    private static final long LATELY_MS = 3_000;
+    /// So much of a duty cycle may count as a wait for the log.
+    private static final long COUNTED_CYCLE_MS = 50;
+
     private final WriterContext context;
     private final Link link;
     private final LossWitness witness;
@@ -23,6 +28,8 @@ public final class Heartbeats {
     private boolean isFollowing;
     private long sentMs = Long.MIN_VALUE / 2;
     private long stalledMs;
+    /// By how much duty cycles have run over since the last heartbeat.
+    private long overrunMs;
     private volatile boolean isLeaving;
 
     public Heartbeats(WriterContext context, Link link, LossWitness witness, Site site, boolean isFirst) {
@@ -37,6 +44,7 @@ public final class Heartbeats {
         return sentMs + context.settings().heartbeatMs();
     }
 
+    /// @param nowMs when the duty cycle began that is now ending
     public void maybeSend(List<LaneWorker> lanes, long nowMs) {
         List<WorkerMessage.Followed> followed = lanes.stream()
                 .map(LaneWorker::followed)
@@ -57,6 +65,7 @@ public final class Heartbeats {
                     isLeaving,
                     stalledMs,
                     context.log().throttledMs(),
+                    stalledMs > 0 && context.log().hasHeardAllBrokers(Math.min(stalledMs, LATELY_MS)),
                     followed,
                     problems(lanes),
                     context.state().suspects(),
@@ -64,11 +73,14 @@ public final class Heartbeats {
                     link.unreached(),
                     context.layout().revision()));
         }
+        overrunMs += Math.max(0, context.clock().nowMs() - nowMs - COUNTED_CYCLE_MS);
     }
 
     /// A thread that is held up reads no answers, so the time by which a heartbeat is late is not blamed on the log.
+    /// Nor are long duty cycles: a request over a new connection needs half a dozen cycles, however quick the broker is.
     private void noteStall(long elapsedMs) {
-        long listenedMs = Math.min(elapsedMs, context.settings().heartbeatMs() * 3 / 2);
+        long listenedMs = Math.clamp(elapsedMs - overrunMs, 0, context.settings().heartbeatMs() * 3 / 2);
+        overrunMs = 0;
         stalledMs = Math.min(context.log().stalledMs(), stalledMs + listenedMs);
     }
 

@@ -1,5 +1,8 @@
 package dev.tidewater.core.coordinator.moves;
 
+import dev.tidewater.core.coordinator.view.MoveView;
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.coordinator.StubWriter;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -92,6 +95,38 @@ class ReliefTest {
         rig.run(30_000);
         assertThat(rig.worker("w0").bins()).isZero();
         assertThat(rig.leader().status().problems()).isEmpty();
+    }
+
+    @Test
+    void anOverloadedWorkerGetsNoStepAndThenOneAtATime() {
+        StubWriter taker = rig.writer("w1");
+        taker.lagMs = 5_000;
+        taker.missingBytes = 1;
+        int placements = rig.records(LedgerRecord.Assign.class).size();
+        rig.await(rig.leader().drain("w0"));
+        rig.run(20_000);
+        taker.missingBytes = 0;
+        rig.run(20_000);
+        assertThat(rig.leader().moves())
+                .filteredOn(step -> step.detail().equals("waits for capacity on w1"))
+                .hasSizeGreaterThan(1);
+        assertThat(awaitedLanes()).isEmpty();
+
+        taker.lagMs = 0;
+        rig.run(1_500);
+        for (int look = 0; look < 50; look++) {
+            rig.run(100);
+            assertThat(rig.leader().moves()).filteredOn(this::isAwaited).hasSize(1);
+        }
+        assertThat(rig.records(LedgerRecord.Assign.class)).hasSize(placements);
+    }
+
+    private boolean isAwaited(MoveView step) {
+        return requireNonNull(rig.writer("w1").directions.roles()).stream()
+                .filter(roles -> roles.lane().stage() == step.stage() && !rolesAtRest.contains(roles))
+                .flatMapToInt(roles -> roles.awaited().stream()
+                        .map(bin -> rig.layout.stage(step.stage()).binNumber(roles.lane().index(), bin)))
+                .anyMatch(step.bins()::contains);
     }
 
     private List<LaneId> awaitedLanes() {

@@ -40,4 +40,18 @@ class HeartbeatsTest {
         rig.work();
         assertThat(rig.leader.heartbeats.getLast().logStalledMs()).isBetween(INTERVAL_MS, 2 * INTERVAL_MS);
     }
+
+    @Test
+    void norAreTheTenLongCyclesThatARequestMayNeed() {
+        rig.work();
+        rig.log.cutOff();
+        rig.state.onCycle = () -> rig.time.nowMs += 2 * INTERVAL_MS;
+        for (int cycle = 0; cycle < 10; cycle++) {
+            rig.worker.doWork();
+        }
+        assertThat(rig.leader.heartbeats.getLast().logStalledMs()).isLessThan(1_000);
+
+        rig.work();
+        assertThat(rig.leader.heartbeats.getLast().logStalledMs()).isGreaterThan(2_000);
+    }
 }
