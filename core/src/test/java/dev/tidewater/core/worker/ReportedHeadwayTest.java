@@ -1,12 +1,12 @@
 package dev.tidewater.core.worker;
 
-import dev.tidewater.api.State;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Context;
+import dev.tidewater.api.State;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.worker.context.WorkerSettings;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReportedHeadwayTest {

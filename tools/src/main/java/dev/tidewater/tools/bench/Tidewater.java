@@ -1,6 +1,5 @@
 package dev.tidewater.tools.bench;
 
-import java.util.stream.Collectors;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.state.StoreUse;
 import dev.tidewater.node.Cluster;
@@ -30,6 +29,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -215,7 +215,10 @@ final class Tidewater implements Engine {
     public String explain(Latencies.Phase phase) {
         return accounts == null
                 ? ""
-                : accounts.table(phase) + accounts.lags(phase) + new PlanLog(operator.moves()).table(phase) + lastEvictions(phase);
+                : accounts.table(phase)
+                        + accounts.lags(phase)
+                        + new PlanLog(operator.moves()).table(phase)
+                        + lastEvictions(phase);
     }
 
     @Override

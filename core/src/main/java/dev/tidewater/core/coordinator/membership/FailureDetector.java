@@ -105,11 +105,12 @@ public final class FailureDetector {
         }
     }
 
-    /// A writer that all brokers answer waits for Kafka, as its successor would. It is still evicted in the end, since a
-    /// network can pass small requests and lose large ones.
+    /// A writer that all brokers answer waits for Kafka, as its successor would. It is still evicted in the end, since
+    /// a network can pass small requests and lose large ones.
     private long ownStallLimitMs(Member member, long nowMs) {
         return Math.max(
-                STALLED_MS * member.patience(nowMs), member.heartbeat().hearsAllBrokers() ? stalls.longestLimitMs() : 0);
+                STALLED_MS * member.patience(nowMs),
+                member.heartbeat().hearsAllBrokers() ? stalls.longestLimitMs() : 0);
     }
 
     /// A process that is starting is often short of processor time, and gets twice as long while its link is open.

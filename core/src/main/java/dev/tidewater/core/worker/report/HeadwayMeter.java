@@ -96,7 +96,9 @@ public final class HeadwayMeter {
 
     /// An owner puts a crowd of timers off for the sake of its events, which a standby never does. That is no delay.
     private static @Nullable Long leastMs(Stream<Cursor> cursors) {
-        return cursors.map(cursor -> cursor.isDeferring() ? cursor.timeMs() : cursor.frontierMs()).min(Long::compare).orElse(null);
+        return cursors.map(cursor -> cursor.isDeferring() ? cursor.timeMs() : cursor.frontierMs())
+                .min(Long::compare)
+                .orElse(null);
     }
 
     /// A thread that hardly sleeps, or is not woken in time, lacks the processor.

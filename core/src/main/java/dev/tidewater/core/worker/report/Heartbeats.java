@@ -44,7 +44,7 @@ public final class Heartbeats {
         return sentMs + context.settings().heartbeatMs();
     }
 
-    /// @param nowMs when the duty cycle began that is now ending
+    /// To be called at the end of a duty cycle, which began at `nowMs`.
     public void maybeSend(List<LaneWorker> lanes, long nowMs) {
         List<WorkerMessage.Followed> followed = lanes.stream()
                 .map(LaneWorker::followed)
@@ -77,9 +77,10 @@ public final class Heartbeats {
     }
 
     /// A thread that is held up reads no answers, so the time by which a heartbeat is late is not blamed on the log.
-    /// Nor are long duty cycles: a request over a new connection needs half a dozen cycles, however quick the broker is.
+    /// Nor are long duty cycles: a request over a new connection needs half a dozen, however quick the broker is.
     private void noteStall(long elapsedMs) {
-        long listenedMs = Math.clamp(elapsedMs - overrunMs, 0, context.settings().heartbeatMs() * 3 / 2);
+        long listenedMs =
+                Math.clamp(elapsedMs - overrunMs, 0, context.settings().heartbeatMs() * 3 / 2);
         overrunMs = 0;
         stalledMs = Math.min(context.log().stalledMs(), stalledMs + listenedMs);
     }

@@ -1,13 +1,13 @@
 package dev.tidewater.core.coordinator.moves;
 
-import dev.tidewater.core.coordinator.view.MoveView;
-import dev.tidewater.core.ledger.LedgerRecord;
-import dev.tidewater.core.coordinator.StubWriter;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.coordinator.Rig;
+import dev.tidewater.core.coordinator.StubWriter;
 import dev.tidewater.core.coordinator.planning.Start;
+import dev.tidewater.core.coordinator.view.MoveView;
+import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.PaceLimits;
@@ -125,7 +125,9 @@ class ReliefTest {
         return requireNonNull(rig.writer("w1").directions.roles()).stream()
                 .filter(roles -> roles.lane().stage() == step.stage() && !rolesAtRest.contains(roles))
                 .flatMapToInt(roles -> roles.awaited().stream()
-                        .map(bin -> rig.layout.stage(step.stage()).binNumber(roles.lane().index(), bin)))
+                        .map(bin -> rig.layout
+                                .stage(step.stage())
+                                .binNumber(roles.lane().index(), bin)))
                 .anyMatch(step.bins()::contains);
     }
 
