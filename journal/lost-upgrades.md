@@ -28,6 +28,21 @@ The test of an exchange that alone loses four upgrades found a second fault, in 
 and a cursor forgot each version as soon as the next had begun. The leader then gave the exchange all four at the time of the last. A cursor now keeps a version until every exchange has it.
 Keeping all versions for ever would be simpler, but each costs about 100 bytes in every checkpoint's record.
 
+## The other amendments
+
+The job's record lies in Kafka too. Its topic can go back with all the others, or alone. The tests put the earlier record back on a real broker, and run no nodes.
+
+| Amendment | What its loss did | Now | Test |
+|---|---|---|---|
+| A migration from 0.1.0 | If the ledger showed the fifth format, the job passed for one that needs none, and would run with another time zone, JSON and bridge offsets. | The leader keeps a copy in the store. A node puts it back and asks to be started again. If the ledger went back too, it asks for `migrate`, since the offsets no longer hold. | `MigrationTest` |
+| An old bridge's raised limit | It was raised again at later offsets, so a large record that had been copied could be rejected. | The store's offsets count. | `BridgeLimitsTest` |
+| A sink's adopted retention | One that had been lengthened became short again, and the leader would trim by it. | The longer of Kafka's and the store's counts. A sink of which the record has none is not trimmed. | `AmendmentsTest` |
+| Time zone rules | Workers with the newer rules are refused, and name the command. | Unchanged | `AmendmentsTest` |
+| A restore that replaced a job | The record is the former job's again. With only the record gone, neither job starts and a second restore is refused. | Unchanged | `JobRestoreTest` |
+| Declared partitioning | It is part of a version, and began late with it. | It keeps its time. | `LostUpgradeTest` |
+
+The price is that the nodes of a job which 0.1.0 created, and which has never been migrated, wait for the store before they start.
+
 ## The scene's rejects
 
 `experiments/successions/run RELEASE loss` told the records of a job from its successor's by their logical time. A restored lane rejects its first keyless records at the lane's time, which is just before the savepoint's,

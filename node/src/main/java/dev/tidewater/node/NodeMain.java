@@ -8,6 +8,7 @@ import dev.tidewater.node.config.Token;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.coordinator.CoordinatorNode;
 import dev.tidewater.node.job.Hosting;
+import dev.tidewater.node.job.MigrationGate;
 import dev.tidewater.node.job.ZoneRulesVersion;
 import dev.tidewater.node.worker.WorkerNode;
 import java.io.IOException;
@@ -93,7 +94,7 @@ public final class NodeMain {
                     cluster.demandMigrated();
                     return cluster;
                 });
-            } catch (Cluster.NoSuchJob e) {
+            } catch (Cluster.NoSuchJob | MigrationGate.StoreAway e) {
                 if (!told) {
                     LOG.warn("Waiting: {}", e.getMessage());
                 }

@@ -10,6 +10,7 @@ import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.job.StoredAmendments;
 import dev.tidewater.state.io.SystemClock;
 import dev.tidewater.state.store.CheckpointStore;
 import dev.tidewater.state.upkeep.Sweeper;
@@ -47,7 +48,7 @@ final class Janitor implements Runnable {
         this.sweeper = new Sweeper(store, cluster.layout().lanes().size(), clock, new SecureRandom().nextLong());
         Topics topics = Topics.open(cluster.kafka());
         this.trimming = new Trimming(cluster, loop, topics, store);
-        this.topicWatch = new TopicWatch(cluster, loop, topics);
+        this.topicWatch = new TopicWatch(cluster, loop, topics, new StoredAmendments(store));
     }
 
     @Override

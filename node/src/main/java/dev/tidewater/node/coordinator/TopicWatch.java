@@ -11,6 +11,8 @@ import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.job.BridgeLimits;
 import dev.tidewater.node.job.JobRecord;
+import dev.tidewater.node.job.StoredAmendments;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -31,12 +33,14 @@ final class TopicWatch implements Runnable {
     private final Cluster cluster;
     private final CoordinatorLoop loop;
     private final Topics topics;
+    private final StoredAmendments stored;
     private boolean hasRaisedBridgeLimits;
 
-    TopicWatch(Cluster cluster, CoordinatorLoop loop, Topics topics) {
+    TopicWatch(Cluster cluster, CoordinatorLoop loop, Topics topics, StoredAmendments stored) {
         this.cluster = cluster;
         this.loop = loop;
         this.topics = topics;
+        this.stored = stored;
     }
 
     @Override
@@ -72,6 +76,9 @@ final class TopicWatch implements Runnable {
         try {
             hasRaisedBridgeLimits = hasRaisedBridgeLimits || new BridgeLimits(topics, cluster).raise();
             return Stream.empty();
+        } catch (IOException e) {
+            LOG.warn("The job's migration is compared with the store's later: {}", e.toString());
+            return Stream.empty();
         } catch (KafkaException e) {
             return Stream.of(
                     "bridges wait at any record of more than %d bytes, since their limit could not be raised: %s"
@@ -102,8 +109,14 @@ final class TopicWatch implements Runnable {
         UnaryOperator<JobRecord> adoption = job ->
                 isOwn || !job.sinkRetentionsMs().containsKey(sink) ? job.withSinkRetention(sink, retention) : job;
         try {
+            if (isOwn) {
+                stored.keepRetention(sink, retention);
+            }
             new TopicTrimmer(topics).takeOver(sink, () -> cluster.job().amend(topics, adoption));
             LOG.info("Topic {} had a retention.ms of {}, and is now trimmed by the leader", sink, retention.toMillis());
+            return Stream.empty();
+        } catch (IOException e) {
+            LOG.warn("The leader takes over the trimming of {} once the store answers: {}", sink, e.toString());
             return Stream.empty();
         } catch (KafkaException e) {
             return Stream.of(("Kafka itself deletes old records of %s, so a wrong clock or a long stop can lose output;"

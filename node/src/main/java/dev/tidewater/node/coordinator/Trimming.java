@@ -13,6 +13,7 @@ import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.SharedTables;
+import dev.tidewater.node.job.StoredAmendments;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,12 +39,14 @@ final class Trimming {
     private final Topics topics;
     private final TopicTrimmer trimmer;
     private final Ageing ageing;
+    private final StoredAmendments stored;
 
     Trimming(Cluster cluster, CoordinatorLoop loop, Topics topics, CheckpointStore store) {
         this.cluster = cluster;
         this.loop = loop;
         this.topics = topics;
         this.trimmer = new TopicTrimmer(topics);
+        this.stored = new StoredAmendments(store);
         this.ageing = new Ageing(store, topics, cluster.layout().spec().format() < Formats.FIFTH);
     }
 
@@ -77,12 +80,9 @@ final class Trimming {
     }
 
     /// It leaves out the sinks that are kept for ever.
-    private Map<String, Duration> sinkRetentions() {
-        Map<String, Duration> retentions = new HashMap<>();
-        JobRecord.read(topics, cluster.job().name())
-                .orElseThrow()
-                .sinkRetentionsMs()
-                .forEach((sink, adoptedMs) -> retentions.put(sink, Duration.ofMillis(adoptedMs)));
+    private Map<String, Duration> sinkRetentions() throws IOException {
+        Map<String, Duration> retentions = new HashMap<>(stored.sinkRetentions(
+                JobRecord.read(topics, cluster.job().name()).orElseThrow()));
         cluster.config()
                 .find(Setting.SINK_RETENTION)
                 .ifPresent(given -> topicsFor(Topic.Use.SINK).forEach(sink -> retentions.put(sink, given)));

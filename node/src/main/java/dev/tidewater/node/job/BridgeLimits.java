@@ -14,8 +14,12 @@ import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.kafka.SourceLimits;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
+import dev.tidewater.node.job.StoredAmendments.Migrated;
+import dev.tidewater.state.store.CheckpointStore;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -25,28 +29,38 @@ import java.util.stream.IntStream;
 /// The new limit begins where the bridged partitions end at some moment after every [FerryFence] stands. So each
 /// record that an earlier release has judged to any effect keeps the old limit.
 public record BridgeLimits(Topics topics, Cluster cluster) {
-    /// Records where the new limit begins, unless it is too early. Returns whether nothing is left to do.
-    public boolean raise() {
+    /// Records where the new limit begins, unless it is too early. The store gets a copy of that, or of what
+    /// `migrate` has recorded. Returns whether nothing is left to do.
+    public boolean raise() throws IOException {
         JobRecord job = cluster.job();
-        if (job.spec().startOffsets().isEmpty() || Copies.hasFullLimit(job.spec())) {
-            return true;
+        try (CheckpointStore store = cluster.openStore()) {
+            StoredAmendments stored = new StoredAmendments(store);
+            if (!job.spec().startOffsets().isEmpty() && !Copies.hasFullLimit(job.spec())) {
+                if (!areOldFerriesFenced()) {
+                    return false;
+                }
+                Migration from = stored.findMigration().map(Migrated::migration).orElseGet(this::presentEnds);
+                SourceLimits.raise(
+                        topics, new Layout(cluster.layout().graph(), job.spec().after(from)));
+                job = job.amend(topics, seen -> seen.migrated(from, null, seen.fingerprint()));
+            }
+            stored.keepMigration(job);
         }
-        if (!areOldFerriesFenced()) {
-            return false;
-        }
-        Migration from = presentEnds();
-        SourceLimits.raise(
-                topics, new Layout(cluster.layout().graph(), job.spec().after(from)));
-        job.amend(topics, seen -> seen.migrated(from, null, seen.fingerprint()));
         return true;
     }
 
     /// What is certain by now. Its answers hold for good, but it may have none for a record.
-    public SizeLimit lookUp() {
+    public SizeLimit lookUp() throws IOException {
         JobSpec recorded =
                 JobRecord.read(topics, cluster.job().name()).orElseThrow().spec();
         if (Copies.hasFullLimit(recorded)) {
             return SizeLimit.of(recorded);
+        }
+        try (CheckpointStore store = cluster.openStore()) {
+            Optional<Migrated> lost = new StoredAmendments(store).findMigration();
+            if (lost.isPresent()) {
+                return SizeLimit.of(recorded.after(lost.get().migration()));
+            }
         }
         Migration ends = presentEnds();
         Migration before = areOldFerriesFenced() ? Migration.NONE : ends;

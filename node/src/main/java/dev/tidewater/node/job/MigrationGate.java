@@ -7,8 +7,12 @@ import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.KafkaLog;
+import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.UserError;
+import dev.tidewater.node.job.StoredAmendments.Migrated;
+import dev.tidewater.state.store.CheckpointStore;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -20,6 +24,13 @@ import java.util.stream.Stream;
 
 /// Keeps a job that Tidewater 0.1.0 created from running before `tidewater migrate`, unless that would change nothing.
 public final class MigrationGate {
+    /// Only the store can tell whether Kafka has lost a migration.
+    public static final class StoreAway extends UserError {
+        StoreAway(IOException cause) {
+            super("Cannot read in the store whether the job has been migrated: " + cause.getMessage(), cause);
+        }
+    }
+
     private MigrationGate() {}
 
     /// Throws [UserError] if the job has to be migrated first
@@ -33,6 +44,9 @@ public final class MigrationGate {
         try (KafkaLog log = KafkaLog.open(config.kafka().withFencing(Fencing.MARKER))) {
             cluster = new StoredLedgers(log, layout).cluster();
         }
+        findStored(job, config).ifPresent(lost -> {
+            throw repair(job, lost, cluster, config);
+        });
         if (hasBeenPassedBy(cluster)) {
             return;
         }
@@ -52,6 +66,29 @@ public final class MigrationGate {
                                     + " and run `tidewater migrate`. Until you begin that, the earlier release can still run it.")
                             .formatted(job.name(), reason.get()));
         }
+    }
+
+    private static Optional<Migrated> findStored(JobRecord job, Config config) {
+        try (CheckpointStore store = new ClaimedStore(CheckpointStore.attach(job.store(config)), job.id())) {
+            return new StoredAmendments(store).findMigration();
+        } catch (IOException e) {
+            throw new StoreAway(e);
+        }
+    }
+
+    /// A migration names offsets, so it holds only while the other logs still reach past it.
+    private static UserError repair(JobRecord job, Migrated lost, ClusterState cluster, Config config) {
+        if (!hasBeenPassedBy(cluster)) {
+            return new UserError(
+                    "Kafka has gone back to before the job '%s' was migrated. Stop all of its nodes, and run `tidewater migrate` as before."
+                            .formatted(job.name()));
+        }
+        try (Topics topics = Topics.open(config.kafka())) {
+            job.amend(topics, lost::applyTo);
+        }
+        return new UserError(
+                "Kafka had lost the migration of the job '%s', which has now been put back from the store. Start again."
+                        .formatted(job.name()));
     }
 
     /// Whether all of a job's nodes have run this release, which settles that it needed no conversion.

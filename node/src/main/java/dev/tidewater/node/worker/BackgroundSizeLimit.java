@@ -7,6 +7,7 @@ import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Retries;
 import dev.tidewater.node.job.BridgeLimits;
+import java.io.IOException;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -48,7 +49,7 @@ final class BackgroundSizeLimit implements SizeLimit {
         for (; known.mostBytes(bridged, offset).isEmpty(); Retries.pause()) {
             try (Topics topics = Topics.open(cluster.kafka())) {
                 known = new BridgeLimits(topics, cluster).lookUp();
-            } catch (RuntimeException e) {
+            } catch (IOException | RuntimeException e) {
                 LOG.warn("Still trying to learn the size limit at offset {} of {}: {}", offset, bridged, e.toString());
             }
         }

@@ -9,7 +9,10 @@ import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.Topics;
+import dev.tidewater.state.store.CheckpointStore;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -51,6 +54,27 @@ class AmendmentsTest {
             JobRecord moved = JobRecord.read(topics, "job").orElseThrow();
             newer.admitTo(moved, kafka);
             assertThatThrownBy(() -> older.admitTo(moved, kafka)).hasMessageContaining("runs with 2026a");
+
+            JobRecord goneBack = created.amend(topics, _ -> created.withZoneRules("2025b"));
+            assertThatThrownBy(() -> newer.admitTo(goneBack, kafka))
+                    .hasMessageContaining("`tidewater zone-rules 2026a`");
+        }
+    }
+
+    @Test
+    void noSinkIsTrimmedSoonerBecauseKafkaOrTheStoreHasGoneBack(@TempDir Path dir) throws IOException {
+        Duration week = Duration.ofDays(7);
+        Duration year = Duration.ofDays(365);
+        try (CheckpointStore store = CheckpointStore.open(dir.toString())) {
+            StoredAmendments stored = new StoredAmendments(store);
+            stored.keepRetention("a", year);
+            stored.keepRetention("b", week);
+            JobRecord job = withStore("store")
+                    .withSinkRetention("a", week)
+                    .withSinkRetention("b", year)
+                    .withSinkRetention("c", week);
+
+            assertThat(stored.sinkRetentions(job)).isEqualTo(Map.of("a", year, "b", year, "c", week));
         }
     }
 

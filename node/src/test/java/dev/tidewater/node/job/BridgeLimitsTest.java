@@ -74,6 +74,14 @@ class BridgeLimitsTest {
                 SizeLimit settled = limits.lookUp();
                 assertThat(settled.mostBytes(IN, 1)).hasValue(1_000_000);
                 assertThat(settled.mostBytes(IN, 2)).hasValue(4 << 20);
+
+                JobRecord raised = new Cluster(config).job();
+                raised.amend(topics, _ -> cluster.job());
+                assertThat(limits.lookUp().mostBytes(IN, 2))
+                        .as("once Kafka has lost it")
+                        .hasValue(4 << 20);
+                assertThat(limits.raise()).isTrue();
+                assertThat(new Cluster(config).job()).isEqualTo(raised);
             }
         }
     }

@@ -211,6 +211,16 @@ class JobRestoreTest {
                 .containsEntry("heir-out", List.of(1L));
         assertThat(heir.topics()).containsKey("heir.ledger.2").doesNotContainKey("heir.ledger");
         assertThat(JobRecord.read(kafka, "heir")).contains(heir);
+
+        append("heir.ledger.2", "heir-out");
+        heir.amend(kafka, _ -> old); // Kafka loses the record of the restore.
+        assertThatThrownBy(() -> JobCreation.ensure(next, _ -> {})).hasMessageContaining("its store was");
+        assertThatThrownBy(() -> JobCreation.ensure(config, _ -> {})).hasMessageContaining("heir.ledger");
+        assertThatThrownBy(() -> restore(
+                        last,
+                        config,
+                        Map.of("lanes", "3", "store", dir.resolve("heir-again").toString())))
+                .hasMessageContaining("heir.ledger");
     }
 
     @Test

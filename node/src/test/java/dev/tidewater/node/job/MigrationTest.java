@@ -7,8 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.broker.LocalBrokers;
+import dev.tidewater.core.coordinator.cluster.ClusterRecord;
+import dev.tidewater.core.ledger.LedgerCodec;
+import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Json;
+import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Config;
@@ -17,6 +21,7 @@ import dev.tidewater.node.migration.Migrator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -80,6 +85,37 @@ class MigrationTest {
                             .spec())
                     .isEqualTo(migrated.spec());
             assertThat(JobEnvironment.current()).isEqualTo(TOKYO);
+        }
+    }
+
+    @Test
+    void noJobRunsWithoutAMigrationThatKafkaHasLost() throws Exception {
+        try (var brokers = LocalBrokers.start(dir.resolve("kafka"), 1)) {
+            Config config = configOf(jar("List"), brokers);
+            JobRecord old = createIn(Formats.FIRST, config);
+            JobRecord migrated = migrate(config, false, null, "Tagged.Tags");
+            Cluster cluster = new Cluster(config);
+            try (Topics topics = Topics.open(config.kafka());
+                    KafkaLog log = KafkaLog.open(cluster.kafka())) {
+                assertThat(new BridgeLimits(topics, cluster).raise()).isTrue();
+                old.amend(topics, _ -> old);
+                assertThatThrownBy(new Cluster(config)::demandMigrated).hasMessageContaining("`tidewater migrate`");
+
+                Appender ledger = log.appender(cluster.layout().clusterLedger());
+                long term = new StoredLedgers(log, cluster.layout())
+                        .cluster()
+                        .leader()
+                        .term();
+                LedgerCodec.append(
+                        ledger, new ClusterRecord.Decided(term, new ClusterRecord.FormatRaised(Formats.FIFTH)));
+                log.await(
+                        "the proof that the migrated job has run",
+                        Duration.ofMinutes(1),
+                        () -> ledger.acknowledged() == 1);
+                assertThatThrownBy(new Cluster(config)::demandMigrated).hasMessageContaining("put back");
+                assertThat(JobCreation.ensure(config, _ -> {})).isEqualTo(migrated);
+                assertThat(JobEnvironment.current()).isEqualTo(TOKYO);
+            }
         }
     }
 
