@@ -47,3 +47,4 @@ The price is that the nodes of a job which 0.1.0 created, and which has never be
 
 `experiments/successions/run RELEASE loss` told the records of a job from its successor's by their logical time. A restored lane rejects its first keyless records at the lane's time, which is just before the savepoint's,
 so the script judged those by the former job's counts. It now goes by the offsets at which each job ended.
+In one run of the scene, all 655,916 outputs of five sinks and the rejects equalled the model, and `verify` passed before and after the last restore.

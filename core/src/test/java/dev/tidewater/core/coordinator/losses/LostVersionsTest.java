@@ -52,6 +52,14 @@ class LostVersionsTest {
     }
 
     @Test
+    void aBinGetsTheVersionThatReplacesTheOneItAwaits() {
+        JobVersion sooner = new JobVersion(3, "c", 1_500);
+        Footing kept = footing(at(1_000, SECOND), at(1_000, sooner));
+
+        assertThat(versions.lackedBy(kept, kept, false)).containsExactly(sooner);
+    }
+
+    @Test
     void anExchangeGetsOnlyWhatSomeOfItsBinsHave() {
         Footing kept = footing(at(1_000), at(2_500, SECOND));
 
