@@ -120,9 +120,8 @@ public final class Closings {
         Path dir = Path.of(args[0]);
         CheckpointStore store = CheckpointStore.open(Files.createDirectories(dir.resolve("store")).toString());
         StateBackend state = StateHost.open("job", dir.resolve("cache"), store, 2700L << 20, Long.MAX_VALUE).backend(1, () -> {});
-        BulkScheduler bulk = new BulkScheduler(clock, 512);
         WriterContext context = new WriterContext(new Writer(1, "w", 0), layout, null, WorkerSettings.DEFAULT, log, state, clock,
-                new Signer(layout.spec()), new HeldOutput.Budget(1 << 20), bulk, new TimeAccount(clock));
+                new Signer(layout.spec()), new HeldOutput.Budget(1 << 20), new TimeAccount(clock));
         AgendaBudget agendas = new AgendaBudget(200 << 20);
         Stage stage = layout.stage(0);
         LaneId lane = new LaneId(0, 0);
@@ -168,13 +167,14 @@ public final class Closings {
             offsetNs += rawNs() - pausedNs;
             long startNs = nowNs(), before = input.position;
             boolean worked = state.doWork();
-            bulk.beginCycle(true, startNs);
+            Scheduler scheduler = context.scheduler();
+            scheduler.beginCycle(Scheduler.Mode.FRESH, startNs);
             worked |= cursor.advance(Long.MAX_VALUE, 512);
             offsetNs -= extraNs * (input.position - before);
             long eventsEndNs = nowNs(), allocated = -THREADS.getCurrentThreadAllocatedBytes(), cpuNs = -THREADS.getCurrentThreadCpuTime();
-            worked |= combiner.doWork();
-            worked |= bulk.runSlice(!input.atEnd());
-            context.rota().endCycle();
+            scheduler.submit(Share.TIMERS, cursor::advanceTimers);
+            combiner.submit();
+            worked = scheduler.endCycle(scheduler.runRound() || worked);
             long endNs = nowNs();
             cpuNs += THREADS.getCurrentThreadCpuTime();
             allocated += THREADS.getCurrentThreadAllocatedBytes();

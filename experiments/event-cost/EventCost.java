@@ -82,7 +82,7 @@ public final class EventCost {
         StateBackend state = StateHost.open("job", dir.resolve("cache"), store, Long.parseLong(args[2]) << 20, Long.MAX_VALUE)
                 .backend(1, () -> java.util.concurrent.locks.LockSupport.unpark(main));
         WriterContext context = new WriterContext(new Writer(1, "w", 0), layout, null, WorkerSettings.DEFAULT, log, state, clock,
-                new Signer(layout.spec()), new HeldOutput.Budget(1 << 20), new BulkScheduler(clock, 512), new TimeAccount(clock));
+                new Signer(layout.spec()), new HeldOutput.Budget(1 << 20), new TimeAccount(clock));
         AgendaBudget agendas = new AgendaBudget(200 << 20);
         Stage stage = layout.stage(0);
         List<Cursor> cursors = new ArrayList<>();

@@ -13,7 +13,7 @@ import java.util.*;
 public final class Stretches {
     static final List<String> TIMED = List.of(System.getProperty("timed", String.join(",",
             "Worker.doWork,Worker.follow,Backend.doWork,LaneWorker.readLedger,LedgerReader.next,BinLoader.doWork",
-            "Tenures.advanceChecks,Tenures.advanceHandoffs,Cursors.advance,Cursors.merge,BulkScheduler.runSlice",
+            "Tenures.advanceChecks,Tenures.advanceHandoffs,Cursors.advance,Cursors.merge,Scheduler.runSlice",
             "Checkpointer.advance,Marker.advance,FrontierReporter.report,Cursor.checkWarmth,LaneHoldings.checkSome",
             "FollowerReport.survey,Heartbeats.maybeSend,LoadMeter.report,WriterLink.sendToLeader,KafkaLog.poll")).split(","));
     static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();

@@ -39,8 +39,8 @@ import dev.tidewater.core.worker.report.KeyInspector;
 import dev.tidewater.core.worker.report.LoadMeter;
 import dev.tidewater.core.worker.report.LossWitness;
 import dev.tidewater.core.worker.report.TableKeeper;
-import dev.tidewater.core.worker.schedule.BulkScheduler;
-import dev.tidewater.core.worker.schedule.SpareTime;
+import dev.tidewater.core.worker.schedule.Scheduler;
+import dev.tidewater.core.worker.schedule.Share;
 import dev.tidewater.core.worker.schedule.TimeAccount;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -58,15 +58,16 @@ import org.jspecify.annotations.Nullable;
 public final class Worker implements AutoCloseable {
     private static final long TEND_MS = 20;
     private static final long LONGEST_IDLE_MS = 100;
+    /// Each frontier report costs the leader an append to every lane of an exchange.
+    private static final long BACKLOG_REPORT_MS = 200;
 
     private final WriterContext context;
     private final Link link;
     private final FrontierReporter frontiers;
     private final LoadMeter meter;
     private final HeadwayMeter headway;
-    private final Stride stride;
-    private final SpareTime spareTime;
-    private final BulkScheduler.Job standbys = this::advanceStandbys;
+    private final Scheduler scheduler;
+    private final Scheduler.Task standbys = this::advanceStandbys;
     private final LossWitness witness;
     private final Heartbeats heartbeats;
     private final KeyInspector inspector;
@@ -82,6 +83,7 @@ public final class Worker implements AutoCloseable {
     private Exporter exporter = Exporter.NONE;
     private boolean isOutgrown;
     private long term;
+    private long reportedMs = Long.MIN_VALUE / 2;
     private long tendedMs = Long.MIN_VALUE / 2;
 
     /// @param isFirst see [WorkerMessage.Heartbeat#first]
@@ -106,15 +108,13 @@ public final class Worker implements AutoCloseable {
                 clock,
                 new Signer(layout.spec()),
                 new HeldOutput.Budget(settings.heldBytes()),
-                new BulkScheduler(clock, settings.sliceItems()),
                 new TimeAccount(clock));
         this.link = link;
         this.bridgeLimit = SizeLimit.of(layout.spec());
         this.frontiers = new FrontierReporter(link, writer.id());
         this.meter = new LoadMeter(context);
         this.headway = new HeadwayMeter(context);
-        this.stride = new Stride(clock);
-        this.spareTime = new SpareTime(clock);
+        this.scheduler = context.scheduler();
         this.witness = new LossWitness(context);
         this.heartbeats = new Heartbeats(context, link, witness, site, isFirst);
         this.inspector = new KeyInspector(context, link, known);
@@ -142,7 +142,6 @@ public final class Worker implements AutoCloseable {
     public boolean doWork() {
         context.account().turnTo(Activity.UPKEEP);
         boolean worked = runCycle();
-        context.rota().endCycle();
         context.account().turnTo(worked ? Activity.LOG : Activity.IDLE);
         return worked;
     }
@@ -159,9 +158,6 @@ public final class Worker implements AutoCloseable {
             return false;
         }
         headway.onCycle();
-        if (heartbeats.isFollowing() && !context.rota().isResting()) {
-            spareTime.payOwed(standbys);
-        }
         long startNs = context.clock().nowNs();
         long nowMs = Math.floorDiv(startNs, 1_000_000);
         for (CoordinatorMessage message; (message = link.poll()) != null; ) {
@@ -177,8 +173,7 @@ public final class Worker implements AutoCloseable {
         }
         context.account().beginCycle(startNs);
         boolean worked = doStateWork();
-        stride.beginCycle(Stride.backlogs(lanes));
-        context.bulk().beginCycle(servesFreshEvents(), startNs);
+        scheduler.beginCycle(mode(), startNs);
         for (int i = 0; i < lanes.size() && !retirement.hasBegun(); i++) {
             worked |= giveTurn(lanes.get(i));
             if (lanes.get(i).isEvicted()) {
@@ -188,7 +183,7 @@ public final class Worker implements AutoCloseable {
         if (retirement.hasBegun()) {
             return false;
         }
-        worked |= context.bulk().runSlice(areEventsWaiting());
+        worked |= runRounds();
         for (LaneWorker lane : lanes) {
             worked |= !witness.stops(lane.id) && lane.finishTurn(nowMs);
         }
@@ -196,7 +191,8 @@ public final class Worker implements AutoCloseable {
         while (context.held().isOverdrawn()) {
             lanes.forEach(lane -> lane.holdings().forEach(holding -> holding.held.dropOlderHalf()));
         }
-        if (stride.reports(nowMs)) {
+        if (scheduler.mode() != Scheduler.Mode.BACKLOG || nowMs - reportedMs >= BACKLOG_REPORT_MS) {
+            reportedMs = nowMs;
             frontiers.report(nowMs);
         }
         context.time().report(link, nowMs, this::hasFifthFormat);
@@ -205,12 +201,26 @@ public final class Worker implements AutoCloseable {
         if (nowMs - tendedMs >= TEND_MS) {
             tend(nowMs);
         }
-        worked |= context.rota().isMidRound();
         if (worked) {
             meter.addBusy(context.clock().nowNs() - startNs);
-            spareTime.onBusy(startNs);
         }
-        return worked || (heartbeats.isFollowing() && spareTime.offer(startNs, standbys));
+        if (heartbeats.isFollowing()) {
+            scheduler.submit(Share.STANDBYS, standbys);
+        }
+        return scheduler.endCycle(worked);
+    }
+
+    private boolean runRounds() {
+        boolean worked = scheduler.runRound();
+        for (boolean hasMore = worked; hasMore && scheduler.beginFurtherRound(); hasMore = scheduler.runRound()) {
+            doStateWork();
+            for (LaneWorker lane : lanes) {
+                if (!witness.stops(lane.id)) {
+                    lane.cursors.submit();
+                }
+            }
+        }
+        return worked;
     }
 
     private boolean hasFifthFormat() {
@@ -232,31 +242,24 @@ public final class Worker implements AutoCloseable {
     }
 
     /// If the thread is overloaded, its events soon stop being fresh, and all work shares it evenly again.
-    private boolean servesFreshEvents() {
+    private Scheduler.Mode mode() {
+        boolean isAllBehind = true;
+        boolean sends = false;
         for (LaneWorker lane : lanes) {
-            if (lane.stage.kind() != Stage.Kind.EXCHANGE && lane.cursors.sendsFreshOutput()) {
-                return true;
+            if (lane.stage.kind() != Stage.Kind.EXCHANGE) {
+                if (lane.cursors.sendsFreshOutput()) {
+                    return Scheduler.Mode.FRESH;
+                }
+                isAllBehind &= lane.cursors.isAllBehind();
+                sends |= lane.cursors.sendingCount() > 0;
             }
         }
-        return false;
-    }
-
-    private boolean areEventsWaiting() {
-        for (LaneWorker lane : lanes) {
-            if (lane.cursors.hasFreshEventsWaiting()) {
-                return true;
-            }
-        }
-        return false;
+        return sends && isAllBehind ? Scheduler.Mode.BACKLOG : Scheduler.Mode.EVEN;
     }
 
     private boolean giveTurn(LaneWorker lane) {
-        boolean worked;
         try {
-            if (witness.stops(lane.id)) {
-                return false;
-            }
-            worked = lane.doWork();
+            return !witness.stops(lane.id) && lane.doWork();
         } catch (OutgrownException _) {
             onOutgrown();
             return false;
@@ -264,13 +267,6 @@ public final class Worker implements AutoCloseable {
             retirement.resign("it fell too far behind in a ledger: " + e.getMessage(), lanes);
             return false;
         }
-        if (worked && !lane.isEvicted()) {
-            stride.extend(() -> {
-                doStateWork();
-                return lane.cursors.advance();
-            });
-        }
-        return worked;
     }
 
     private void onOutgrown() {
@@ -379,15 +375,14 @@ public final class Worker implements AutoCloseable {
         for (LaneWorker lane : lanes) {
             idleMs = Math.min(idleMs, lane.idleMs());
         }
-        boolean isResting = context.rota().isResting() || (heartbeats.isFollowing() && spareTime.isResting());
-        long idleNs = (isResting ? 1 : Math.max(idleMs, 1)) * 1_000_000;
+        long idleNs = (scheduler.isHoldingBack() ? 1 : Math.max(idleMs, 1)) * 1_000_000;
         headway.onSleep(idleNs, lanes);
         return idleNs;
     }
 
     /// Says whether the machine has an idle core, so that standbys may take all of this thread's spare time.
     public void setCoreToSpare(boolean hasOne) {
-        spareTime.setCoreToSpare(hasOne);
+        scheduler.setCoreToSpare(hasOne);
     }
 
     /// Asks the leader to move all of its bins away. Any thread may call it.

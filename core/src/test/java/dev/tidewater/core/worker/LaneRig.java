@@ -28,8 +28,7 @@ import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.output.HeldOutput;
 import dev.tidewater.core.worker.output.Outlet;
 import dev.tidewater.core.worker.output.OutputBudget;
-import dev.tidewater.core.worker.schedule.BulkScheduler;
-import dev.tidewater.core.worker.schedule.Rota;
+import dev.tidewater.core.worker.schedule.Scheduler;
 import dev.tidewater.core.worker.schedule.TimeAccount;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -73,11 +72,10 @@ public final class LaneRig {
                 clock,
                 new Signer(layout.spec()),
                 new HeldOutput.Budget(0),
-                new BulkScheduler(clock, WorkerSettings.DEFAULT.sliceItems()),
+                new Scheduler(clock, log::stalledMs, WorkerSettings.DEFAULT.sliceItems()),
                 new TimeAccount(clock),
                 new AgendaBudget(agendaBytes),
                 new OutputBudget(Long.MAX_VALUE),
-                new Rota(stub(Clock.class, _ -> 0L), log),
                 new WriterTime(new Writer(1, "worker", 0), clock, log));
         outlet = new Outlet(log, layout, LANE, _ -> false);
         cursor = newCursor();

@@ -9,6 +9,7 @@ import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.core.worker.cursor.Cursor;
 import dev.tidewater.core.worker.cursor.Cursors;
+import dev.tidewater.core.worker.schedule.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -80,7 +81,10 @@ class SharedReplayTest {
         for (int cycle = 0; cycle < 500; cycle++) {
             Map<Cursor, Long> before = new HashMap<>();
             cursors.all().forEach(cursor -> before.put(cursor, cursor.position()));
-            cursors.advance();
+            Scheduler scheduler = rig.context.scheduler();
+            scheduler.beginCycle(Scheduler.Mode.EVEN, rig.nowMs);
+            cursors.submit();
+            scheduler.endCycle(scheduler.runRound());
             read += before.entrySet().stream()
                     .mapToLong(was -> was.getKey().position() - was.getValue())
                     .sum();

@@ -1,7 +1,7 @@
 package dev.tidewater.node.worker;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.tidewater.core.worker.schedule.SpareTime;
+import dev.tidewater.core.worker.schedule.Scheduler;
 import dev.tidewater.node.Waits;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -34,7 +34,7 @@ final class CpuWatch {
 
     /// @param load the busy share of all cores, or negative if it is not known
     static boolean leavesCore(double load, int cores, int threads) {
-        return load >= 0 && (1 - load) * cores >= 1 + threads * (1 - SpareTime.BUSIEST);
+        return load >= 0 && (1 - load) * cores >= 1 + threads * (1 - Scheduler.BUSIEST);
     }
 
     boolean hasCoreToSpare() {

@@ -17,6 +17,7 @@ import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.cursor.Cursor;
 import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.schedule.Share;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -211,7 +212,7 @@ public final class BinLoader implements AutoCloseable {
             Load load = loads.get(i);
             boolean isDone = load.result().isDone();
             if (isDone && load.isOpening()) {
-                worked |= context.bulk().offer(items -> openSome(load, items));
+                context.scheduler().submit(Share.LOADS, items -> openSome(load, items));
             } else if (isDone) {
                 finish(loads.remove(i));
                 worked = true;

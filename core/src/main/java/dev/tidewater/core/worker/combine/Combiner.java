@@ -26,6 +26,7 @@ import dev.tidewater.core.worker.output.AckBarrier;
 import dev.tidewater.core.worker.output.Interceptor;
 import dev.tidewater.core.worker.output.Outlet;
 import dev.tidewater.core.worker.output.OutputBudget;
+import dev.tidewater.core.worker.schedule.Share;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -157,15 +158,17 @@ public final class Combiner implements Interceptor {
         feed.leftMs[bin] = Math.max(feed.leftMs[bin], timeMs);
     }
 
-    /// Stops gathering for the times whose timers have all fired, or for all if room is short. Then offers the adding
-    /// up as bulk work, unless the log is congested. Returns whether it got anywhere.
-    public boolean doWork() {
+    /// Stops gathering for the times whose timers have all fired, or for all if room is short. Then submits the adding
+    /// up, unless the log is congested.
+    public void submit() {
         if (isIdle()) {
-            return false;
+            return;
         }
         long nowMs = context.clock().nowMs();
         gathering.removeIf(crowd -> closeIfDue(crowd, nowMs));
-        return !unsent.isEmpty() && !outlet.isLogCongested() && context.bulk().offer(this::send);
+        if (!unsent.isEmpty() && !outlet.isLogCongested()) {
+            context.scheduler().submit(Share.TIMERS, this::send);
+        }
     }
 
     private boolean isGrowing(Crowd crowd) {

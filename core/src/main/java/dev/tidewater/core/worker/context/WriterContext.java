@@ -10,8 +10,7 @@ import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.core.worker.output.HeldOutput;
 import dev.tidewater.core.worker.output.OutputBudget;
-import dev.tidewater.core.worker.schedule.BulkScheduler;
-import dev.tidewater.core.worker.schedule.Rota;
+import dev.tidewater.core.worker.schedule.Scheduler;
 import dev.tidewater.core.worker.schedule.TimeAccount;
 
 /// What all of a writer's lanes share.
@@ -25,11 +24,10 @@ public record WriterContext(
         Clock clock,
         Signer signer,
         HeldOutput.Budget held,
-        BulkScheduler bulk,
+        Scheduler scheduler,
         TimeAccount account,
         AgendaBudget agendas,
         OutputBudget unacknowledged,
-        Rota rota,
         WriterTime time) {
     /// With the budgets that the settings give.
     public WriterContext(
@@ -42,7 +40,6 @@ public record WriterContext(
             Clock clock,
             Signer signer,
             HeldOutput.Budget held,
-            BulkScheduler bulk,
             TimeAccount account) {
         this(
                 writer,
@@ -54,11 +51,10 @@ public record WriterContext(
                 clock,
                 signer,
                 held,
-                bulk,
+                new Scheduler(clock, log::stalledMs, settings.sliceItems()),
                 account,
                 new AgendaBudget(settings.agendaBytes()),
                 new OutputBudget(settings.backlogBytes()),
-                new Rota(clock, log),
                 new WriterTime(writer, clock, log));
     }
 

@@ -3,6 +3,7 @@ package dev.tidewater.core.worker.cursor;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.Rehearsed;
 import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.schedule.Quantum;
 
 /// Rehearses the next timers and waiting records of a cursor's bins while one of them waits for a cold cell, so that
 /// their reads share its trip. Timers that follow from events are seldom due together, and would each take their own.
@@ -20,20 +21,20 @@ final class AgendaSearch {
 
     private final BinRunner runner;
     private final Timetable timetable;
-    private final Allowance allowance;
+    private final Quantum quantum;
     private int firstBin;
     private int nextBin;
     private boolean hasWrapped;
     private int entriesLeft;
     private int runsLeft;
 
-    AgendaSearch(BinRunner runner, Timetable timetable, Allowance allowance) {
+    AgendaSearch(BinRunner runner, Timetable timetable, Quantum quantum) {
         this.runner = runner;
         this.timetable = timetable;
-        this.allowance = allowance;
+        this.quantum = quantum;
     }
 
-    /// Begins or goes on, as far as the allowance allows, while this bin's first entry waits.
+    /// Begins or goes on, as far as the quantum allows, while this bin's first entry waits.
     void whileWaiting(Holding waiting) {
         if (runner.takeSurprise()) {
             firstBin = waiting.number;
@@ -43,7 +44,7 @@ final class AgendaSearch {
             runsLeft = FIRST_RUNS;
         }
         long throughMs = timetable.nextDueMs() + AHEAD_MS;
-        while (entriesLeft > 0 && runsLeft > 0 && allowance.remains()) {
+        while (entriesLeft > 0 && runsLeft > 0 && quantum.remains()) {
             Holding holding = timetable.firstDueBy(throughMs, nextBin);
             if (hasWrapped && (holding == null || holding.number >= firstBin)) {
                 entriesLeft = 0;
@@ -57,11 +58,10 @@ final class AgendaSearch {
     }
 
     private void rehearse(Holding holding, long throughMs) {
-        Rehearsed done =
-                runner.rehearseDue(CursorMembers.binOf(holding), throughMs, ENTRIES_PER_BIN, allowance::hasTime);
+        Rehearsed done = runner.rehearseDue(CursorMembers.binOf(holding), throughMs, ENTRIES_PER_BIN, quantum::hasTime);
         timetable.setAlarm(holding);
-        allowance.spend(holding, done.run());
-        allowance.spendOnGlance();
+        holding.countItems(quantum.spend(done.run()));
+        quantum.spendOnGlance();
         entriesLeft -= done.seen();
         runsLeft += done.cold() * RUNS_PER_COLD_ENTRY - done.run();
         nextBin = holding.number + 1;

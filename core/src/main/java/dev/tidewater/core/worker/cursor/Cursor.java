@@ -27,7 +27,8 @@ import dev.tidewater.core.wire.ExchangeTime;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.holding.BinCursor;
 import dev.tidewater.core.worker.holding.Holding;
-import dev.tidewater.core.worker.schedule.Rota;
+import dev.tidewater.core.worker.schedule.Quantum;
+import dev.tidewater.core.worker.schedule.Scheduler;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
@@ -67,10 +68,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
     private final Announcements announcements;
     private final Listener listener;
     private final CursorMembers members;
-    private final Allowance allowance;
-    private final Rota.Seat eventsSeat;
-    private final Rota.Seat timersSeat;
-    private final Rota.Seat awaitedTimersSeat;
+    private final Quantum quantum;
     private final Inflow inflow = new Inflow();
     /// Null unless the brokers' stamps move the lane's time.
     private final @Nullable Stamps stamps;
@@ -103,7 +101,6 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     private boolean settlesSoon;
     private boolean mayDefer;
-    private boolean hasFreshEventsWaiting;
     private boolean isLogCongested;
     private boolean isWarm;
     private boolean isPrompt;
@@ -117,10 +114,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     public Cursor(WriterContext context, LaneId lane, BinRunner runner, Listener listener, Checkpoint start) {
         this.context = context;
-        this.allowance = new Allowance(context.clock());
-        this.eventsSeat = context.rota().newSeat();
-        this.timersSeat = context.rota().newSeat();
-        this.awaitedTimersSeat = context.rota().newSeat();
+        this.quantum = context.scheduler().quantum();
         this.lane = lane;
         this.stage = context.layout().stage(lane.stage());
         this.runner = runner;
@@ -128,13 +122,13 @@ public final class Cursor implements BinCursor, AutoCloseable {
         this.announcements = new Announcements(runner.rewinds());
         this.listener = listener;
         this.stamps = context.layout().goesByStamps(stage)
-                ? new Stamps(context, lane, runner.rewinds(), allowance, start.distrustsStamps())
+                ? new Stamps(context, lane, runner.rewinds(), quantum, start.distrustsStamps())
                 : null;
         this.members = new CursorMembers(stage.binsPerLane());
-        this.timetable = new Timetable(stage, runner, members, allowance, start.timeMs());
-        this.timerSorter = new TimerSorter(timetable, allowance);
+        this.timetable = new Timetable(stage, runner, members, quantum, start.timeMs());
+        this.timerSorter = new TimerSorter(timetable, quantum);
         this.cutter = new Cutter(context.state(), runner, upgrades, members, timetable);
-        this.dispatcher = new Dispatcher(stage, runner, upgrades, stamps, members, timetable, allowance);
+        this.dispatcher = new Dispatcher(stage, runner, upgrades, stamps, members, timetable, quantum);
         runner.setPrefetcher(context.state().prefetcher());
         this.clock = new SourceClock(runner, context.layout().spec().trialLength());
         this.firstOrder = SourceOrder.first(context.layout(), stage);
@@ -161,13 +155,22 @@ public final class Cursor implements BinCursor, AutoCloseable {
             reader = open(position);
             reader.gather(gatherMs());
         }
-        boolean worked = eventsSeat.take() && applyEvents(reader, limit, items);
-        if (mayDefer ? isMidRecord || !isLogCongested : !isMidRecord) {
-            worked |= (isPrompt && mayDefer && !isMidRecord)
-                    ? context.bulk().offer(turnItems -> applyDue(Math.min(turnItems, items)))
-                    : applyDue(Math.ceilDiv(items, 2));
+        boolean worked = applyEvents(reader, limit, items);
+        Scheduler scheduler = context.scheduler();
+        boolean hasTimersTask = passesTimers() && scheduler.mode() == Scheduler.Mode.FRESH;
+        if (!hasTimersTask && (mayDefer ? isMidRecord || !isLogCongested : !isMidRecord) && scheduler.hasTime()) {
+            worked |= applyDue(passesTimers() ? items : Math.ceilDiv(items, 2));
         }
         return worked;
+    }
+
+    /// Works off the timers that its events have passed. Beside fresh events, [#advance] leaves those to this.
+    public boolean advanceTimers(int items) {
+        return gap == null && passesTimers() && !isLogCongested && applyDue(items);
+    }
+
+    private boolean passesTimers() {
+        return isPrompt && mayDefer && !isMidRecord;
     }
 
     private boolean forwardAgain(Reforwarding duty, int items) {
@@ -197,7 +200,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
                         || (presentMs - timeMs() < FRESH_MS && timeMs() - frontierMs() < LONGEST_DEFERRAL_MS));
         isPassingWanted = false;
         Activity before = context.account().turnTo(activity(Activity.EVENTS));
-        allowance.grant(items);
+        quantum.grant(items);
         dispatcher.setLooksFar(isPrompt && !isWarm);
         try {
             read(records, settlesSoon ? Math.min(limit, position + 1) : limit, presentMs);
@@ -206,10 +209,12 @@ public final class Cursor implements BinCursor, AutoCloseable {
         } catch (LogGapException e) {
             gap = e.getMessage();
         }
-        boolean worked = allowance.isUsed();
+        boolean worked = quantum.isUsed();
         isReplaying = isReplaying && !isAtEnd();
         levelMs = isAtEnd() ? presentMs : levelMs;
-        hasFreshEventsWaiting = mayDefer && !isMidRecord && !allowance.remains();
+        if (mayDefer && !isMidRecord && !quantum.remains() && !sending().isEmpty()) {
+            context.scheduler().onEventsWaiting();
+        }
         if (isMidRecord && !isInExchange() && !sending().isEmpty()) {
             context.account().onHeld(Hold.CELL_OR_TIMERS);
         }
@@ -233,16 +238,13 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     /// Works off what is due, and then gets ready for what will be. Returns whether it got anywhere.
     private boolean applyDue(int items) {
-        if (!timersSeat.take()) {
-            return false;
-        }
         Activity before = context.account().turnTo(activity(Activity.TIMERS));
-        allowance.grant(items);
+        quantum.grant(items);
         if (timetable.applyDue() && mayDefer) {
             timerSorter.prepare(timeMs());
         }
         context.account().turnTo(before);
-        return allowance.isUsed();
+        return quantum.isUsed();
     }
 
     @Override
@@ -259,7 +261,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
     private void read(LogReader records, long limit, long presentMs) {
         boolean followsPlain = false;
         long lastStampMs = 0;
-        while (allowance.remains()) {
+        while (quantum.remains()) {
             if (!order.waits()) {
                 dispatcher.prepare(records);
             }
@@ -279,7 +281,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
             if (!(isInBatch ? dispatcher.deliver(records, record, mayDefer) : apply(records, record, presentMs))) {
                 return;
             }
-            allowance.spendOnPassing(record);
+            quantum.spendOnPassing(record);
             followsPlain = isPlain && timeMs() < runner.cutMs();
             isMidRecord = false;
             position++;
@@ -369,7 +371,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     @Override
     public boolean applyDueFirst(Holding holding, int items) {
-        allowance.grant(awaitedTimersSeat.take() ? items : 0);
+        quantum.grant(context.scheduler().hasTime() ? items : 0);
         return timetable.applyDue(holding);
     }
 
@@ -439,7 +441,6 @@ public final class Cursor implements BinCursor, AutoCloseable {
             isReplaying = true;
         }
         isStandby = standsBy;
-        allowance.countAsLoad(!standsBy);
         if (reader != null) {
             reader.gather(gatherMs());
         }
@@ -616,11 +617,6 @@ public final class Cursor implements BinCursor, AutoCloseable {
     @Override
     public boolean isSettled() {
         return !owesCopies() && !isMidRecord && frontierMs() == timeMs() && position > dispatcher.appliedThrough();
-    }
-
-    /// Whether its last slice was too short for the events of the present.
-    boolean hasFreshEventsWaiting() {
-        return hasFreshEventsWaiting;
     }
 
     boolean isInExchange() {

@@ -8,7 +8,8 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.output.Outlet;
-import dev.tidewater.core.worker.schedule.FollowerPace;
+import dev.tidewater.core.worker.schedule.Scheduler;
+import dev.tidewater.core.worker.schedule.Share;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// A writer's cursors in one lane. It shares the thread between them and merges those that meet.
+/// A writer's cursors in one lane. It submits their work to the scheduler and merges those that meet.
 public final class Cursors implements AutoCloseable {
     /// A replay that has got nowhere for this long waits for more than a fetch, and holds up no other.
     private static final long STALL_MS = 100;
@@ -29,19 +30,15 @@ public final class Cursors implements AutoCloseable {
     /// When each replay that output waits for last got anywhere.
     private final Map<Cursor, Long> replayedMs = new HashMap<>();
 
-    private final FollowerPace catchUp;
-    private boolean isCatchingUp;
     /// The bins that are followed for moves, or null while no leader has said which those are.
     private @Nullable BinSet awaited;
 
     private boolean isAwaitedNews;
-    private int turn;
 
     public Cursors(WriterContext context, Outlet outlet, BinRunner runner) {
         this.runner = runner;
         this.context = context;
         this.outlet = outlet;
-        this.catchUp = new FollowerPace(context.clock());
     }
 
     public List<Cursor> all() {
@@ -100,47 +97,55 @@ public final class Cursors implements AutoCloseable {
         return false;
     }
 
-    /// Gives a slice to each source's cursor that keeps up with the lane. The other prompt ones are bulk work, as
-    /// is the rearmost follower. The rest wait for it to take them along, so that the lane is read once for all.
-    public boolean advance() {
+    /// Submits each prompt cursor for the next round, and the rearmost follower. The other followers wait for that to
+    /// take them along, so that the lane is read once for all.
+    public void submit() {
+        dropEmpty();
         setStandbysApart();
         context.unacknowledged().share(outlet, maySend());
         if (context.state().isFull() || outlet.isFull()) {
             context.account().onHeld(context.state().isFull() ? Hold.MEMORY : Hold.OUTPUT_BACKLOG);
-            return false;
+            return;
         }
         boolean isCongested = outlet.isCongested();
-        boolean worked = false;
+        Scheduler scheduler = context.scheduler();
         Cursor rearmost = null;
-        turn = cursors.isEmpty() ? 0 : (turn + 1) % cursors.size();
-        for (int i = 0; i < cursors.size(); i++) {
-            Cursor cursor = cursors.get((turn + i) % cursors.size());
+        for (Cursor cursor : cursors) {
             cursor.setLogCongested(isCongested);
             if (cursor.isStandby() || awaitsEarlierReplay(cursor)) {
                 continue;
             }
+            if (cursor.isPrompt() && !cursor.isInExchange()) {
+                scheduler.submit(Share.TIMERS, cursor::advanceTimers);
+            }
             if (isUrgentReplay(cursor)) {
-                worked |= context.bulk().offer(items -> replay(cursor, items));
+                scheduler.submit(Share.REPLAYS, items -> replay(cursor, items));
             } else if (cursor.isPrompt() || cursor.isApart()) {
-                worked |= (cursor.isInExchange() || cursor.isReplaying())
-                        ? context.bulk().offer(items -> advance(cursor, items))
-                        : advance(cursor, context.settings().sliceItems());
+                scheduler.submit(shareOf(cursor), items -> advance(cursor, items));
             } else if (canMerge(cursor) && (rearmost == null || cursor.position() < rearmost.position())) {
                 rearmost = cursor;
             }
         }
-        isCatchingUp = rearmost != null;
         if (rearmost != null) {
             Cursor follower = rearmost;
-            worked |= context.bulk().offer(items -> catchUp(follower, items));
+            scheduler.submit(Share.FOLLOWERS, items -> catchUp(follower, items));
         }
+    }
+
+    private static Share shareOf(Cursor prompt) {
+        if (prompt.isReplaying()) {
+            return Share.REPLAYS;
+        }
+        return prompt.isInExchange() ? Share.LATER_STAGES : Share.EVENTS;
+    }
+
+    private void dropEmpty() {
         for (int i = cursors.size() - 1; i >= 0; i--) {
             if (cursors.get(i).members().isEmpty()) {
                 replayedMs.remove(cursors.get(i));
                 cursors.remove(i).close();
             }
         }
-        return worked;
     }
 
     private static boolean isUrgentReplay(Cursor cursor) {
@@ -188,12 +193,7 @@ public final class Cursors implements AutoCloseable {
     }
 
     private boolean catchUp(Cursor cursor, int items) {
-        if (!catchUp.mayGoOn()) {
-            return false;
-        }
-        long fromMs = cursor.timeMs();
         boolean worked = advance(cursor, items);
-        catchUp.onReplayed(fromMs, cursor.timeMs());
         if (cursor.isAtEnd()) {
             cursor.makePrompt();
         }
@@ -250,13 +250,14 @@ public final class Cursors implements AutoCloseable {
         return nearest;
     }
 
-    public boolean hasFreshEventsWaiting() {
+    /// Whether it sends output only from a backlog, or none at all.
+    public boolean isAllBehind() {
         for (Cursor cursor : cursors) {
-            if (cursor.hasFreshEventsWaiting() && !cursor.sending().isEmpty()) {
-                return true;
+            if (!cursor.sending().isEmpty() && !cursor.isBehind()) {
+                return false;
             }
         }
-        return false;
+        return true;
     }
 
     /// Whether it sends the output of the present, which somebody may be waiting for.
@@ -292,11 +293,6 @@ public final class Cursors implements AutoCloseable {
                 .flatMap(cursor -> Stream.ofNullable(cursor.problem())
                         .map(text -> new WorkerMessage.Problem(
                                 lane, BinSet.of(cursor.members().stream().mapToInt(holding -> holding.number)), text)));
-    }
-
-    /// How long until a follower may go on, if one is resting.
-    public long idleMs() {
-        return isCatchingUp && catchUp.isResting() ? 1 : Long.MAX_VALUE;
     }
 
     @Override

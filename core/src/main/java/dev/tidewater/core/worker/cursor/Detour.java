@@ -7,6 +7,7 @@ import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.schedule.Quantum;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ final class Detour {
     private final @Nullable Stamps stamps;
     private final Lookahead lookahead;
     private final CursorMembers members;
-    private final Allowance allowance;
+    private final Quantum quantum;
     private final Applier applier;
     private final Applier passer;
     /// The offsets of the records that have been rehearsed since the detour began, and may need more cells.
@@ -56,7 +57,7 @@ final class Detour {
             @Nullable Stamps stamps,
             Lookahead lookahead,
             CursorMembers members,
-            Allowance allowance,
+            Quantum quantum,
             Applier applier,
             Applier passer) {
         this.runner = runner;
@@ -64,7 +65,7 @@ final class Detour {
         this.stamps = stamps;
         this.lookahead = lookahead;
         this.members = members;
-        this.allowance = allowance;
+        this.quantum = quantum;
         this.applier = applier;
         this.passer = passer;
     }
@@ -136,7 +137,7 @@ final class Detour {
     private void walk(LogReader records, int limit) {
         itemsLeft = 2 * Lookahead.MAX_RECORDS;
         records.preview(limit, record -> {
-            if (record.offset() > walkedThrough && allowance.hasTime()) {
+            if (record.offset() > walkedThrough && quantum.hasTime()) {
                 walkedThrough = record.offset();
                 pass(record);
                 seenThrough = Math.max(seenThrough, walkedThrough);
@@ -147,7 +148,7 @@ final class Detour {
 
     private void rehearseAgain(LogRecord record) {
         Holding holding =
-                allowance.hasTime() && unfinished.remove(record.offset()) ? members.get(runner.binOf(record)) : null;
+                quantum.hasTime() && unfinished.remove(record.offset()) ? members.get(runner.binOf(record)) : null;
         if (holding != null) {
             rehearse(holding, record);
         }

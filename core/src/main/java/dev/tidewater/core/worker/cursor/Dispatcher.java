@@ -6,6 +6,7 @@ import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.schedule.Quantum;
 import org.jspecify.annotations.Nullable;
 
 /// Takes a cursor's data records to their bins: in turn, ahead of timers that are due, or on a [Detour].
@@ -16,7 +17,7 @@ final class Dispatcher {
     private final @Nullable Stamps stamps;
     private final CursorMembers members;
     private final Timetable timetable;
-    private final Allowance allowance;
+    private final Quantum quantum;
     private final Lookahead lookahead;
     private final Detour detour;
     private boolean isSettlingAwaited;
@@ -29,19 +30,19 @@ final class Dispatcher {
             @Nullable Stamps stamps,
             CursorMembers members,
             Timetable timetable,
-            Allowance allowance) {
+            Quantum quantum) {
         this.stage = stage;
         this.runner = runner;
         this.upgrades = upgrades;
         this.stamps = stamps;
         this.members = members;
         this.timetable = timetable;
-        this.allowance = allowance;
+        this.quantum = quantum;
         this.lookahead = new Lookahead(
                 new TimerPrefetcher(runner, stage, members, timetable),
                 keyHash -> members.get(stage.binOf(keyHash)) != null);
         this.detour = new Detour(
-                runner, upgrades, stamps, lookahead, members, allowance, this::applyAt, this::applyPastWindows);
+                runner, upgrades, stamps, lookahead, members, quantum, this::applyAt, this::applyPastWindows);
     }
 
     /// Has the cells of the reader's next records brought near. Call [LogReader#peek] afterwards.
@@ -70,7 +71,7 @@ final class Dispatcher {
         boolean isDone =
                 runner.applyOrKeep(CursorMembers.binOf(holding), holding.number, record, timetable.timeMs(), stampMs);
         if (isDone) {
-            allowance.spendOnBuffering(holding);
+            holding.countItems(quantum.spendOnBuffering());
         }
         timetable.setAlarm(holding);
         return isDone;
@@ -102,11 +103,11 @@ final class Dispatcher {
     /// A replay would then gain less of a busy lane's time than each trip takes, and might never catch up.
     private void awaitCell(Holding holding, LogReader records, long offset, boolean isFresh) {
         detour.take(records, holding, offset, timetable.timeMs(), isFresh);
-        SuspectSearch.inEvents(runner, members, upgrades, stamps, records, timetable.timeMs(), allowance::hasTime);
+        SuspectSearch.inEvents(runner, members, upgrades, stamps, records, timetable.timeMs(), quantum::hasTime);
         if (isFresh) {
             detour.extend(records, holding, offset, timetable.timeMs(), !isSettlingAwaited);
         } else if (looksFar && detour.extend(records, holding, offset, timetable.timeMs(), false)) {
-            allowance.spendOnGlance();
+            quantum.spendOnGlance();
         }
     }
 
@@ -143,9 +144,9 @@ final class Dispatcher {
     private void countEvent(Holding holding) {
         holding.countEvents(runner.hasKeptLast() ? 0 : 1);
         if (stage.kind() == Stage.Kind.EXCHANGE || runner.hasKeptLast()) {
-            allowance.spendOnBuffering(holding);
+            holding.countItems(quantum.spendOnBuffering());
         } else {
-            allowance.spend(holding, runner.lastItems());
+            holding.countItems(quantum.spend(runner.lastItems()));
         }
         timetable.setAlarm(holding);
     }

@@ -6,22 +6,23 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.worker.schedule.Quantum;
 import org.jspecify.annotations.Nullable;
 
-/// Reads ahead of a cursor that stands still, as far as need be and within its allowance. It never goes back, so a
+/// Reads ahead of a cursor that stands still, as far as need be and within its quantum. It never goes back, so a
 /// run of records that wait for the same later one costs one pass.
 final class ReadAhead implements AutoCloseable {
     private final Log log;
     private final Partition partition;
     private final Log.Isolation isolation;
-    private final Allowance allowance;
+    private final Quantum quantum;
     private @Nullable LogReader reader;
 
-    ReadAhead(Log log, Partition partition, Log.Isolation isolation, Allowance allowance) {
+    ReadAhead(Log log, Partition partition, Log.Isolation isolation, Quantum quantum) {
         this.log = log;
         this.partition = partition;
         this.isolation = isolation;
-        this.allowance = allowance;
+        this.quantum = quantum;
     }
 
     /// The first record after an offset that it has not passed, or null if it has to wait for that.
@@ -31,11 +32,11 @@ final class ReadAhead implements AutoCloseable {
         if (reader == null) {
             reader = log.read(partition, offset + 1, isolation);
         }
-        return allowance.remains() ? reader.peek() : null;
+        return quantum.remains() ? reader.peek() : null;
     }
 
     void advance() {
-        allowance.spendOnGlance();
+        quantum.spendOnGlance();
         requireNonNull(reader).advance();
     }
 

@@ -14,6 +14,7 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.schedule.Quantum;
 import org.jspecify.annotations.Nullable;
 
 /// Has a housekeeping bin forward the misplaced records before its checkpoint once more, after a loss that may have
@@ -26,7 +27,7 @@ final class Reforwarding implements AutoCloseable {
     private final LaneId lane;
     private final BinRunner runner;
     private final Checkpoint start;
-    private final Allowance allowance;
+    private final Quantum quantum;
     private final Upgrades upgrades;
     private final Announcements announcements;
     /// The cursor's. The lane may no longer hold their records.
@@ -43,22 +44,22 @@ final class Reforwarding implements AutoCloseable {
         this.runner = runner;
         this.later = later;
         this.start = start;
-        this.allowance = new Allowance(context.clock());
+        this.quantum = context.scheduler().quantum();
         this.upgrades = new Upgrades(context, runner, from.versions());
         this.announcements = new Announcements(runner.rewinds());
-        this.stamps = new Stamps(context, lane, runner.rewinds(), allowance, from.distrustsStamps());
+        this.stamps = new Stamps(context, lane, runner.rewinds(), quantum, from.distrustsStamps());
         this.records = LaneReaders.open(context.log(), context.layout(), context.signer(), lane, from.offset(), null);
         this.largestMs = from.latestMs();
     }
 
     /// Goes through up to so many records, and returns whether it got anywhere.
     boolean advance(Bin bin, int items) {
-        allowance.grant(items);
-        for (LogRecord record; allowance.remains() && (record = next()) != null && forward(bin, record); ) {
-            allowance.spendOnPassing(record);
+        quantum.grant(items);
+        for (LogRecord record; quantum.remains() && (record = next()) != null && forward(bin, record); ) {
+            quantum.spendOnPassing(record);
             records.advance();
         }
-        return allowance.isUsed();
+        return quantum.isUsed();
     }
 
     private @Nullable LogRecord next() {

@@ -10,6 +10,7 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.schedule.Quantum;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -51,14 +52,14 @@ final class Stamps implements AutoCloseable {
     private long askedBefore;
     private long askedMs = Long.MIN_VALUE / 2;
 
-    Stamps(WriterContext context, LaneId lane, Rewinds rewinds, Allowance allowance, boolean areDistrusted) {
+    Stamps(WriterContext context, LaneId lane, Rewinds rewinds, Quantum quantum, boolean areDistrusted) {
         this.context = context;
         this.lane = lane;
         this.rewinds = rewinds;
         this.areDistrusted = areDistrusted;
         this.partition = context.layout().stage(lane.stage()).partition(lane.index());
-        this.forSettlers = new ReadAhead(context.log(), partition, Log.Isolation.REPLICATED, allowance);
-        this.forSoundStamps = new ReadAhead(context.log(), partition, Log.Isolation.COMMITTED, allowance);
+        this.forSettlers = new ReadAhead(context.log(), partition, Log.Isolation.REPLICATED, quantum);
+        this.forSoundStamps = new ReadAhead(context.log(), partition, Log.Isolation.COMMITTED, quantum);
     }
 
     /// Whether a broker has stamped the record, and not much later than a time that is known to have come.

@@ -1,9 +1,10 @@
 package dev.tidewater.core.worker.cursor;
 
 import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.schedule.Quantum;
+
 /// Uses a source cursor's spare time to sort the next second's timers in every bin, a few times a second. When they
 /// fall due, an event can then find its key's at once. It runs no job code, and changes no result.
-
 final class TimerSorter {
     private static final long HORIZON_MS = 1_000;
     private static final long INTERVAL_MS = 250;
@@ -11,13 +12,13 @@ final class TimerSorter {
     private static final int RESTING = -1;
 
     private final Timetable timetable;
-    private final Allowance allowance;
+    private final Quantum quantum;
     private long begunMs = Long.MIN_VALUE / 2;
     private int nextBin = RESTING;
 
-    TimerSorter(Timetable timetable, Allowance allowance) {
+    TimerSorter(Timetable timetable, Quantum quantum) {
         this.timetable = timetable;
-        this.allowance = allowance;
+        this.quantum = quantum;
     }
 
     /// Nothing may be due at `laneMs`, the cursor's time.
@@ -33,12 +34,12 @@ final class TimerSorter {
     private void sortSome(long laneMs) {
         long throughMs = begunMs + HORIZON_MS;
         for (Holding holding; laneMs < throughMs && (holding = timetable.firstDueBy(throughMs, nextBin)) != null; ) {
-            if (!allowance.remains()) {
+            if (!quantum.remains()) {
                 return;
             }
             int handled = CursorMembers.binOf(holding).prepareThrough(throughMs);
-            allowance.spendOnGlance();
-            allowance.spend(holding, handled / ENTRIES_PER_ITEM);
+            quantum.spendOnGlance();
+            holding.countItems(quantum.spend(handled / ENTRIES_PER_ITEM));
             if (handled == 0) {
                 nextBin = holding.number + 1;
             }

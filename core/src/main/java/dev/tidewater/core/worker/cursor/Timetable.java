@@ -7,6 +7,7 @@ import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.Turn;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.schedule.Quantum;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ final class Timetable {
     private final boolean isExchange;
     private final BinRunner runner;
     private final CursorMembers members;
-    private final Allowance allowance;
+    private final Quantum quantum;
     private final BooleanSupplier hasTime;
     private final Alarms alarms;
     private final AgendaSearch search;
@@ -36,14 +37,14 @@ final class Timetable {
 
     private long headItems;
 
-    Timetable(Stage stage, BinRunner runner, CursorMembers members, Allowance allowance, long startMs) {
+    Timetable(Stage stage, BinRunner runner, CursorMembers members, Quantum quantum, long startMs) {
         this.isExchange = stage.kind() == Stage.Kind.EXCHANGE;
         this.runner = runner;
         this.members = members;
-        this.allowance = allowance;
-        this.hasTime = allowance::hasTime;
+        this.quantum = quantum;
+        this.hasTime = quantum::hasTime;
         this.alarms = new Alarms(stage.binsPerLane());
-        this.search = new AgendaSearch(runner, this, allowance);
+        this.search = new AgendaSearch(runner, this, quantum);
         this.lookahead = new AgendaLookahead(runner, members, alarms);
         this.timeMs = startMs;
         this.frontierMs = startMs;
@@ -106,7 +107,7 @@ final class Timetable {
         return Turn.timeMs(alarms.turnOf(holding.number)) < untouchedMs();
     }
 
-    /// Works off what is due, as far as the allowance and warm cells allow, and returns whether all of it is done.
+    /// Works off what is due, as far as the quantum and warm cells allow, and returns whether all of it is done.
     boolean applyDue() {
         if (frontierMs == timeMs) {
             return true;
@@ -145,13 +146,13 @@ final class Timetable {
     }
 
     private boolean applySome(Holding holding) {
-        if (!allowance.remains()) {
+        if (!quantum.remains()) {
             return false;
         }
         Bin bin = CursorMembers.binOf(holding);
-        int items = lookahead.prepare(holding.number, allowance.items());
+        int items = lookahead.prepare(holding.number, quantum.items());
         int done = runner.applyDue(bin, triggers.higherEntry(bin.nextDueMs()).getValue(), items, hasTime);
-        allowance.spend(holding, done);
+        holding.countItems(quantum.spend(done));
         // A waiting source reads in bursts, so its events count when they cost time. An exchange's have counted.
         int records = bin.takeAwaitedRecords();
         lookahead.onApplied(records);

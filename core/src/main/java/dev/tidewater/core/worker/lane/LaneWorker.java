@@ -132,7 +132,7 @@ public final class LaneWorker implements AutoCloseable {
         return cursor;
     }
 
-    /// Reads the ledger, and moves loads, scans and cursors on. Returns whether it got anywhere.
+    /// Reads the ledger, and submits its loads, scans and cursors. Returns whether it got anywhere.
     ///
     /// @throws TrimmedException if records of the ledger that it had to act on are gone
     public boolean doWork() {
@@ -145,8 +145,8 @@ public final class LaneWorker implements AutoCloseable {
         worked |= loader.doWork();
         worked |= tenures.advanceScans();
         worked |= outlet.compare(COMPARED_PER_CYCLE);
-        worked |= cursors.advance();
-        worked |= combiner.doWork();
+        cursors.submit();
+        combiner.submit();
         return worked;
     }
 
@@ -247,7 +247,7 @@ public final class LaneWorker implements AutoCloseable {
 
     /// How long the thread may wait for I/O, as far as this lane goes.
     public long idleMs() {
-        return Math.min(Math.min(untilTickMs(), cursors.idleMs()), bridge == null ? Long.MAX_VALUE : bridge.idleMs());
+        return Math.min(untilTickMs(), bridge == null ? Long.MAX_VALUE : bridge.idleMs());
     }
 
     /// See [BinRunner#readTables].

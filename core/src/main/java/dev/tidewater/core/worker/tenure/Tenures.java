@@ -21,6 +21,7 @@ import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.holding.Ownership;
 import dev.tidewater.core.worker.holding.ReplayCheck;
 import dev.tidewater.core.worker.output.Outlet;
+import dev.tidewater.core.worker.schedule.Share;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -278,7 +279,7 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
                 scans.remove(i).close();
             } else {
                 scan.count();
-                worked |= context.bulk().offer(items -> advance(scan, items));
+                context.scheduler().submit(Share.LOADS, items -> advance(scan, items));
             }
         }
         return worked;
